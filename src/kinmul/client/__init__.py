@@ -1,0 +1,1 @@
+"""What a researcher's program uses: connect, upload, jobs and tables."""

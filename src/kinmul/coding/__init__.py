@@ -1,0 +1,1 @@
+"""Pure algebra: fields, codes, decoding and the check."""

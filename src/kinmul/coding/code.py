@@ -1,0 +1,96 @@
+"""A code is two coefficient vectors for each point: uₙ over A's blocks and vₙ over B's.
+
+The reply at point n is (Σ uₙ[i]·Aᵢ)·(Σ vₙ[j]·Bⱼ)ᵀ = Σ uₙ[i]·vₙ[j]·Cᵢⱼ, one linear equation in the pq blocks
+of the table. Both bases here have Ã(x) = Σ Aᵢ·xⁱ and a B̃ of degree q − 1 in xᵖ. Their product is then a
+polynomial of degree pq − 1, which any pq distinct points determine.
+
+monomial   B̃(x) = Σ Bⱼ·xᵖʲ, at the points 0, 1, 2, …
+lagrange   B̃(x) = Σ Bⱼ·ℓⱼ(xᵖ), at cosets of the p-th roots of unity. On coset j < q, B̃ is Bⱼ itself, so the
+           first pq points multiply raw genotypes on one side, and on both if p = 1.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.coding import field
+
+Basis = Literal["monomial", "lagrange"]
+
+
+@dataclass(frozen=True)
+class Code:
+    basis: Basis
+    p: int
+    q: int
+    points: int
+    primes: tuple[int, ...]
+
+    def __post_init__(self) -> None:
+        if min(self.p, self.q) < 1 or self.points < self.p * self.q:
+            raise ValueError(f"{self.p} x {self.q} blocks cannot be had from {self.points} points")
+        if len(set(self.primes)) != len(self.primes) or not self.primes:
+            raise ValueError(f"the primes {self.primes} must be distinct, and at least one")
+        for prime in self.primes:
+            if not field.is_prime(prime) or prime <= self.points:
+                raise ValueError(f"{prime} is not a prime above the number of points, {self.points}")
+            if self.basis == "lagrange" and (prime - 1) % self.p:
+                raise ValueError(f"there are no roots of unity of order {self.p} modulo {prime}")
+
+    def vectors(self, point: int, prime: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """uₙ and vₙ modulo one of the primes."""
+        return _vectors(self.basis, self.p, self.q, point, prime)
+
+    def raw_sides(self, point: int) -> tuple[bool, bool]:
+        """Whether this point's share of A, and of B, is one block as it is."""
+        return self.p == 1, self.q == 1 or (self.basis == "lagrange" and point < self.p * self.q)
+
+    def decoder(self, points: Sequence[int], prime: int) -> NDArray[np.int64]:
+        """The matrix that turns the replies at these pq points into the blocks, Cᵢⱼ at row j·p + i."""
+        if len(set(points)) != len(points) or len(points) != self.p * self.q:
+            raise ValueError(f"decoding takes {self.p * self.q} distinct points, not {sorted(points)}")
+        if not all(0 <= point < self.points for point in points):
+            raise ValueError(f"the points {sorted(points)} are not all among the code's {self.points}")
+        return _decoder(self, tuple(points), prime)
+
+
+@lru_cache(maxsize=16)
+def _decoder(code: Code, points: tuple[int, ...], prime: int) -> NDArray[np.int64]:
+    vectors = (code.vectors(point, prime) for point in points)
+    inverse = field.invert(np.array([np.outer(v, u).ravel() % prime for u, v in vectors], np.int64), prime)
+    inverse.flags.writeable = False
+    return inverse
+
+
+@lru_cache(maxsize=4096)
+def _vectors(basis: Basis, p: int, q: int, point: int, prime: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    if basis == "monomial":
+        x = point
+        v = tuple(pow(x, p * j, prime) for j in range(q))
+    else:
+        coset, root = divmod(point, p)
+        x = pow(field.generator(prime), coset + root * (prime - 1) // p, prime)
+        v = _lagrange_weights(p, q, coset, prime)
+    return tuple(pow(x, i, prime) for i in range(p)), v
+
+
+@lru_cache(maxsize=1024)
+def _lagrange_weights(p: int, q: int, coset: int, prime: int) -> tuple[int, ...]:
+    """ℓⱼ(xᵖ) for each j, for any x in this coset."""
+    if coset < q:
+        return tuple(int(j == coset) for j in range(q))
+    nodes, scales = _lagrange_nodes(p, q, prime)
+    y = pow(field.generator(prime), p * coset, prime)
+    whole = math.prod(y - node for node in nodes) % prime
+    return tuple(whole * pow((y - n) * s, -1, prime) % prime for n, s in zip(nodes, scales, strict=True))
+
+
+@lru_cache(maxsize=64)
+def _lagrange_nodes(p: int, q: int, prime: int) -> tuple[list[int], list[int]]:
+    nodes = [pow(field.generator(prime), p * j, prime) for j in range(q)]
+    return nodes, [math.prod(node - other for other in nodes if other != node) % prime for node in nodes]

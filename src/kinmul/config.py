@@ -1,0 +1,93 @@
+"""A cluster's configuration file: its nodes, secrets and settings."""
+
+import tomllib
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+Role = Literal["worker", "coordinator", "head", "ledger", "store", "etcd"]
+
+MIB = 1 << 20
+GIB = 1 << 30
+
+# A node owns this many consecutive ports, starting at its `port`.
+PORTS: dict[Role, int] = {"worker": 8, "coordinator": 10, "head": 10, "ledger": 2, "store": 8, "etcd": 2}
+
+
+class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A table of the file. A misspelt key is an error, not a silent default."""
+
+
+class Node(Section, frozen=True, kw_only=True):
+    """One process tree. `port` is the one its users call: the API, the lane, SQL, S3 or Ray's."""
+
+    name: str
+    role: Role
+    host: str
+    port: int
+
+
+class Secrets(Section, frozen=True, kw_only=True):
+    admin_token: str
+    ray_token: str
+    lane_key: str
+    ledger_password: str
+    store_access_key: str
+    store_secret_key: str
+
+    def __repr__(self) -> str:
+        return "Secrets(...)"
+
+
+class Tls(Section, frozen=True, kw_only=True):
+    """PEM texts: the cluster's own authority, and the certificate that all its nodes present."""
+
+    authority: str
+    certificate: str
+    key: str
+
+    def __repr__(self) -> str:
+        return "Tls(...)"
+
+
+class WorkerSettings(Section, frozen=True, kw_only=True):
+    cores: float = 0  # 0 takes all of the machine's; a fraction says that workers share a core
+    memory_bytes: int = 2 * GIB  # for inputs, replies and decoding, beyond the interpreter itself
+    cache_bytes: int = 20 * GIB  # on disk
+
+
+class Policy(Section, frozen=True, kw_only=True):
+    split_both: bool = False  # plan only codes with p, q >= 2
+    running_jobs: int = 64  # for each coordinator
+    running_jobs_per_user: int = 12
+    queued_jobs_per_user: int = 2000
+    quota_bytes: int = 0  # stored for each user; 0 is no limit
+    keep_tables_s: float = 0  # 0 keeps them until they are deleted
+    abandon_uploads_s: float = 86400
+
+
+class External(Section, frozen=True, kw_only=True):
+    """An operator's own PostgreSQL or S3, used in place of the bundled nodes when set."""
+
+    ledger_dsn: str = ""
+    store_endpoint: str = ""
+    store_region: str = "us-east-1"
+
+
+class Config(Section, frozen=True, kw_only=True):
+    cluster_id: str
+    nodes: tuple[Node, ...]  # workers need not be listed
+    secrets: Secrets
+    bucket: str = "kinmul"
+    tls: Tls | None = None
+    worker: WorkerSettings = WorkerSettings()
+    policy: Policy = Policy()
+    external: External = External()
+
+    def nodes_of(self, role: Role) -> tuple[Node, ...]:
+        return tuple(node for node in self.nodes if node.role == role)
+
+
+def load(path: Path) -> Config:
+    return msgspec.convert(tomllib.loads(path.read_text()), Config)

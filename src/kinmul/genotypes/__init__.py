@@ -1,0 +1,1 @@
+"""Formats, packing, marker alignment and statistics."""

@@ -1,0 +1,1 @@
+"""Jobs, plans, leases and users. The only place that knows SQL."""

@@ -1,0 +1,1 @@
+"""How nodes reach each other. The only place that knows Ray."""

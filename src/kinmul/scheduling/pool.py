@@ -1,0 +1,14 @@
+"""What is known of the workers when a job is planned or placed."""
+
+import msgspec
+
+
+class WorkerView(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    machine: str  # workers of one machine fail together
+    rate: float  # byte multiply-adds a second, over all its cores
+    memory_bytes: int
+    live: bool = True  # it answers, and is neither quarantined nor draining
+    slow: bool = False
+    backlog_s: float = 0  # work that it has queued
+    cached: frozenset[str] = frozenset()  # digests of cohorts that it has used lately

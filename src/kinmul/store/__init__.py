@@ -1,0 +1,1 @@
+"""Cohorts and tables. The only place that knows S3."""

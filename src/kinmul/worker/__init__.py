@@ -1,0 +1,1 @@
+"""The shell that fetches, multiplies, decodes and checks."""
