@@ -1,0 +1,68 @@
+"""The `kinmul` command. Only the module of the command being run is imported, so that nodes stay small."""
+
+import json
+import sys
+from collections.abc import Iterable
+from importlib import import_module
+from typing import Annotated
+
+import typer
+
+from kinmul import __version__
+from kinmul.errors import KinmulError, Refused
+
+# Each is a function or a `typer.Typer` in this folder, under the heading that --help shows it with.
+COMMANDS = {
+    "up": ("nodes:up", "Running the service"),
+    "init": ("nodes:init", "Running the service"),
+    "node": ("nodes:node", "Running the service"),
+    "doctor": ("nodes:doctor", "Running the service"),
+}
+
+
+def _show_version(wanted: bool) -> None:
+    if wanted:
+        print(__version__)
+        raise typer.Exit
+
+
+def _root(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_show_version, help="Show the version.")
+    ] = False,
+) -> None:
+    """Exact products of huge genotype matrices. Commands find the service by KINMUL_URL and KINMUL_TOKEN."""
+
+
+def _application(names: Iterable[str]) -> typer.Typer:
+    # Typer's own tracebacks can show local variables, and so secrets.
+    application = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    application.callback()(_root)
+    for name in names:
+        place, heading = COMMANDS[name]
+        module, attribute = place.split(":")
+        command = getattr(import_module(f"kinmul.cli.{module}"), attribute)
+        if isinstance(command, typer.Typer):
+            application.add_typer(command, name=name, rich_help_panel=heading)
+        else:
+            application.command(name, rich_help_panel=heading)(command)
+    return application
+
+
+def _explain(error: Exception) -> None:
+    print(f"kinmul: {error}", file=sys.stderr)
+    if "--json" in sys.argv:
+        reason = error.reason if isinstance(error, Refused) else None
+        print(json.dumps({"error": type(error).__name__, "reason": reason, "message": str(error)}))
+
+
+def main() -> None:
+    named = [word for word in sys.argv[1:2] if word in COMMANDS]
+    try:
+        _application(named or COMMANDS)()
+    except (KinmulError, OSError) as error:
+        _explain(error)
+        sys.exit(1)
+    except ModuleNotFoundError as error:
+        _explain(KinmulError(f"{error}; running the service needs `pip install 'kinmul[server]'`"))
+        sys.exit(1)
