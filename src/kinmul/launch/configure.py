@@ -1,0 +1,86 @@
+"""Making, changing and saving a cluster's configuration."""
+
+import os
+import secrets
+import tomllib
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+import msgspec
+import tomli_w
+
+from kinmul.config import Config, Node, Role, Secrets
+from kinmul.launch import ports
+from kinmul.launch.children import NodeFailed
+
+LOOPBACK = "127.0.0.1"
+
+
+def fresh(nodes: Iterable[Node]) -> Config:
+    """A new cluster of these nodes, with secrets of its own."""
+    made = Secrets(
+        admin_token=secrets.token_hex(24),
+        ray_token=secrets.token_hex(32),
+        lane_key=secrets.token_hex(32),
+        ledger_password=secrets.token_hex(24),
+        store_access_key=secrets.token_hex(10),
+        store_secret_key=secrets.token_hex(20),
+    )
+    return Config(cluster_id=secrets.token_hex(8), nodes=tuple(nodes), secrets=made)
+
+
+def node_name(role: Role, index: int) -> str:
+    return f"{role}-{index:03d}" if role == "worker" else f"{role}-{index}"
+
+
+def local_nodes(counts: Mapping[Role, int]) -> list[Node]:
+    """So many nodes of each role on free loopback ports, which stay claimed while this process lives."""
+    blocks = ports.free_blocks()
+    return [
+        Node(name=node_name(role, index), role=role, host=LOOPBACK, port=next(blocks))
+        for role, count in counts.items()
+        for index in range(count)
+    ]
+
+
+def with_settings(config: Config, settings: Iterable[str]) -> Config:
+    """Applies assignments such as `policy.quota_bytes=1000000`, whose values are TOML or plain text."""
+    for setting in settings:
+        path, equals, text = setting.partition("=")
+        *sections, key = path.strip().split(".")
+        if not equals or len(sections) > 1:
+            raise NodeFailed(f"--set {path} is not of the form SECTION.KEY=VALUE")
+        whole = msgspec.to_builtins(config)
+        try:
+            (whole.setdefault(sections[0], {}) if sections else whole)[key] = _value(text)
+            config = msgspec.convert(whole, Config)
+        except (TypeError, msgspec.ValidationError) as error:
+            raise NodeFailed(f"--set {path}: {error}; docs/operating.md lists the settings") from None
+    return config
+
+
+def _value(text: str) -> object:
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        return text
+    return int(value) if isinstance(value, float) and value.is_integer() else value  # allows 1e9 bytes
+
+
+def save(config: Config, path: Path) -> None:
+    write_private(path, tomli_w.dumps(msgspec.to_builtins(config), multiline_strings=True))
+
+
+def write_private(path: Path, text: str) -> None:
+    """Writes a file that only its owner can read: whole or not at all, and safe from a power cut."""
+    draft = path.with_name(f".{path.name}.{os.getpid()}")
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
