@@ -1,0 +1,94 @@
+"""Reaching the ledger, and making sure that what it said will outlive it."""
+
+import hashlib
+import os
+import tempfile
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+from psycopg import AsyncConnection
+from psycopg.conninfo import make_conninfo
+from psycopg.errors import Diagnostic
+
+from kinmul.config import Config, Node
+from kinmul.errors import Unavailable
+
+DATABASE = "kinmul"
+USER = "kinmul"
+
+_DEADLINES = {
+    "connect_timeout": "2",  # for each host; libpq takes no less
+    "tcp_user_timeout": "5000",
+    "keepalives_idle": "2",
+    "keepalives_interval": "1",
+    "keepalives_count": "3",
+}
+
+# A transactional message is a write that touches no table. Its commit follows, in the log, all that was
+# visible before it, and waits until a standby holds it.
+_BARRIER = """
+SELECT CASE WHEN current_setting('synchronous_standby_names') <> ''
+            THEN pg_logical_emit_message(true, 'kinmul', '') END IS NOT NULL
+"""
+_WAIT_CANCELLED = "01000"
+
+
+def dsn(config: Config) -> str:
+    """A libpq connection string that finds the primary. It holds the password: keep it out of logs."""
+    return config.external.ledger_dsn or dsn_of(config, config.nodes_of("ledger"))
+
+
+def dsn_of(config: Config, nodes: tuple[Node, ...]) -> str:
+    """A connection string that takes the first of `nodes` that is the primary."""
+    tls = {"sslmode": "verify-ca", "sslrootcert": _on_disk(config.tls.authority)} if config.tls else {}
+    return make_conninfo(
+        host=",".join(node.host for node in nodes),
+        port=",".join(str(node.port) for node in nodes),
+        dbname=DATABASE,
+        user=USER,
+        password=config.secrets.ledger_password,
+        target_session_attrs="read-write",
+        gssencmode="disable",
+        **_DEADLINES,
+        **(tls or {"sslmode": "disable"}),
+    )
+
+
+def is_replicated(config: Config) -> bool:
+    return not config.external.ledger_dsn and len(config.nodes_of("ledger")) > 1
+
+
+async def confirm(config: Config, connection: AsyncConnection[Any]) -> None:
+    """Returns once everything that `connection` has written or seen is on a standby, if there are any.
+
+    Call it outside a transaction, before passing on any answer, a refusal included. A commit whose wait
+    for the standbys was cancelled reports success and becomes visible, and a deposed primary goes on
+    answering from its old rows; neither can get a new write acknowledged. The caller sets the deadline.
+    """
+    if not is_replicated(config) and not config.external.ledger_dsn:
+        return
+    notices: list[str | None] = []
+
+    def note(notice: Diagnostic) -> None:
+        notices.append(notice.sqlstate)
+
+    connection.add_notice_handler(note)
+    try:
+        row = await (await connection.execute(_BARRIER)).fetchone()
+        await connection.commit()
+    finally:
+        connection.remove_notice_handler(note)
+    waited = bool(row and next(iter(row.values() if isinstance(row, dict) else row)))
+    if _WAIT_CANCELLED in notices or (is_replicated(config) and not waited):
+        raise Unavailable("no standby of the ledger has confirmed the answer; start a second ledger node")
+
+
+@cache
+def _on_disk(authority: str) -> str:
+    """libpq reads certificates only from files. This one is public, but nobody else may replace it."""
+    name = f"kinmul-{os.getuid()}-{hashlib.sha256(authority.encode()).hexdigest()[:16]}.crt"
+    descriptor, draft = tempfile.mkstemp()
+    with os.fdopen(descriptor, "w") as file:
+        file.write(authority)
+    return str(Path(draft).replace(Path(draft).with_name(name)))
