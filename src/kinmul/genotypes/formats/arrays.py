@@ -1,0 +1,82 @@
+"""Arrays, .npy files, and anything else with a shape and row slices: samples by markers."""
+
+import threading
+from contextlib import nullcontext
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.errors import Refused
+from kinmul.genotypes.chunks import row_bytes
+from kinmul.genotypes.formats.panel import bad_file
+from kinmul.genotypes.packing import MISSING, pack
+from kinmul.kernel import Packed
+
+MISSING_VALUES = (-1, -9, -127)  # of scikit-allel, pgenlib and bed-reader; NaN and masked entries count too
+_FETCH_ENTRIES = 1 << 23
+_PACK_ENTRIES = 1 << 18  # few enough to stay in the cache
+
+
+class ArrayRows:
+    def __init__(self, array: Any, name: str) -> None:
+        shape = tuple(array.shape)
+        if len(shape) != 2 or not all(isinstance(size, int | np.integer) for size in shape):
+            raise Refused("bad-input", f"{name} has the shape {shape}; a cohort is samples by markers")
+        self.samples, self.markers = int(shape[0]), int(shape[1])
+        self._array, self._name = array, name
+        # Nothing says that an unknown kind of array can be read by two threads at once.
+        self._turn = nullcontext() if isinstance(array, np.ndarray | NpyFile) else threading.Lock()
+
+    def packed(self, lo: int, hi: int) -> Packed:
+        out = np.empty((hi - lo, row_bytes(self.markers)), np.uint8)
+        fetch, step = (max(1, entries // self.markers) for entries in (_FETCH_ENTRIES, _PACK_ENTRIES))
+        for top in range(lo, hi, fetch):
+            rows = self._fetch(top, min(top + fetch, hi))
+            for start in range(0, len(rows), step):
+                some = rows[start : start + step]
+                out[top - lo + start :][: len(some)] = pack(self._codes(some, top + start))
+        return out
+
+    def _fetch(self, lo: int, hi: int) -> NDArray:
+        with self._turn:
+            rows = self._array[lo:hi]
+            rows = rows if np.ma.isMaskedArray(rows) else np.asarray(rows)
+        if rows.dtype.kind not in "biuf":
+            raise Refused("bad-input", f"{self._name} holds {rows.dtype}; genotypes are the numbers 0, 1, 2")
+        if rows.shape != (hi - lo, self.markers):
+            wanted = (hi - lo, self.markers)
+            raise Refused("bad-input", f"{self._name}[{lo}:{hi}] has the shape {rows.shape}, not {wanted}")
+        return np.ma.filled(rows.astype(float), np.nan) if np.ma.isMaskedArray(rows) else rows
+
+    def _codes(self, values: NDArray, top: int) -> NDArray:
+        if values.dtype.kind != "f" and values.min() >= 0 and values.max() <= 2:
+            return values
+        valid = (values == 0) | (values == 1) | (values == 2)
+        if valid.all():
+            return values
+        wrong = ~(valid | np.isnan(values) | np.isin(values, MISSING_VALUES))
+        if wrong.any():
+            row, column = np.argwhere(wrong)[0]
+            value = values[row, column]
+            why = "fractional dosages are never rounded" if 0 < value < 2 else "genotypes are 0, 1 or 2"
+            raise Refused("bad-input", f"{self._name} has {value} at row {top + row}, column {column}; {why}")
+        return np.where(valid, values, MISSING)
+
+
+class NpyFile:
+    """Maps the file afresh for each slice, so that the rows read earlier do not stay in memory."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self.shape = self._map().shape
+
+    def __getitem__(self, rows: slice) -> NDArray:
+        return self._map()[rows]
+
+    def _map(self) -> NDArray:
+        try:
+            return np.lib.format.open_memmap(self._path, mode="r")
+        except Exception as error:  # the header is Python source, and its parser raises many things
+            raise bad_file(self._path, f"is truncated or not a .npy file of numbers ({error})") from error

@@ -1,0 +1,83 @@
+"""PLINK 1: .bed, .bim and .fam. The calls are already two bits each, so they are never widened."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.genotypes.chunks import row_bytes
+from kinmul.genotypes.formats.panel import Panel, Slab, bad_file, parse_position, read_lines, slab_markers
+from kinmul.genotypes.labels import Marker
+from kinmul.genotypes.packing import LOW_BITS
+from kinmul.kernel import Packed
+
+MAGIC = b"\x6c\x1b\x01"
+
+
+def read(path: Path) -> Panel:
+    families, samples = read_fam(path.with_suffix(".fam"))
+    markers = read_bim(path.with_suffix(".bim"))
+    _check(path, len(samples), len(markers))
+    return Panel(samples, families, _slabs(path, len(samples), markers))
+
+
+def read_fam(path: Path) -> tuple[list[str], list[str]]:
+    """Family IDs and sample IDs."""
+    rows = [fields[:2] for _, fields in _six_columns(path)]
+    return [row[0] for row in rows], [row[1] for row in rows]
+
+
+def read_bim(path: Path) -> list[Marker]:
+    return [
+        Marker(name, chromosome, parse_position(position, path, line), first, second)
+        for line, (chromosome, name, _, position, first, second) in _six_columns(path)
+    ]
+
+
+def _six_columns(path: Path) -> Iterator[tuple[int, list[str]]]:
+    line = 0
+    for line, fields in read_lines(path):
+        if len(fields) != 6:
+            raise bad_file(path, f"line {line:,} has {len(fields)} columns where 6 belong")
+        yield line, fields
+    if not line:
+        raise bad_file(path, "is empty")
+
+
+def _check(path: Path, samples: int, markers: int) -> None:
+    with path.open("rb") as file:
+        if file.read(len(MAGIC)) != MAGIC:
+            raise bad_file(path, "is not a variant-major PLINK .bed file; write it again with --make-bed")
+    size, expected = path.stat().st_size, len(MAGIC) + markers * row_bytes(samples)
+    if size != expected:
+        raise bad_file(
+            path,
+            f"has {size:,} bytes, but {samples:,} samples and {markers:,} markers take {expected:,}; "
+            "one of its three files is truncated or belongs to another cohort",
+        )
+
+
+def _slabs(path: Path, samples: int, markers: list[Marker]) -> Iterator[Slab]:
+    width = row_bytes(samples)
+    step = slab_markers(width)
+    with path.open("rb") as file:
+        file.seek(len(MAGIC))
+        for start in range(0, len(markers), step):
+            some = markers[start : start + step]
+            calls = np.empty((len(some), width), np.uint8)
+            if file.readinto(calls.data) != calls.size:
+                raise bad_file(path, "was truncated while it was being read")
+            _recode(calls)
+            yield Slab(some, calls)
+
+
+def _recode(calls: Packed) -> None:
+    """PLINK's 0, 1, 2 and 3 stand for two copies of allele 1, a missing call, one copy and none."""
+    flat = calls.reshape(-1)
+    words = flat[: len(flat) // 8 * 8].view(np.uint64)
+    parts: list[NDArray] = np.array_split(words, 1 + len(words) // 32768)  # each stays in the cache
+    for part in [*parts, flat[8 * len(words) :]]:
+        low = int.from_bytes(bytes([LOW_BITS]) * part.itemsize)
+        part ^= (part >> 1) & low
+        part ^= low << 1

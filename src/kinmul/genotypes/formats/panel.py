@@ -1,0 +1,55 @@
+"""What every reader of a marker-by-marker file gives, and what they share."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from kinmul.errors import Refused
+from kinmul.genotypes.labels import Marker
+from kinmul.kernel import Packed
+
+SLAB_BYTES = 8 << 20
+
+
+@dataclass(frozen=True)
+class Slab:
+    """Some consecutive markers."""
+
+    markers: list[Marker]
+    calls: Packed  # one row a marker
+
+
+@dataclass(frozen=True)
+class Panel:
+    """One file, to be read once from its first marker to its last."""
+
+    samples: list[str]
+    families: list[str] | None
+    slabs: Iterator[Slab]
+
+
+def slab_markers(bytes_a_marker: int) -> int:
+    return 4 * min(4096, max(1, SLAB_BYTES // (4 * bytes_a_marker)))
+
+
+def bad_file(path: Path, why: str) -> Refused:
+    return Refused("bad-input", f"{path}: {why}")
+
+
+def read_lines(path: Path) -> Iterator[tuple[int, list[str]]]:
+    """The number and the fields of each line of a text file that is not blank."""
+    try:
+        with path.open(encoding="utf-8-sig") as file:
+            for number, line in enumerate(file, start=1):
+                if fields := line.split():
+                    yield number, fields
+    except OSError as error:
+        raise bad_file(path, f"cannot be read ({error.strerror})") from error
+    except UnicodeDecodeError as error:
+        raise bad_file(path, "is not UTF-8 text; it is damaged or of another format") from error
+
+
+def parse_position(text: str, path: Path, line: int) -> int:
+    if not (text.isascii() and text.isdigit() and len(text) < 19):
+        raise bad_file(path, f"line {line:,} has the position {text[:40]!r}, which is not a whole number")
+    return int(text)
