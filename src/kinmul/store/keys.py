@@ -13,3 +13,7 @@ def cohort_chunk(cohort_id: str, digest: str) -> str:
 
 def table_chunk(job_id: str, digest: str) -> str:
     return f"tables/{job_id}/{digest}"
+
+
+def is_staged(key: str) -> bool:
+    return key.startswith("staging/")

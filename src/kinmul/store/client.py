@@ -1,0 +1,153 @@
+"""The store as the service sees it: one bucket, however many independent nodes stand behind it.
+
+Keys outside staging/ are written once: the same key always means the same bytes. So there are no versions to
+reconcile, any copy is as good as any other, and writing one again does no harm.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from blake3 import blake3
+
+from kinmul.config import Config
+from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.store.gateway import Data, Gateway, Identity, Method, Missing
+from kinmul.store.hedging import Hedger, Outcome
+from kinmul.store.keys import is_staged
+from kinmul.store.placement import COPIES, ranking
+
+__all__ = ["Missing", "Store"]
+
+T = TypeVar("T")
+
+DEADLINE_S = 60
+STAGED_DEADLINE_S = 5
+STRAGGLER_S = 2
+
+
+class Store:
+    """Use it from one event loop. Every call ends within about `deadline_s`, at worst with `Unavailable`."""
+
+    def __init__(self, config: Config, *, deadline_s: float = DEADLINE_S) -> None:
+        self._gateways = _gateways(config, "service")
+        self._deleters = _gateways(config, "keeper")  # a full node takes no write of the service's
+        self._copies = min(COPIES, len(self._gateways))
+        self._deadline_s = deadline_s
+        self._puts = Hedger()
+        self._gets = Hedger()
+
+    async def put(self, key: str, data: Data) -> None:
+        """Returns once two nodes, or the only one, have it on disk. Raises `Refused` if the store is full."""
+        gateways = self._ranked(key)
+        outcome = await self._puts.gather(
+            gateways, lambda gateway: gateway.put(key, data), self._copies, self._deadline_s
+        )
+        if len(outcome.values) >= self._copies:
+            return
+        if len(gateways) - len(outcome.refusals) < self._copies:
+            raise Refused(
+                "no-room",
+                f"the store has no room for {len(data):,} more bytes ({', '.join(sorted(outcome.refusals))} "
+                "full); delete cohorts or tables, or ask the operator for more space",
+            )
+        raise Unavailable(
+            f"{len(outcome.values)} of {self._copies} copies of {key} were stored in "
+            f"{self._deadline_s:.0f} s ({outcome.silence(gateways)})"
+        )
+
+    async def get(self, key: str) -> bytes:
+        """Raises `Missing` only when every node says so, since one may have lost its disk."""
+        return await self._read(key, lambda gateway: gateway.get(key))
+
+    async def get_checked(self, key: str, digest: str) -> bytes:
+        """The first copy with this digest. Raises `Corrupt`, or its subclass `Missing`, if there is none."""
+
+        async def attempt(gateway: Gateway) -> bytes:
+            data = await gateway.get(key)
+            if blake3(data).hexdigest() != digest:
+                raise Corrupt(f"{gateway.name}'s copy of {key} fails its hash")
+            return data
+
+        return await self._read(key, attempt)
+
+    async def keys(self, prefix: str) -> list[str]:
+        """The whole keys under `prefix`, on the nodes that answer."""
+
+        async def listing(gateway: Gateway) -> list[str]:
+            return [key async for page in gateway.pages(prefix) for key in page]
+
+        return sorted(set().union(*await self._everywhere(self._gateways, listing)))
+
+    async def prefixes(self, parent: str) -> list[str]:
+        """The prefixes directly under `parent`: 'tables/' gives ['tables/ID/', ...]."""
+        found = await self._everywhere(self._gateways, lambda gateway: gateway.prefixes(parent))
+        return sorted(set().union(*found))
+
+    async def delete_prefix(self, prefix: str) -> None:
+        """A node that is away keeps its copies, and `prefixes` shows them again once it is back."""
+        if not prefix.strip("/"):
+            raise ValueError("an empty prefix would delete the whole store")
+
+        async def delete(gateway: Gateway) -> None:
+            async for page in gateway.pages(prefix):
+                await gateway.delete(page)
+
+        await self._everywhere(self._deleters, delete)
+
+    async def sign(self, method: Method, keys: Sequence[str], seconds: float) -> list[list[str]]:
+        """For each key a URL on every node, likeliest first. A reader goes on to the next on any failure."""
+        if method == "PUT" and not all(map(is_staged, keys)):
+            raise ValueError("only staging keys may be written through a signed URL")
+        urls = {name: await g.sign(method, list(keys), seconds) for name, g in self._gateways.items()}
+        return [[urls[name][at] for name in ranking(key, urls)] for at, key in enumerate(keys)]
+
+    def _ranked(self, key: str) -> list[Gateway]:
+        return [self._gateways[name] for name in ranking(key, self._gateways)]
+
+    async def _read(self, key: str, attempt: Callable[[Gateway], Awaitable[bytes]]) -> bytes:
+        gateways = self._ranked(key)
+        # A staged chunk has one copy and its uploader still has another: better sent again than waited for.
+        expendable = is_staged(key) and len(gateways) > 1
+        seconds = min(self._deadline_s, STAGED_DEADLINE_S) if expendable else self._deadline_s
+        outcome = await self._gets.gather(gateways, attempt, 1, seconds)
+        if outcome.values:
+            return next(iter(outcome.values.values()))
+        if len(outcome.refusals) == len(gateways) or (expendable and outcome.refusals):
+            raise _worst_refusal(key, outcome)
+        raise Unavailable(f"{key} could not be read in {seconds:.0f} s ({outcome.silence(gateways)})")
+
+    async def _everywhere(
+        self, gateways: dict[str, Gateway], attempt: Callable[[Gateway], Awaitable[T]]
+    ) -> list[T]:
+        """Asks all nodes, but waits only briefly for the last, whose objects all have a copy elsewhere."""
+        tasks = [asyncio.ensure_future(attempt(gateway)) for gateway in gateways.values()]
+        values: list[T] = []
+        failure = f"no reply in {self._deadline_s:.0f} s"
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._deadline_s) as timer:
+                    for task in asyncio.as_completed(tasks):
+                        try:
+                            values.append(await task)
+                        except (Unavailable, Missing) as error:
+                            failure = str(error)
+                        if len(values) > len(tasks) - self._copies:
+                            timer.reschedule(asyncio.get_running_loop().time() + STRAGGLER_S)
+        finally:
+            for task in tasks:
+                task.cancel()
+        if not values:
+            raise Unavailable(f"no store node answered ({failure})")
+        return values
+
+
+def _gateways(config: Config, identity: Identity) -> dict[str, Gateway]:
+    nodes = [None] if config.external.store_endpoint else config.nodes_of("store")
+    return {gateway.name: gateway for gateway in (Gateway(config, node, identity) for node in nodes)}
+
+
+def _worst_refusal(key: str, outcome: Outcome[bytes]) -> Corrupt:
+    damage = [str(refusal) for refusal in outcome.refusals.values() if not isinstance(refusal, Missing)]
+    return Corrupt("; ".join(damage)) if damage else Missing(f"the store does not hold {key}")

@@ -1,0 +1,115 @@
+"""One S3 endpoint: single attempts, each with a deadline, and their failures sorted into kinds."""
+
+import contextlib
+import os
+from collections.abc import AsyncIterator, Iterator
+from datetime import timedelta
+from functools import cached_property
+from typing import TYPE_CHECKING, Literal
+
+import obstore
+from obstore.exceptions import BaseError, PermissionDeniedError
+from obstore.store import S3Store
+
+from kinmul.config import Config, Node
+from kinmul.errors import Corrupt, Unavailable
+
+if TYPE_CHECKING:
+    from obstore.store import ClientConfig
+
+# obstore otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
+os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
+
+Method = Literal["GET", "PUT"]
+Data = bytes | bytearray | memoryview
+Identity = Literal["service", "keeper"]
+
+ATTEMPT_S = 60
+PAGE = 1000  # the most keys that S3 lists or deletes in one request
+
+
+class Missing(Corrupt):
+    """Nothing is stored under the key."""
+
+
+class Full(Exception):
+    """The endpoint takes no more objects."""
+
+
+def access_key(config: Config, identity: Identity) -> str:
+    """A store node admits the keeper at all times, but the service only to what it is fit for."""
+    return config.secrets.store_access_key + ("-keeper" if identity == "keeper" else "")
+
+
+class Gateway:
+    """Raises `Missing`, `Corrupt` or `Full` for an answer, and `Unavailable` for the lack of one."""
+
+    def __init__(self, config: Config, node: Node | None, identity: Identity = "service") -> None:
+        """Without a `node`, this is the operator's own S3."""
+        self.name = node.name if node else config.external.store_endpoint
+        scheme = "https" if config.tls else "http"
+        self.url = f"{scheme}://{node.host}:{node.port}" if node else self.name
+        self._config = config
+        self._access_key = access_key(config, identity if node else "service")
+
+    @cached_property
+    def _s3(self) -> S3Store:
+        options: ClientConfig = {
+            "allow_http": self.url.startswith("http:"),
+            "timeout": timedelta(seconds=ATTEMPT_S),
+            "pool_max_idle_per_host": "4",
+            "default_content_type": "application/octet-stream",
+        }
+        if self._config.tls:
+            options["root_certificate"] = self._config.tls.authority
+        return S3Store(
+            self._config.bucket,
+            endpoint=self.url,
+            region=self._config.external.store_region,
+            access_key_id=self._access_key,
+            secret_access_key=self._config.secrets.store_secret_key,
+            unsigned_payload=True,  # readers check BLAKE3, so SHA-256 at both ends would buy nothing
+            client_options=options,
+            retry_config={"max_retries": 0},
+        )
+
+    async def put(self, key: str, data: Data) -> None:
+        with self._sorting_failures(key):
+            try:
+                await obstore.put_async(self._s3, key, data, use_multipart=False)
+            except PermissionDeniedError as error:
+                if "<Code>AccessDenied<" in str(error):
+                    raise Full from error
+                raise
+
+    async def get(self, key: str) -> bytes:
+        with self._sorting_failures(key):
+            response = await obstore.get_async(self._s3, key)
+            return (await response.bytes_async()).to_bytes()
+
+    async def delete(self, keys: list[str]) -> None:
+        with self._sorting_failures(keys[0]):
+            await obstore.delete_async(self._s3, keys)
+
+    async def pages(self, prefix: str) -> AsyncIterator[list[str]]:
+        """The keys under `prefix`, in order."""
+        with self._sorting_failures(prefix):
+            async for page in obstore.list(self._s3, prefix, chunk_size=PAGE):
+                yield [entry["path"] for entry in page]
+
+    async def prefixes(self, parent: str) -> list[str]:
+        with self._sorting_failures(parent):
+            listing = await obstore.list_with_delimiter_async(self._s3, parent)
+        return [f"{prefix}/" for prefix in listing["common_prefixes"]]
+
+    async def sign(self, method: Method, keys: list[str], seconds: float) -> list[str]:
+        return list(await obstore.sign_async(self._s3, method, keys, timedelta(seconds=seconds)))
+
+    @contextlib.contextmanager
+    def _sorting_failures(self, key: str) -> Iterator[None]:
+        try:
+            yield
+        except FileNotFoundError as error:
+            raise Missing(f"{self.name} does not hold {key}") from error
+        except BaseError as error:
+            raise Unavailable(f"{self.name}: {str(error).splitlines()[0][:300]}") from error
