@@ -12,14 +12,13 @@ import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from kinmul import wire
-from kinmul.client.failover import Failover, TryAgain, address
+from kinmul.client.failover import LATE_S, Failover, Gateways, TryAgain, address
 from kinmul.errors import Refused
 
 T = TypeVar("T")
 Asked = TypeVar("Asked", bound=wire.Asked)
 
 PATIENCE_S = 75.0  # outlasts a failover of the ledger, or the restart of a lone coordinator
-LATE_S = 1.5  # beyond the time that a call's own work is expected to take
 SILENCE_S = 30.0  # a connection that carries nothing for so long is given up
 
 
@@ -37,7 +36,7 @@ def ask(model: type[Asked], **fields: object) -> Asked:
 
 
 def exchange(http: httpx.Client, method: str, url: str, **options: Any) -> httpx.Response:
-    """One request. Anything that may pass becomes `TryAgain`, whose cause is httpx's own error."""
+    """One request. Any trouble that may pass becomes `TryAgain`."""
     try:
         return http.request(method, url, **options)
     except httpx.RequestError as error:
@@ -61,6 +60,7 @@ class Service:
             timeout=SILENCE_S,
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=4),
         )
+        self.gateways = Gateways()
         self._urls = _coordinators(url)
         self._token, self._ca = token, ca
         self._failover = Failover("coordinator", grudge_s=math.inf)

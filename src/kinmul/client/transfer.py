@@ -13,9 +13,9 @@ from typing import TypeVar
 import httpx
 
 from kinmul import wire
-from kinmul.client.failover import Failover, TryAgain, address
+from kinmul.client.failover import Declined, Failover, TryAgain
 from kinmul.client.service import Service, exchange
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import Refused
 from kinmul.genotypes import chunks
 
 T = TypeVar("T")
@@ -25,130 +25,124 @@ Progress = Callable[[int, int], None]  # told how many of how many are done
 
 STREAMS = 8
 BATCH = 128  # chunks signed at once
-GRUDGE_S = 30.0  # a gateway that failed gets its share of requests again after this
-LEAST_LATE_S = 1.5
 
 # httpx logs every URL, and a signed one opens a chunk to whoever reads the log.
 logging.getLogger("httpx").addFilter(lambda record: "X-Amz-Signature" not in record.getMessage())
 
 
-class Unreadable(Exception):
-    """The gateways answer, but not with the chunk."""
+class DeclinedByAll(Exception):
+    """Every gateway answers, and none will serve the request."""
 
 
 class _Expired(Exception):
-    """A gateway turned down the URL's signature."""
+    """The URLs were signed too long ago."""
 
 
-def in_parallel(work: Callable[[T], R], items: Iterable[T]) -> Iterator[R]:
+def in_parallel(work: Callable[[T], R], items: Sequence[T], progress: Progress | None = None) -> Iterator[R]:
     """Results in order. Only a few are held at a time, so memory does not grow with the items."""
     pool = ThreadPoolExecutor(STREAMS, thread_name_prefix="kinmul-chunk")
-    pending: deque[Future[R]] = deque()
+    ahead = 3 * STREAMS
     try:
-        for item in items:
-            pending.append(pool.submit(work, item))
-            if len(pending) > 3 * STREAMS:
-                yield pending.popleft().result()
-        while pending:
-            yield pending.popleft().result()
+        pending: deque[Future[R]] = deque(pool.submit(work, item) for item in items[:ahead])
+        for done in range(len(items)):
+            result = pending.popleft().result()
+            pending.extend(pool.submit(work, item) for item in items[done + ahead : done + ahead + 1])
+            if progress:
+                progress(done + 1, len(items))
+            yield result
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
 
 
-class Transfer:
-    """Moves some chunks of one upload or table. `order` lists them, so that URLs are signed in batches."""
+def intact(data: bytes, digest: str) -> bool:
+    return chunks.digest(data) == digest
 
-    def __init__(self, service: Service, gateways: "Gateways", path: str, order: Sequence[int]) -> None:
-        self._service, self._gateways, self._path, self._order = service, gateways, path, order
+
+class Transfer:
+    """Moves chunks of one upload or table. Those in `order` have their URLs signed in batches, at `path`."""
+
+    def __init__(self, service: Service, path: str, order: Iterable[int]) -> None:
+        self._service, self._path = service, path
         self._signing = threading.Lock()
+        self._unsigned = dict.fromkeys(order)
         self._signed: dict[int, list[str]] = {}
-        self._places = {chunk: place for place, chunk in enumerate(order)}
 
     def put(self, chunk: int, data: bytes) -> None:
-        def attempt(url: str) -> None:
-            response = self._exchange("PUT", url, content=data)
-            if response.status_code == httpx.codes.INSUFFICIENT_STORAGE:
-                raise Refused("no-room", "the store is full; delete cohorts or tables that you no longer need")
+        def judge(response: httpx.Response) -> None:
+            if b"<Code>AccessDenied</Code>" in response.content:  # how a gateway with a full disk says so
+                raise Declined("takes no more")
             if not response.is_success:
                 raise TryAgain(f"HTTP {response.status_code}")
 
-        self._through_gateways(chunk, attempt)
+        try:
+            self._request("PUT", chunk, data, judge)
+        except DeclinedByAll:
+            raise Refused(
+                "no-room", "the store is full; delete cohorts or tables that are no longer needed"
+            ) from None
 
     def get(self, chunk: int, digest: str) -> bytes:
-        """Bytes that have this digest, or else `Unreadable`."""
-        faults: list[str] = []
+        """Bytes that have this digest, or else `DeclinedByAll`."""
 
-        def attempt(url: str) -> bytes:
+        def judge(response: httpx.Response) -> bytes:
+            if response.status_code in (httpx.codes.NOT_FOUND, httpx.codes.INTERNAL_SERVER_ERROR):
+                raise Declined(f"is missing (HTTP {response.status_code})")
+            if not response.is_success:
+                raise TryAgain(f"HTTP {response.status_code}")
+            if not intact(response.content, digest):
+                raise Declined("fails its hash")
+            return response.content
+
+        return self._request("GET", chunk, None, judge)
+
+    def _request(self, method: str, chunk: int, data: bytes | None, judge: Callable[[httpx.Response], T]) -> T:
+        try:
+            return self._race(method, self._urls(chunk), data, judge, may_have_expired=True)
+        except _Expired:
+            return self._race(method, self._urls(chunk), data, judge, may_have_expired=False)
+
+    def _race(
+        self,
+        method: str,
+        urls: list[str],
+        data: bytes | None,
+        judge: Callable[[httpx.Response], T],
+        *,
+        may_have_expired: bool,
+    ) -> T:
+        declined: set[str] = set()
+
+        def attempt(url: str) -> T:
             try:
-                response = self._exchange("GET", url)
-            except TryAgain as error:
-                # A store that notices rot after it has sent the headers can only hang up.
-                if not isinstance(error.__cause__, httpx.RemoteProtocolError):
-                    raise
-                fault = "is cut short"
-            else:
-                if response.is_success and intact(response.content, digest):
-                    return response.content
-                fault = "fails its hash" if response.is_success else f"is missing (HTTP {response.status_code})"
-            faults.append(address(url))
-            if faults.count(address(url)) > 2:  # by now the other gateways have had their turns
-                raise Unreadable(fault)
-            raise TryAgain(f"the chunk {fault}")
+                response = _exchange(self._service.http, method, url, data)
+                if response.is_client_error and b"expired" in response.content.lower():
+                    raise _Expired if may_have_expired else TryAgain("its clock is ahead of the coordinators'")
+                return judge(response)
+            except Declined as why:
+                declined.add(url)
+                if declined.issuperset(urls):
+                    raise DeclinedByAll(str(why)) from None
+                raise
 
-        return self._through_gateways(chunk, attempt)
-
-    def _exchange(self, method: str, url: str, content: bytes | None = None) -> httpx.Response:
-        response = exchange(self._service.http, method, url, content=content)
-        if response.status_code == httpx.codes.FORBIDDEN:
-            raise _Expired(address(url))
-        return response
-
-    def _through_gateways(self, chunk: int, attempt: Callable[[str], T]) -> T:
-        deadline, rest_s = time.monotonic() + self._service.patience_s, 0.05
-        while True:
-            try:
-                return self._gateways.first_answer(self._urls(chunk), attempt, self._service.patience_s)
-            except _Expired as gateway:
-                if time.monotonic() > deadline:
-                    raise Unavailable(
-                        f"the store at {gateway} turns down freshly signed URLs; "
-                        "its keys or its clock differ from the coordinators'"
-                    ) from None
-                time.sleep(rest_s)
-                rest_s = min(2 * rest_s, 2)
+        return self._service.gateways.first_answer(urls, attempt, self._service.patience_s)
 
     def _urls(self, chunk: int) -> list[str]:
-        """Each is handed out once, so whoever comes back for it gets a fresh signature."""
+        """They are handed out once, so whoever comes back gets a fresh signature."""
         with self._signing:
             if chunk not in self._signed:
-                place = self._places.pop(chunk, len(self._order))
-                following = (c for c in islice(self._order, place, place + BATCH) if c in self._places)
-                batch = [chunk, *following]
+                batch = list(dict.fromkeys([chunk, *islice(self._unsigned, BATCH)]))
                 signed = self._service.call(wire.Urls, "POST", self._path, wire.Chunks(chunks=batch))
                 self._signed.update(zip(batch, signed.urls, strict=True))
                 for each in batch:
-                    self._places.pop(each, None)
+                    self._unsigned.pop(each, None)
             return self._signed.pop(chunk)
 
 
-class Gateways:
-    """What a client has learnt of the store: which gateways fail, and how long a chunk takes on this link."""
-
-    def __init__(self) -> None:
-        self._failover = Failover("gateway of the store", GRUDGE_S)
-        self._recent_s: deque[float] = deque([1.0], maxlen=16)
-
-    def first_answer(self, urls: list[str], attempt: Callable[[str], T], patience_s: float) -> T:
-        # Late is relative: on a slow link a fixed limit would send every chunk twice, and slow it further.
-        recent_s = sorted(self._recent_s.copy())
-        late_s = max(LEAST_LATE_S, 4 * recent_s[len(recent_s) // 2])
-        # Even a lone gateway is worth asking twice, since it may turn to another copy.
-        urls = urls * math.ceil(2 / len(urls))
-        began = time.monotonic()
-        answer = self._failover.first_answer(urls, attempt, late_s=late_s, patience_s=patience_s + 4 * late_s)
-        self._recent_s.append(time.monotonic() - began)
-        return answer
-
-
-def intact(data: bytes, digest: str) -> bool:
-    return chunks.digest(data) == digest
+def _exchange(http: httpx.Client, method: str, url: str, data: bytes | None) -> httpx.Response:
+    try:
+        return exchange(http, method, url, content=data)
+    except TryAgain as error:
+        # A gateway that notices rot after it has sent the headers can only hang up.
+        if method == "GET" and "without sending complete message body" in str(error):
+            raise Declined("is cut short") from None
+        raise

@@ -1,0 +1,131 @@
+"""Sending a cohort: packed, hashed and sent a few chunks at a time, and carried on after an interruption."""
+
+import fcntl
+import os
+import time
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from kinmul import wire
+from kinmul.client.service import Service, ask
+from kinmul.client.transfer import Progress, Transfer, in_parallel
+from kinmul.errors import Refused, Unavailable
+from kinmul.genotypes import chunks
+from kinmul.genotypes.sources import Source
+
+WORTH_RESUMING = 8  # chunks
+CONFIRMED_BYTES_S = 50e6  # a cautious guess, which only decides when another coordinator is asked as well
+LOOK_AGAIN_S = 10.0
+
+
+def upload(
+    service: Service, source: Source, *, name: str | None, shared: bool, progress: Progress | None
+) -> wire.CohortInfo:
+    # Made first, so that a bad name is refused before any chunk is sent.
+    completion = ask(wire.Completion, digests=[], labels=_labels(source), name=name, shared=shared)
+    with _key(source) as key:
+        return _Upload(service, source, key).run(completion, progress)
+
+
+class _Upload:
+    def __init__(self, service: Service, source: Source, key: str) -> None:
+        self._service, self._source = service, source
+        self._request = wire.NewUpload(key=key, samples=source.samples, markers=source.markers)
+        self._spans = list(source.spans())
+        self._digests = [""] * len(self._spans)
+
+    def run(self, completion: wire.Completion, progress: Progress | None) -> wire.CohortInfo:
+        upload = self._look()
+        if upload.cohort:  # the earlier run got further than it knew, and its cohort is not this call's
+            self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
+            upload = self._look()
+        self._send(upload, range(upload.chunks), set(upload.staged), progress)
+        return self._complete(upload, completion, inherited=set(upload.staged))
+
+    def _look(self) -> wire.Upload:
+        return self._service.call(wire.Upload, "POST", "/uploads", self._request)
+
+    def _send(
+        self, upload: wire.Upload, numbers: Sequence[int], staged: set[int], progress: Progress | None = None
+    ) -> None:
+        """Chunks that are staged already are still hashed: the service compares them with this source's."""
+        transfer = Transfer(self._service, f"/uploads/{upload.id}/urls", (n for n in numbers if n not in staged))
+
+        def send(number: int) -> str:
+            data = self._source.packed(*self._spans[number]).tobytes()
+            if number not in staged:
+                transfer.put(number, data)
+            return chunks.digest(data)
+
+        for number, digest in zip(numbers, in_parallel(send, numbers, progress), strict=True):
+            self._digests[number] = digest
+
+    def _complete(self, upload: wire.Upload, completion: wire.Completion, inherited: set[int]) -> wire.CohortInfo:
+        """Staged chunks have one copy, so those that were lost with a node of the store are sent again."""
+        work_s = 2 + self._source.samples * chunks.row_bytes(self._source.markers) / CONFIRMED_BYTES_S
+        deadline = time.monotonic() + self._service.patience_s + 4 * work_s
+        while True:
+            try:
+                return self._service.call(
+                    wire.CohortInfo,
+                    "POST",
+                    f"/uploads/{upload.id}/complete",
+                    completion.model_copy(update={"digests": self._digests}),
+                    work_s=work_s,
+                    patience_s=LOOK_AGAIN_S + 4 * work_s,
+                )
+            except (Refused, Unavailable) as error:
+                refused = isinstance(error, Refused)
+                if time.monotonic() > deadline or (isinstance(error, Refused) and error.reason != "bad-input"):
+                    raise
+                if cohort := (upload := self._look()).cohort:
+                    return cohort
+                again = set(range(upload.chunks)).difference(upload.staged)
+                if refused:  # what an earlier run left may have come from another version of the file
+                    again, inherited = again | inherited, set()
+                    if not again:
+                        raise
+                self._send(upload, sorted(again), set())
+
+
+def _labels(source: Source) -> wire.Labels:
+    labels, markers = source.labels, wire.Markers()
+    if labels.markers:
+        columns = map(list, zip(*labels.markers, strict=True))
+        fields = ("names", "chromosomes", "positions", "counted", "other")
+        markers = ask(wire.Markers, **dict(zip(fields, columns, strict=True)))
+    return ask(
+        wire.Labels,
+        samples=labels.samples,
+        families=labels.families,
+        markers=markers,
+        alignment=source.report or None,
+        sources=list(source.files),
+    )
+
+
+@contextmanager
+def _key(source: Source) -> Iterator[str]:
+    """The upload's key. It is kept in a file until the upload ends, for the next try with the same source."""
+    key = uuid.uuid4().hex
+    if chunks.chunk_count(source.samples, source.markers) < WORTH_RESUMING:
+        yield key
+        return
+    likeness = chunks.digest(f"{source.samples} {source.markers} ".encode() + source.packed(0, 64).tobytes())
+    path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", likeness).expanduser()
+    with ExitStack() as stack:
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
+            note = stack.enter_context(path.open("a"))
+            fcntl.flock(note, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            key = path.read_text()[: len(key)] or key
+            note.write(key)
+            note.flush()
+            noted = True
+        except OSError:  # no writable home, or the same source is being uploaded this moment
+            noted = False
+        yield key
+        if noted:
+            path.unlink(missing_ok=True)
