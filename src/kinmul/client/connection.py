@@ -51,7 +51,9 @@ class Client:
         `reading` takes the options of `open_source`: `missing="pairwise"`, `keep`, `extract` and so on.
         """
         source = open_source(source, **reading)
-        return Cohort(self._service, upload(self._service, source, name=name, shared=shared, progress=progress))
+        return Cohort(
+            self._service, upload(self._service, source, name=name, shared=shared, progress=progress)
+        )
 
     def submit(
         self,
@@ -83,7 +85,7 @@ class Client:
         missing: Missing = "refuse",
         **options: Any,
     ) -> Job:
-        """KING-robust kinship within A, or between A and B. The job's result is the `Pairs` of at least `min`."""
+        """KING-robust kinship within A, or between A and B. Its result is the `Pairs` of at least `min`."""
         return self.submit(a, b, reducer="kinship", minimum=min, missing=missing, **options)
 
     def dry_run(self, a: Named, b: Named | None = None, **options: Any) -> wire.DryRun:

@@ -52,7 +52,9 @@ class Job:
         """Deletes its table too."""
         self._service.delete(f"/jobs/{self.id}")
 
-    def wait(self, timeout: float | None = None, *, watch: Callable[[wire.JobInfo], None] | None = None) -> None:
+    def wait(
+        self, timeout: float | None = None, *, watch: Callable[[wire.JobInfo], None] | None = None
+    ) -> None:
         """Returns once the table is checked and stored. `watch` hears of the job a few times a second."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while True:

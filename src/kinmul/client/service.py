@@ -31,7 +31,9 @@ def ask(model: type[Asked], **fields: object) -> Asked:
     try:
         return model(**fields)
     except ValidationError as error:
-        faults = (f"{'.'.join(map(str, e['loc']))}={e['input']!r:.60}: {e['msg']}" for e in error.errors()[:5])
+        faults = (
+            f"{'.'.join(map(str, e['loc']))}={e['input']!r:.60}: {e['msg']}" for e in error.errors()[:5]
+        )
         raise Refused("bad-input", "; ".join(faults)) from None
 
 

@@ -74,10 +74,14 @@ class Table(Stored):
             row, column = column, row
         return row * self.manifest.grid[1] + column, mirrored != self.manifest.transposed
 
-    def each_block(self, use: Callable[[int, int, Entries], R], progress: Progress | None = None) -> Iterator[R]:
+    def each_block(
+        self, use: Callable[[int, int, Entries], R], progress: Progress | None = None
+    ) -> Iterator[R]:
         """`use(top, left, entries)` of blocks that tile the table, called on several threads."""
         height, width = self.chunk_shape
-        return self._visit(self.bands, lambda at, entries: use(at[0] * height, at[1] * width, entries), progress)
+        return self._visit(
+            self.bands, lambda at, entries: use(at[0] * height, at[1] * width, entries), progress
+        )
 
     def above(self, threshold: float, progress: Progress | None = None) -> NDArray:
         """(row, column, value) records of the entries greater than `threshold`, ordered by row and column."""

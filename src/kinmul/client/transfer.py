@@ -1,9 +1,7 @@
 """Chunks to and from the store, by signed URLs and through whichever gateway answers."""
 
 import logging
-import math
 import threading
-import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,7 +11,7 @@ from typing import TypeVar
 import httpx
 
 from kinmul import wire
-from kinmul.client.failover import Declined, Failover, TryAgain
+from kinmul.client.failover import Declined, TryAgain
 from kinmul.client.service import Service, exchange
 from kinmul.errors import Refused
 from kinmul.genotypes import chunks
@@ -95,7 +93,9 @@ class Transfer:
 
         return self._request("GET", chunk, None, judge)
 
-    def _request(self, method: str, chunk: int, data: bytes | None, judge: Callable[[httpx.Response], T]) -> T:
+    def _request(
+        self, method: str, chunk: int, data: bytes | None, judge: Callable[[httpx.Response], T]
+    ) -> T:
         try:
             return self._race(method, self._urls(chunk), data, judge, may_have_expired=True)
         except _Expired:
@@ -116,7 +116,9 @@ class Transfer:
             try:
                 response = _exchange(self._service.http, method, url, data)
                 if response.is_client_error and b"expired" in response.content.lower():
-                    raise _Expired if may_have_expired else TryAgain("its clock is ahead of the coordinators'")
+                    raise (
+                        _Expired if may_have_expired else TryAgain("its clock is ahead of the coordinators'")
+                    )
                 return judge(response)
             except Declined as why:
                 declined.add(url)

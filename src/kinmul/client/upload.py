@@ -51,7 +51,9 @@ class _Upload:
         self, upload: wire.Upload, numbers: Sequence[int], staged: set[int], progress: Progress | None = None
     ) -> None:
         """Chunks that are staged already are still hashed: the service compares them with this source's."""
-        transfer = Transfer(self._service, f"/uploads/{upload.id}/urls", (n for n in numbers if n not in staged))
+        transfer = Transfer(
+            self._service, f"/uploads/{upload.id}/urls", (n for n in numbers if n not in staged)
+        )
 
         def send(number: int) -> str:
             data = self._source.packed(*self._spans[number]).tobytes()
@@ -62,7 +64,9 @@ class _Upload:
         for number, digest in zip(numbers, in_parallel(send, numbers, progress), strict=True):
             self._digests[number] = digest
 
-    def _complete(self, upload: wire.Upload, completion: wire.Completion, inherited: set[int]) -> wire.CohortInfo:
+    def _complete(
+        self, upload: wire.Upload, completion: wire.Completion, inherited: set[int]
+    ) -> wire.CohortInfo:
         """Staged chunks have one copy, so those that were lost with a node of the store are sent again."""
         work_s = 2 + self._source.samples * chunks.row_bytes(self._source.markers) / CONFIRMED_BYTES_S
         deadline = time.monotonic() + self._service.patience_s + 4 * work_s
@@ -78,7 +82,9 @@ class _Upload:
                 )
             except (Refused, Unavailable) as error:
                 refused = isinstance(error, Refused)
-                if time.monotonic() > deadline or (isinstance(error, Refused) and error.reason != "bad-input"):
+                if time.monotonic() > deadline or (
+                    isinstance(error, Refused) and error.reason != "bad-input"
+                ):
                     raise
                 if cohort := (upload := self._look()).cohort:
                     return cohort
@@ -120,9 +126,8 @@ def _key(source: Source) -> Iterator[str]:
             path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
             note = stack.enter_context(path.open("a"))
             fcntl.flock(note, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            key = path.read_text()[: len(key)] or key
-            note.write(key)
-            note.flush()
+            key = path.read_text() or key
+            path.write_text(key)
             noted = True
         except OSError:  # no writable home, or the same source is being uploaded this moment
             noted = False
