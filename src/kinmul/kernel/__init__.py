@@ -1,7 +1,8 @@
 """Exact products of packed genotypes. Each call uses one core and lets other threads run."""
 
 from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, Stopped, residue_type
-from kinmul.kernel.portable import combine, count_codes, product, sketch
+from kinmul.kernel.portable import combine, count_codes, name, product, sketch
+from kinmul.kernel.trial import WrongAnswer, prove, rate
 
 __all__ = [
     "Lens",
@@ -10,9 +11,13 @@ __all__ = [
     "Share",
     "Stop",
     "Stopped",
+    "WrongAnswer",
     "combine",
     "count_codes",
+    "name",
     "product",
+    "prove",
+    "rate",
     "residue_type",
     "sketch",
 ]

@@ -11,6 +11,10 @@ SLAB = 2048  # markers at a time
 _CODES = (np.arange(256)[:, None] >> np.array([0, 2, 4, 6])) & 3  # the four codes in each byte
 
 
+def name() -> str:
+    return "numpy"
+
+
 def product(left: Share, right: Share, markers: int, prime: int, stop: Stop | None = None) -> NDArray:
     """left · rightᵀ modulo `prime`, as (left.height, right.height) residues."""
     # A slab's sums stay within SLAB · largest, which must be a whole number that the float type holds.
@@ -76,7 +80,7 @@ def _reach(share: Share, prime: int) -> int:
 
 def _encode(share: Share, span: slice, prime: int) -> NDArray[np.int32]:
     """One slab of a share, with residues centred on zero."""
-    if not share.raw and len(share.blocks) * prime >= 1 << 31:
+    if not share.raw and len(share.blocks) * (prime - 1) + prime // 2 >= 1 << 31:
         raise ValueError(f"{len(share.blocks)} blocks modulo {prime} would overflow")
     out = np.zeros((share.height, span.stop - span.start, 4), np.int32)
     for block, weight in zip(share.blocks, share.weights, strict=True):
@@ -89,4 +93,4 @@ def _encode(share: Share, span: slice, prime: int) -> NDArray[np.int32]:
             top += height([part])
     if not share.raw:
         out -= (out + prime // 2) // prime * prime
-    return out.reshape(share.height, -1)
+    return out.reshape(share.height, 4 * out.shape[1])
