@@ -13,6 +13,17 @@ from kinmul.errors import KinmulError, Refused
 
 # Each is a function or a `typer.Typer` in this folder, under the heading that --help shows it with.
 COMMANDS = {
+    "multiply": ("tables:multiply", "From files to results"),
+    "upload": ("cohorts:upload", "Step by step"),
+    "submit": ("jobs:submit", "Step by step"),
+    "status": ("jobs:status", "Step by step"),
+    "fetch": ("tables:fetch", "Step by step"),
+    "jobs": ("jobs:jobs", "Step by step"),
+    "cancel": ("jobs:cancel", "Step by step"),
+    "delete": ("jobs:delete", "Step by step"),
+    "cohorts": ("cohorts:cohorts", "Step by step"),
+    "workers": ("admin:workers", "Running the service"),
+    "user": ("admin:user", "Running the service"),
     "up": ("nodes:up", "Running the service"),
     "init": ("nodes:init", "Running the service"),
     "node": ("nodes:node", "Running the service"),

@@ -6,7 +6,7 @@ import random
 import ssl
 from collections.abc import Mapping
 from functools import cache
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
@@ -98,7 +98,7 @@ class Service:
             response = exchange(self.http, method, f"{url}/v1{path}", **options)
             if not response.is_success:
                 raise _error(response, RefusedOnRepeat if len(tries) > 1 else Refused)
-            return _reader(answer).validate_json(response.content or b"null")
+            return _reader(cast(Any, answer)).validate_json(response.content or b"null")
 
         patience_s = min(patience_s, self.patience_s + 4 * work_s)
         return self._failover.first_answer(self._urls, attempt, late_s=LATE_S + work_s, patience_s=patience_s)

@@ -74,6 +74,13 @@ class Table(Stored):
             row, column = column, row
         return row * self.manifest.grid[1] + column, mirrored != self.manifest.transposed
 
+    def places(self, wanted: Iterable[Bands]) -> dict[int, list[Bands]]:
+        """By stored chunk, so that one which is wanted on both sides of the diagonal is fetched once."""
+        places = defaultdict(list)
+        for bands in wanted:
+            places[self.locate(bands)[0]].append(bands)
+        return places
+
     def each_block(
         self, use: Callable[[int, int, Entries], R], progress: Progress | None = None
     ) -> Iterator[R]:
@@ -126,10 +133,7 @@ class Table(Stored):
         *,
         keep: bool = False,
     ) -> Iterator[R]:
-        """A chunk of a symmetric table is fetched once, also when it is wanted on both sides."""
-        places = defaultdict(list)
-        for bands in wanted:
-            places[self.locate(bands)[0]].append(bands)
+        places = self.places(wanted)
 
         def serve(number: int, entries: Entries) -> list[R]:
             return [use(bands, self._orient(bands, entries)) for bands in places[number]]

@@ -1,0 +1,62 @@
+"""Commands that end in a table on the researcher's disk."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from kinmul.cli import options
+from kinmul.cli.cohorts import cohorts_of
+from kinmul.cli.display import bar, confirm, follow
+from kinmul.cli.jobs import show_dry_run
+from kinmul.client import export, facts
+from kinmul.client.connection import connect
+from kinmul.client.job import Job
+from kinmul.errors import Refused
+
+_OUT = typer.Option("--out", "-o", help="table.zarr, or table.npy with its labels in table.npy.json.")
+
+
+def multiply(
+    a: options.First,
+    b: options.Second = None,
+    out: Annotated[Path | None, _OUT] = None,
+    reuse: options.Reuse = True,
+    dry_run: options.DryRun = False,
+    missing: options.Missing = "refuse",
+    p: options.P = None,
+    q: options.Q = None,
+    workers: options.Workers = None,
+    scheme: options.Scheme = "polynomial",
+    json: options.Json = False,
+) -> None:
+    """Upload, submit, wait and fetch: the exact table A·Bᵀ, or A·Aᵀ."""
+    if out:
+        export.check_destination(out)
+    elif not dry_run:
+        raise typer.BadParameter("say where the table goes", param_hint="--out")
+    client = connect()
+    cohorts = cohorts_of(client, a, b, missing=missing)
+    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse, "missing": missing}
+    if out and not dry_run:
+        _download(client.submit(*cohorts, **choices), out, json)
+    else:
+        show_dry_run(client.dry_run(*cohorts, **choices), json)
+
+
+def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json = False) -> None:
+    """Wait for a job, and download its result."""
+    job = connect().job(job_id)
+    if job.info.reducer != "table":
+        raise Refused("bad-input", f"job {job.id} gives pairs, not a table")
+    export.check_destination(out)
+    _download(job, out, json)
+
+
+def _download(job: Job, out: Path, json: bool) -> None:
+    follow(job)
+    table = job.result()
+    with bar(f"fetch {out.name}") as progress:
+        export.save(table, out, progress)
+    answer = {**job.info.model_dump(), "out": out}
+    confirm(f"Wrote {out}: {facts.extent(table.shape)}, exact and checked.", answer, json)

@@ -1,0 +1,128 @@
+"""Tables as files that need no service: .npy with a sidecar, or a plain Zarr v3 array."""
+
+import json
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from kinmul.client.table import Entries, Table
+from kinmul.client.transfer import Progress, in_parallel
+from kinmul.errors import Refused
+from kinmul.genotypes.tables import compress_chunk, expand_chunk
+
+ZARR_METADATA = "zarr.json"
+
+
+def save(table: Table, path: str | os.PathLike, progress: Progress | None = None) -> None:
+    """Writes a chunk at a time. Nothing bears the name `path` until all of it is on the disk."""
+    path = Path(path)
+    check_destination(path)
+    (_save_npy if path.suffix == ".npy" else _save_zarr)(table, path, progress)
+
+
+def check_destination(path: Path) -> None:
+    """Cheap, so that a bad name is refused before the job and not after it."""
+    if path.suffix not in (".npy", ".zarr"):
+        raise Refused("bad-input", f"{path}: a table is saved as .npy or as .zarr")
+    if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
+        raise Refused("bad-input", f"{path}: {path.parent} is no folder that you can write to")
+    if path.exists() and not (path if path.suffix == ".npy" else path / ZARR_METADATA).is_file():
+        raise Refused("bad-input", f"{path} exists and is no table, so it is not replaced; name another")
+
+
+def sidecar(path: Path) -> Path:
+    """Where the sample IDs and the provenance of an .npy table lie."""
+    return path.with_name(f"{path.name}.json")
+
+
+@contextmanager
+def whole(path: Path) -> Iterator[Path]:
+    """A path to write a file or folder to. It is synced and takes `path`'s place if the block ends well."""
+    with tempfile.TemporaryDirectory(prefix=f"{path.name}.partial-", dir=path.parent) as folder:
+        draft = Path(folder, "draft")
+        yield draft
+        list(in_parallel(_sync, [*draft.rglob("*"), draft]))
+        if draft.is_dir() and path.is_dir():
+            path.rename(Path(folder, "replaced"))
+        draft.replace(path)
+        _sync(path.parent)
+
+
+def attributes(table: Table) -> dict[str, Any]:
+    fields = {"row_samples", "row_families", "column_samples", "column_families", "provenance"}
+    return table.manifest.model_dump(mode="json", include=fields)
+
+
+def zarr_metadata(table: Table) -> dict[str, Any]:
+    blosc = {"cname": "lz4", "clevel": 5, "shuffle": "bitshuffle", "typesize": 4, "blocksize": 0}
+    return {
+        "zarr_format": 3,
+        "node_type": "array",
+        "shape": table.shape,
+        "data_type": "int32",
+        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": table.chunk_shape}},
+        "chunk_key_encoding": {"name": "default", "configuration": {"separator": "/"}},
+        # Zarr reads an absent chunk as this value. No product of genotypes is negative, so a loss shows.
+        "fill_value": -1,
+        "codecs": [
+            {"name": "bytes", "configuration": {"endian": "little"}},
+            {"name": "blosc", "configuration": blosc},
+        ],
+        "dimension_names": ["row", "column"],
+        "attributes": attributes(table),
+    }
+
+
+def zarr_chunk(table: Table, stored: bytes, transposed: bool) -> bytes:
+    return compress_chunk(expand_chunk(stored, table.manifest.chunk_shape).T) if transposed else stored
+
+
+def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
+    with whole(path) as draft, whole(sidecar(path)) as notes:
+        needed, free = table.shape[0] * table.shape[1] * table.dtype.itemsize, shutil.disk_usage(path.parent).free
+        if needed > free:
+            raise Refused(
+                "no-room", f"{path} needs {needed:,} bytes and its disk has {free:,}; .zarr takes about a third"
+            )
+        start = np.lib.format.open_memmap(draft, "w+", "<i4", table.shape).offset
+        if hasattr(os, "posix_fallocate"):  # or else a disk that fills up would kill the process by SIGBUS
+            with draft.open("r+b") as file:
+                os.posix_fallocate(file.fileno(), start, needed)
+
+        def write(top: int, left: int, entries: Entries) -> None:
+            # A map for each block, so that the pages written do not add up in this process.
+            height, width = entries.shape
+            band = np.memmap(draft, "<i4", "r+", start + 4 * top * table.shape[1], (height, table.shape[1]))
+            band[:, left : left + width] = entries
+
+        list(table.each_block(write, progress))
+        notes.write_text(json.dumps(attributes(table), indent=1))
+
+
+def _save_zarr(table: Table, path: Path, progress: Progress | None) -> None:
+    places = table.places(table.bands)
+    with whole(path) as draft:
+
+        def write(number: int, stored: bytes) -> None:
+            for bands in places[number]:
+                file = draft / "c" / str(bands[0]) / str(bands[1])
+                file.parent.mkdir(exist_ok=True)
+                file.write_bytes(zarr_chunk(table, stored, table.locate(bands)[1]))
+
+        (draft / "c").mkdir(parents=True)
+        list(table.each_chunk(list(places), write, progress))
+        (draft / ZARR_METADATA).write_text(json.dumps(zarr_metadata(table), indent=1))
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
