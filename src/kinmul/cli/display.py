@@ -50,7 +50,9 @@ def bar(doing: str) -> Iterator[Progress]:
     """A bar that counts chunks."""
     with _bars() as bars:
         task = bars.add_task(doing, total=None, note="")
-        yield lambda done, total: bars.update(task, completed=done, total=total, note=f"{done}/{total} chunks")
+        yield lambda done, total: bars.update(
+            task, completed=done, total=total, note=f"{done}/{total} chunks"
+        )
 
 
 def follow(job: Job) -> None:

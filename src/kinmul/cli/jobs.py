@@ -74,7 +74,9 @@ def jobs(
     if json:
         print_json(found)
     else:
-        print_rows([("JOB", "USER", "STATE", "KIND", "SAMPLES", "STRIPES", "ACCEPTED", "NOTE"), *map(_row, found)])
+        print_rows(
+            [("JOB", "USER", "STATE", "KIND", "SAMPLES", "STRIPES", "ACCEPTED", "NOTE"), *map(_row, found)]
+        )
 
 
 def _row(job: wire.JobInfo) -> tuple:

@@ -20,7 +20,9 @@ Keep = Annotated[Path | None, Option(help="A file of the sample IDs to use.", ri
 Extract = Annotated[Path | None, Option(help="A file of the marker names to use.", rich_help_panel=_READING)]
 Align = Annotated[
     bool,
-    Option("--align", help="Match markers by position and alleles, and correct them.", rich_help_panel=_READING),
+    Option(
+        "--align", help="Match markers by position and alleles, and correct them.", rich_help_panel=_READING
+    ),
 ]
 Missing = Annotated[
     Literal["refuse", "pairwise"],

@@ -85,10 +85,14 @@ def zarr_chunk(table: Table, stored: bytes, transposed: bool) -> bytes:
 
 def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
     with whole(path) as draft, whole(sidecar(path)) as notes:
-        needed, free = table.shape[0] * table.shape[1] * table.dtype.itemsize, shutil.disk_usage(path.parent).free
+        needed, free = (
+            table.shape[0] * table.shape[1] * table.dtype.itemsize,
+            shutil.disk_usage(path.parent).free,
+        )
         if needed > free:
             raise Refused(
-                "no-room", f"{path} needs {needed:,} bytes and its disk has {free:,}; .zarr takes about a third"
+                "no-room",
+                f"{path} needs {needed:,} bytes and its disk has {free:,}; .zarr takes about a third",
             )
         start = np.lib.format.open_memmap(draft, "w+", "<i4", table.shape).offset
         if hasattr(os, "posix_fallocate"):  # or else a disk that fills up would kill the process by SIGBUS
