@@ -1,0 +1,1 @@
+"""Measurements of kinmul and its rivals. Each runs as `python -m benchmarks.NAME`; see README.md."""

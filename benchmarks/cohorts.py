@@ -1,0 +1,112 @@
+"""Cohorts of any size that cost nothing to keep, and whose products can be checked entry by entry.
+
+A population has 1,024 founders, drawn marker by marker. A sample takes each of its three chromosomes from
+a random founder, so there are 10⁹ different samples, and making one is a copy. An entry of A·Bᵀ is then a
+sum of three entries of the founders' own small tables. Nothing here uses kinmul's code.
+"""
+
+import itertools
+from dataclasses import dataclass
+from functools import cache, cached_property
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+Values = Literal["alleles", "uniform"]
+
+FOUNDERS = 1024
+CHROMOSOMES = 3
+_FLOAT32_EXACT = 1 << 24
+_CACHED_ENTRIES = 1 << 17
+
+
+@dataclass(frozen=True)
+class Population:
+    """`alleles` has minor allele frequencies log-uniform from 0.01 to 0.5; `uniform` has 0, 1 and 2 alike."""
+
+    markers: int
+    values: Values = "alleles"
+
+    def __post_init__(self) -> None:
+        if not CHROMOSOMES <= self.markers < _FLOAT32_EXACT // 4:
+            raise ValueError(f"{self.markers} markers: use {CHROMOSOMES} to {_FLOAT32_EXACT // 4 - 1}")
+
+    @property
+    def chromosomes(self) -> list[slice]:
+        return split(self.markers, CHROMOSOMES)
+
+
+@dataclass(frozen=True)
+class Cohort:
+    """Samples by markers, made on demand. The same fields give the same genotypes in any process."""
+
+    population: Population
+    samples: int
+    seed: tuple[int, ...]
+
+    dtype = np.dtype(np.int8)
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.samples, self.population.markers
+
+    @cached_property
+    def ancestry(self) -> NDArray[np.intp]:
+        """Chromosomes by samples: the founder that each comes from."""
+        return np.random.default_rng(self.seed).integers(FOUNDERS, size=(CHROMOSOMES, self.samples))
+
+    def __getitem__(self, index: slice | tuple[slice, slice]) -> NDArray[np.int8]:
+        rows, columns = index if isinstance(index, tuple) else (index, slice(None))
+        first, last, _ = columns.indices(self.population.markers)
+        ancestry, genotypes = self.ancestry[:, rows], founders(self.population)
+        block = np.empty((ancestry.shape[1], last - first), np.int8)
+        for parents, chromosome in zip(ancestry, self.population.chromosomes, strict=True):
+            low, high = max(first, chromosome.start), min(last, chromosome.stop)
+            if low < high:
+                block[:, low - first : high - first] = genotypes[parents, low:high]
+        return block
+
+    def __reduce__(self) -> tuple[type, tuple]:
+        return Cohort, (self.population, self.samples, self.seed)  # without the cached ancestry
+
+
+def split(length: int, parts: int) -> list[slice]:
+    """Consecutive slices of nearly equal length."""
+    return [slice(*ends) for ends in itertools.pairwise(length * i // parts for i in range(parts + 1))]
+
+
+@cache
+def founders(population: Population) -> NDArray[np.int8]:
+    random = np.random.default_rng(population.markers)
+    if population.values == "uniform":
+        return random.integers(3, size=(FOUNDERS, population.markers), dtype=np.int8)
+    frequency = np.exp(random.uniform(np.log(0.01), np.log(0.5), population.markers))
+    threshold = np.rint(frequency * 65536).astype(np.uint16)
+    genotypes = np.empty((FOUNDERS, population.markers), np.int8)
+    for row in genotypes:
+        alleles = random.integers(65536, size=(2, population.markers), dtype=np.uint16) < threshold
+        np.add(*alleles.view(np.int8), out=row)
+    return genotypes
+
+
+@cache
+def founder_tables(population: Population) -> list[NDArray[np.int32]]:
+    """For each chromosome, founders by founders. Every partial sum is below 2²⁴, so float32 is exact."""
+    parts = (founders(population)[:, part].astype(np.float32) for part in population.chromosomes)
+    return [(part @ part.T).astype(np.int32) for part in parts]
+
+
+def wrong_entries(block: NDArray, a: Cohort, b: Cohort, rows: slice, columns: slice) -> int:
+    """How many entries of `block` differ from (A·Bᵀ)[rows, columns]. All do if its shape is wrong."""
+    left, right = a.ancestry[:, rows], b.ancestry[:, columns]
+    height, width = left.shape[1], right.shape[1]
+    if block.shape != (height, width):
+        return max(1, height * width)
+    wrong, step = 0, max(1, _CACHED_ENTRIES // width)
+    for top in range(0, height, step):
+        band = slice(top, top + step)
+        terms = zip(founder_tables(a.population), left[:, band], right, strict=True)
+        expected = sum(table[down].take(across, axis=1, mode="wrap") for table, down, across in terms)
+        wrong += int(np.count_nonzero(block[band] != expected))
+    return wrong

@@ -1,0 +1,197 @@
+"""Times one product on several contenders in turn, each time on a pair never multiplied before.
+
+Contenders: kinmul, split-both, uncoded, self (A·Aᵀ), numpy, numpy-1 (one core), dask, or options of
+`submit` such as basis=monomial,prime_bits=10,p=4,q=3. The clock runs from submission, the cohorts being
+uploaded, until the table is done. Every entry is then checked.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import secrets
+import statistics
+import time
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any, get_args
+
+import numpy as np
+from numpy.typing import NDArray
+from threadpoolctl import threadpool_info, threadpool_limits
+
+from benchmarks import cohorts, nodes, options
+from benchmarks.cohorts import Cohort, Population, split
+from benchmarks.on_dask import open_dask
+from benchmarks.on_kinmul import open_kinmul
+from benchmarks.service import Service, Uploaded, say
+from benchmarks.spells import Impairment, Spell
+from benchmarks.traffic import SYSTEMS
+
+_CORES = len(os.sched_getaffinity(0))
+_NUMPY_THREADS = {"numpy": _CORES, "numpy-1": 1}
+_SLOWDOWN = 8
+_USER = f"run{secrets.token_hex(4)}"
+
+
+@dataclass(frozen=True)
+class Timing:
+    seconds: float
+    cpu_s: dict[str, float]  # by role; for a cluster elsewhere, by phase as the job reports them
+    phases_s: dict[str, float]
+    plan: str
+
+
+def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.one_job", description=__doc__)
+    add = parser.add_argument
+    add("contenders", nargs="*", default=["kinmul", "split-both", "uncoded", "self", "numpy", "dask"])
+    add("--rows", type=int, default=16_000)
+    add("--columns", type=int, default=16_000)
+    add("--rounds", type=int, default=3)
+    add("--caches", choices=("warm", "cold"), default="warm", help="warm: each cohort had another partner")
+    add("--impair", choices=get_args(Impairment), help="one local worker, from submission until done")
+    add("--timeout", type=float, default=3600)
+    add("--out", type=Path, help="JSON file for every timing")
+    options.add_cluster(parser, workers=16)
+    options.add_data(parser)
+    parsed = parser.parse_args(argv)
+    for name in parsed.contenders:
+        if name not in (*SYSTEMS, *_NUMPY_THREADS, "self") and "=" not in name:
+            parser.error(f"there is no contender {name!r}")
+    if parsed.impair and (parsed.url or parsed.dask_scheduler):
+        parser.error("a cluster elsewhere gets its faults from benchmarks.impair")
+    return parsed
+
+
+def submit_options(contender: str) -> dict[str, Any]:
+    if "=" not in contender:
+        return SYSTEMS.get(contender, {})
+    pairs = (word.split("=") for word in contender.split(","))
+    return {key: int(value) if value.isdigit() else value for key, value in pairs}
+
+
+def new_cohort(samples: int, asked: argparse.Namespace) -> Cohort:
+    return Cohort(Population(asked.markers, asked.values), samples, (secrets.randbits(64),))
+
+
+def as_float32(cohort: Cohort) -> NDArray[np.float32]:
+    array = np.empty(cohort.shape, np.float32)
+    cohorts.founders(cohort.population)
+    with ThreadPoolExecutor(_CORES) as threads:
+        bands = split(cohort.samples, -(-cohort.samples // 64))
+        list(threads.map(lambda rows: np.copyto(array[rows], cohort[rows]), bands))
+    return array
+
+
+def require_right(wrong: int, contender: str) -> None:
+    if wrong:
+        raise SystemExit(f"{contender} got {wrong} entries WRONG")
+
+
+def time_numpy(contender: str, asked: argparse.Namespace) -> Timing:
+    """The bare product: inputs already float32 in memory, and the result left there."""
+    a, b = new_cohort(asked.rows, asked), new_cohort(asked.columns, asked)
+    left, right = as_float32(a), as_float32(b)
+    with threadpool_limits(_NUMPY_THREADS[contender]):
+        blas = next(pool for pool in threadpool_info() if pool["user_api"] == "blas")
+        began, cpu = time.perf_counter(), time.process_time()
+        table = left @ right.T
+        seconds, cpu = time.perf_counter() - began, time.process_time() - cpu
+    require_right(cohorts.wrong_entries(table, a, b, slice(None), slice(None)), contender)
+    plan = f"{blas['internal_api']} {blas.get('architecture')} x{blas['num_threads']}"
+    return Timing(seconds, {"worker": cpu}, {}, plan)
+
+
+@contextlib.contextmanager
+def uploaded(service: Service, sizes: Sequence[int], asked: argparse.Namespace) -> Iterator[list[Uploaded]]:
+    with ThreadPoolExecutor() as threads:
+        held = list(threads.map(lambda samples: service.upload(_USER, new_cohort(samples, asked)), sizes))
+    yield held
+    for cohort in held:
+        service.discard(cohort)
+
+
+def one_impaired(service: Service, asked: argparse.Namespace) -> contextlib.AbstractContextManager:
+    if not asked.impair:
+        return contextlib.nullcontext()
+    victim = secrets.choice([node for node in service.nodes if node.role == "worker"])
+    spell = Spell(0, asked.impair, time.time(), time.time() + asked.timeout, _SLOWDOWN)
+    return nodes.impairing({0: [victim]}, [spell])
+
+
+def time_service(service: Service, contender: str, asked: argparse.Namespace) -> Timing:
+    how, alone = submit_options(contender), contender == "self"
+    warm = asked.caches == "warm" and contender != "dask"  # whose tasks make their own inputs
+    sizes = [asked.rows] if alone else [asked.rows, asked.columns]
+    with uploaded(service, sizes * 2 if warm else sizes, asked) as held:
+        a, b = held[0], held[len(sizes) - 1]
+        for pair in [(a, held[-1]), (held[len(sizes)], b)] if warm else []:
+            # The second of `self`'s pairs is the transpose of the first, and must not be merely looked up.
+            service.discard(service.multiply(_USER, *pair, asked.timeout, how | {"reuse": False}))
+        with one_impaired(service, asked):
+            before, began = nodes.cpu_by_role(service.nodes), time.perf_counter()
+            answer = service.multiply(_USER, a, b, asked.timeout, how)
+            seconds, cpu_s = time.perf_counter() - began, nodes.cpu_since(before, service.nodes)
+        facts = service.describe(answer)
+        require_right(service.wrong_entries(answer), contender)
+        service.discard(answer)
+    return Timing(seconds, cpu_s or facts["cpu_s"], facts["cpu_s"], facts["plan"])
+
+
+def race(asked: argparse.Namespace) -> dict[str, list[Timing]]:
+    timings: dict[str, list[Timing]] = {contender: [] for contender in asked.contenders}
+    with contextlib.ExitStack() as stack:
+        if timings.keys() - {"dask", *_NUMPY_THREADS}:
+            ours = stack.enter_context(open_kinmul(asked))
+            ours.enrol(_USER)
+        if "dask" in timings:
+            dask = stack.enter_context(open_dask(asked))
+        for contender in asked.contenders * asked.rounds:
+            if contender in _NUMPY_THREADS:
+                timing = time_numpy(contender, asked)
+            else:
+                timing = time_service(dask if contender == "dask" else ours, contender, asked)
+            say(f"{contender}: {timing.seconds:.2f} s, CPU {_listed(timing.phases_s or timing.cpu_s)}")
+            timings[contender].append(timing)
+    return timings
+
+
+def table(timings: Mapping[str, Sequence[Timing]], asked: argparse.Namespace) -> str:
+    width = max(map(len, [*timings, "seconds"]))
+    lines = [
+        f"{asked.rows} x {asked.columns} x {asked.markers}, {asked.values}, {asked.caches} caches, "
+        f"{'one ' + asked.impair if asked.impair else 'healthy'}, {asked.rounds} rounds, every entry right",
+        f"{'seconds':<{width}}  median   worst   ratio     CPU   worst  plan; mean CPU by role",
+    ]
+    first = statistics.median(timing.seconds for timing in next(iter(timings.values())))
+    for contender, runs in timings.items():
+        seconds, cpu = [run.seconds for run in runs], [sum(run.cpu_s.values()) for run in runs]
+        median, roles = statistics.median(seconds), sum((Counter(run.cpu_s) for run in runs), Counter())
+        figures = (median, max(seconds), median / first, statistics.median(cpu), max(cpu))
+        lines.append(
+            f"{contender:<{width}}{''.join(f'{figure:8.2f}' for figure in figures)}  {runs[-1].plan}; "
+            + _listed({role: total / len(runs) for role, total in roles.items()})
+        )
+    return "\n".join(lines)
+
+
+def _listed(seconds: Mapping[str, float]) -> str:
+    return " ".join(f"{name} {figure:.1f}" for name, figure in seconds.items() if figure >= 0.05)
+
+
+def main(argv: Sequence[str] | None = None) -> None:
+    asked = arguments(argv)
+    timings = race(asked)
+    if asked.out:
+        names = ["rows", "columns", "markers", "values", "caches", "impair", "workers"]
+        runs = {contender: [asdict(timing) for timing in runs] for contender, runs in timings.items()}
+        asked.out.write_text(json.dumps({name: getattr(asked, name) for name in names} | {"timings": runs}))
+    print(table(timings, asked))
+
+
+if __name__ == "__main__":
+    main()

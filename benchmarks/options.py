@@ -1,0 +1,36 @@
+"""Command-line options that several benchmarks share."""
+
+import argparse
+from typing import get_args
+
+from benchmarks.cohorts import Values
+
+
+def span(text: str) -> tuple[float, float]:
+    start, end = text.split(":")
+    return float(start), float(end)
+
+
+def part(text: str) -> tuple[int, int]:
+    index, count = map(int, text.split("/"))
+    if not 0 <= index < count:
+        raise ValueError(text)
+    return index, count
+
+
+def add_cluster(parser: argparse.ArgumentParser, *, workers: int) -> None:
+    add = parser.add_argument_group("cluster").add_argument
+    add("--workers", type=int, default=workers, help="to start on this machine, unless attaching")
+    add("--coordinators", type=int, default=1)
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to kinmul up")
+    add("--scratch", help="where local clusters keep their folders")
+    add("--keep", action="store_true", help="keep those folders, for their logs")
+    add("--url", help="attach to this kinmul cluster, with an administrator's token in KINMUL_TOKEN")
+    add("--dask-scheduler", metavar="ADDRESS", help="attach to this Dask cluster")
+    add("--dask-tile", type=int, default=500, help="side of the smallest tile that gets a Dask task")
+
+
+def add_data(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("data").add_argument
+    add("--markers", type=int, default=60_000)
+    add("--values", choices=get_args(Values), default="alleles")

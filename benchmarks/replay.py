@@ -1,0 +1,119 @@
+"""Plays orders against a service in an open loop: each starts when it is due, however late the others are."""
+
+import threading
+import time
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from benchmarks.cohorts import Cohort, Population
+from benchmarks.results import OK, Outcome
+from benchmarks.service import Answer, Service, Uploaded, say
+from benchmarks.workload import Order, Source
+
+_UPLOADS_AT_ONCE = 4
+_CHECKS_AT_ONCE = 32
+
+
+class Replay:
+    """`name` seeds the genotypes and names the users, so a new name brings a used cluster new data."""
+
+    def __init__(
+        self, service: Service, orders: Sequence[Order], name: str, population: Population, scale: float
+    ) -> None:
+        self._service, self._orders, self._name = service, orders, name
+        self._population, self._scale = population, scale
+        self._uploaded: dict[Source, Uploaded] = {}
+        self._upload_locks: dict[Source, threading.Lock] = defaultdict(threading.Lock)
+        self._wanted = Counter(order.pair for order in orders)
+        self._kept: list[Answer] = []  # for a repeat to find
+        self._checks = ThreadPoolExecutor(_CHECKS_AT_ONCE)
+        self._may_check = threading.Event()
+        self.outcomes: list[Outcome] = []
+
+    def prepare(self) -> None:
+        for user in {order.user for order in self._orders}:
+            self._service.enrol(self._user(user))
+        stock = {source: o.user for o in self._orders for source in (o.a, o.b) if source.stocked}
+        samples = sum(self._cohort(source).samples for source in stock)
+        say(f"uploading {len(stock)} cohorts, {samples * self._population.markers / 4e9:.2f} GB packed")
+        with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as uploads:
+            list(uploads.map(self._upload, stock.values(), stock))
+
+    def play(self, start: float, timeout_s: float, options: Mapping[str, Any], *, check_now: bool) -> None:
+        """Returns when every job has ended. `start` is a Unix time."""
+        if check_now:
+            self._may_check.set()
+        threads = []
+        for order in self._orders:
+            time.sleep(max(0.0, start + order.at - time.time()))
+            arguments = (order, start + order.at, timeout_s, options)
+            threads.append(threading.Thread(target=self._run, args=arguments, daemon=True))
+            threads[-1].start()
+        for thread in threads:
+            thread.join()
+
+    def finish_checks(self) -> None:
+        self._may_check.set()
+        self._checks.shutdown()
+
+    def abandon_checks(self) -> None:
+        self._checks.shutdown(wait=False, cancel_futures=True)
+        self._may_check.set()
+
+    def clear(self) -> None:
+        for thing in [*self._kept, *self._uploaded.values()]:
+            self._service.discard(thing)
+
+    def _user(self, number: int) -> str:
+        return f"{self._name}-{number}"
+
+    def _cohort(self, source: Source) -> Cohort:
+        seed = (zlib.crc32(self._name.encode()), source.number)
+        return Cohort(self._population, max(1, round(source.samples * self._scale)), seed)
+
+    def _upload(self, user: int, source: Source) -> Uploaded:
+        with self._upload_locks[source]:
+            if source not in self._uploaded:
+                self._uploaded[source] = self._service.upload(self._user(user), self._cohort(source))
+            return self._uploaded[source]
+
+    def _run(self, order: Order, due: float, timeout_s: float, options: Mapping[str, Any]) -> None:
+        began, shape = time.time(), (self._cohort(order.a).samples, self._cohort(order.b).samples)
+        late_s = round(began - due, 3)
+        outcome = Outcome(round(order.at, 3), order.user, order.kind, order.size_class, *shape, late_s)
+        self.outcomes.append(outcome)
+        try:
+            a, b = self._upload(order.user, order.a), self._upload(order.user, order.b)
+            outcome.upload_s = round(time.time() - began, 3)
+            answer = self._service.multiply(self._user(order.user), a, b, timeout_s, options)
+        except Exception as error:
+            _fail(outcome, f"{type(error).__name__}: {error}")
+        else:
+            outcome.turnaround_s, outcome.verdict = round(time.time() - due, 3), "unchecked"
+            self._checks.submit(self._check, order, answer, outcome)
+
+    def _check(self, order: Order, answer: Answer, outcome: Outcome) -> None:
+        self._may_check.wait()
+        try:
+            facts = self._service.describe(answer)
+            outcome.plan = facts["plan"]
+            outcome.cpu_s = 0 if facts["reused"] else round(sum(facts["cpu_s"].values()), 2)
+            if wrong := self._service.wrong_entries(answer):
+                return _fail(outcome, f"WRONG in {wrong} entries")
+            if facts["reused"] and self._wanted[order.pair] == 1:
+                return _fail(outcome, "a stored table was reused; give the run a new --name")
+            if self._wanted[order.pair] > 1:
+                self._kept.append(answer)
+            else:
+                self._service.discard(answer)
+            outcome.verdict = OK
+        except Exception as error:
+            _fail(outcome, f"when read, {type(error).__name__}: {error}")
+
+
+def _fail(outcome: Outcome, verdict: str) -> None:
+    outcome.verdict = verdict
+    say(f"job due at {outcome.at} s, {outcome.rows} x {outcome.columns}: {verdict}")

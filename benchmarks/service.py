@@ -1,0 +1,65 @@
+"""What a benchmark needs of a system that multiplies cohorts."""
+
+import contextlib
+import shutil
+import sys
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Protocol
+
+from benchmarks.cohorts import Cohort
+from benchmarks.nodes import Node
+
+
+@dataclass(frozen=True)
+class Uploaded:
+    cohort: Cohort
+    handle: Any
+
+
+@dataclass(frozen=True)
+class Answer:
+    a: Cohort
+    b: Cohort
+    handle: Any
+
+
+class Service(Protocol):
+    """Usable from many threads. Whatever goes wrong is raised, and counts against the service."""
+
+    nodes: Sequence[Node]  # empty when attached to a cluster elsewhere
+
+    def enrol(self, user: str) -> None: ...
+
+    def upload(self, user: str, cohort: Cohort) -> Uploaded: ...
+
+    def multiply(
+        self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]
+    ) -> Answer:
+        """Returns as soon as the table is there, without reading it."""
+
+    def describe(self, answer: Answer) -> dict[str, Any]:
+        """The service's own account: `cpu_s` by phase, and `plan` and `reused` if it has such things."""
+
+    def wrong_entries(self, answer: Answer) -> int: ...
+
+    def discard(self, thing: Answer | Uploaded) -> None: ...
+
+
+@contextlib.contextmanager
+def folder(parent: str | None, *, keep: bool) -> Iterator[Path]:
+    path = Path(tempfile.mkdtemp(prefix="bench-", dir=parent))
+    path.chmod(0o755)  # under root, PostgreSQL runs as another user
+    try:
+        yield path
+    finally:
+        if keep:
+            say(f"kept {path}")
+        else:
+            shutil.rmtree(path, ignore_errors=True)
+
+
+def say(message: str) -> None:
+    print(message, file=sys.stderr, flush=True)

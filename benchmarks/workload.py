@@ -1,0 +1,187 @@
+"""Who asks for what, and when: uneven traffic as a pure function of a seed.
+
+Sizes are the real ones, before any scaling, so a job's class does not depend on how small it is run.
+"""
+
+import math
+import random
+from collections import Counter
+from dataclasses import dataclass, replace
+from typing import Literal
+
+Kind = Literal["fresh", "repeat", "sweep", "warm-up"]
+
+MARKERS = 60_000
+CLASSES = {"small": 1e13, "medium": 1e14, "large": math.inf}  # multiply-adds, each below its figure
+USERS = 40
+SWEEPER = USERS  # one more researcher, who appears only in the burst
+BURST_FACTOR = 10
+
+_TIERS = {"few": (1_000, 5_000), "tail": (5_000, 150_000), "top": (150_000, 200_000)}  # samples
+# Two jobs in three involve a cohort of a few thousand samples, and two in a hundred are near the maximum.
+_MIX = {
+    ("few", "few"): 0.27,
+    ("few", "tail"): 0.34,
+    ("few", "top"): 0.06,
+    ("tail", "tail"): 0.27,
+    ("tail", "top"): 0.04,
+    ("top", "top"): 0.02,
+}
+# n cohorts make n² pairs, so the stock that keeps pairs fresh grows as the root of the number of jobs.
+_STOCK_PER_ROOT_JOB = {"few": 1.4, "tail": 1.0, "top": 0.2}
+_ARRIVALS = 0.15  # of jobs bring a new cohort
+_RETURNS = 0.15  # of jobs return to a cohort that their researcher brought earlier
+_RETURN_AFTER = 0.1  # of the run: nobody plans a second job while the first upload is under way
+_REPEATS = 0.03
+_DRAWS = 30
+_GOLDEN = (math.sqrt(5) - 1) / 2
+
+
+@dataclass(frozen=True)
+class Source:
+    """A cohort. One that is `stocked` is uploaded before the clock starts; others by their first job."""
+
+    number: int
+    samples: int
+    stocked: bool
+
+
+@dataclass(frozen=True)
+class Order:
+    at: float  # seconds from the start
+    user: int
+    a: Source
+    b: Source
+    kind: Kind
+
+    @property
+    def pair(self) -> frozenset[Source]:
+        return frozenset((self.a, self.b))
+
+    @property
+    def size_class(self) -> str:
+        return _size_class(self.a.samples, self.b.samples)
+
+
+@dataclass(frozen=True)
+class Traffic:
+    seed: int
+    jobs: int  # fresh ones; warm-up, repeats and the sweep come on top
+    seconds: float
+    per_class: int = 0
+    warm_up_s: float = 0
+    burst: tuple[float, float] | None = None  # from, to
+
+
+def orders(traffic: Traffic) -> list[Order]:
+    """Poisson arrivals, in order of time. Adding a burst changes none of the other orders."""
+    maker = _Maker(traffic)
+    rate = traffic.jobs / traffic.seconds
+    start, end = traffic.warm_up_s, traffic.warm_up_s + traffic.seconds
+    made = [maker.order(at, "warm-up") for at in maker.times(round(rate * start), 0, start)]
+    fresh = [maker.order(at, "fresh") for at in maker.times(traffic.jobs, start, end)]
+    for name in CLASSES:
+        while sum(order.size_class == name for order in fresh) < traffic.per_class:
+            fresh.append(maker.order(maker.random.uniform(start, end), "fresh", name))
+    originals = [order for order in fresh if order.at < (start + end) / 2]
+    for order in maker.random.sample(originals, min(len(originals), round(_REPEATS * len(fresh)))):
+        made.append(replace(order, at=order.at + traffic.seconds / 2, kind="repeat"))
+    if traffic.burst:
+        made += maker.sweep((BURST_FACTOR - 1) * rate, *traffic.burst)
+    return sorted(made + fresh, key=lambda order: order.at)
+
+
+def shard(everything: list[Order], index: int, count: int) -> list[Order]:
+    """One driver's part. Each researcher stays whole, so drivers need not talk to one another."""
+    loads, mine = [0] * count, set()
+    for user, jobs in Counter(order.user for order in everything).most_common():
+        lightest = loads.index(min(loads))
+        loads[lightest] += jobs
+        if lightest == index:
+            mine.add(user)
+    return [order for order in everything if order.user in mine]
+
+
+def _size_class(rows: int, columns: int) -> str:
+    return next(name for name, limit in CLASSES.items() if rows * columns * MARKERS < limit)
+
+
+def _zipf(count: int) -> list[float]:
+    return [1 / rank for rank in range(1, count + 1)]
+
+
+class _Maker:
+    """Draws orders, remembering which pairs were used and who brought which cohort."""
+
+    def __init__(self, traffic: Traffic) -> None:
+        self.random = random.Random(traffic.seed)
+        self._return_after = _RETURN_AFTER * traffic.seconds
+        self._sources = 0
+        self._used: set[frozenset[Source]] = set()
+        self._brought: dict[tuple[int, str], list[tuple[float, Source]]] = {}
+        self._stock = self._new_stock(traffic.jobs)
+
+    def times(self, count: int, start: float, end: float) -> list[float]:
+        return sorted(self.random.uniform(start, end) for _ in range(count))
+
+    def order(self, at: float, kind: Kind, size_class: str | None = None) -> Order:
+        user = self.random.choices(range(USERS), _zipf(USERS))[0]
+        while True:
+            near, far = self._tiers()
+            a, b = self._unused_pair(self._candidates(user, near, at), near, far)
+            if size_class in (None, _size_class(a.samples, b.samples)):
+                break
+        brought = self._brought.setdefault((user, near), [])
+        if not a.stocked and all(a != source for _, source in brought):
+            brought.append((at, a))
+        return self._place(at, user, a, b, kind)
+
+    def sweep(self, rate: float, start: float, end: float) -> list[Order]:
+        """One researcher runs their own cohorts against everyone's, in the usual mix of sizes."""
+        times = self.times(round(rate * (end - start)), start, end)
+        own, made = self._new_stock(len(times)), []
+        for at in times:
+            near, far = self._tiers()
+            made.append(self._place(at, SWEEPER, *self._unused_pair(own[near], near, far), "sweep"))
+        return made
+
+    def _tiers(self) -> tuple[str, str]:
+        return self.random.choices(list(_MIX), list(_MIX.values()))[0]
+
+    def _candidates(self, user: int, tier: str, at: float) -> list[Source]:
+        luck = self.random.random()
+        if luck < _ARRIVALS:
+            return []
+        own = [s for since, s in self._brought.get((user, tier), []) if at - since > self._return_after]
+        return own if own and luck < _ARRIVALS + _RETURNS else self._stock[tier]
+
+    def _unused_pair(self, candidates: list[Source], near: str, far: str) -> tuple[Source, Source]:
+        for _ in range(_DRAWS if candidates else 0):
+            a, b = self._popular(candidates), self._popular(self._stock[far])
+            if frozenset((a, b)) not in self._used:
+                return a, b
+        return self._source(near, self.random.random(), stocked=False), self._popular(self._stock[far])
+
+    def _place(self, at: float, user: int, a: Source, b: Source, kind: Kind) -> Order:
+        order = Order(at, user, *self.random.sample((a, b), 2), kind)
+        self._used.add(order.pair)
+        return order
+
+    def _popular(self, sources: list[Source]) -> Source:
+        return self.random.choices(sources, _zipf(len(sources)))[0]
+
+    def _new_stock(self, jobs: int) -> dict[str, list[Source]]:
+        """Sizes step by the golden ratio, so that the few hot cohorts span their tier whatever the seed."""
+        offset = self.random.random()
+        return {
+            tier: [
+                self._source(tier, (offset + rank * _GOLDEN) % 1, stocked=True)
+                for rank in range(max(2, round(factor * math.sqrt(jobs))))
+            ]
+            for tier, factor in _STOCK_PER_ROOT_JOB.items()
+        }
+
+    def _source(self, tier: str, quantile: float, *, stocked: bool) -> Source:
+        low, high = _TIERS[tier]
+        self._sources += 1
+        return Source(self._sources, round(low * (high / low) ** quantile), stocked)
