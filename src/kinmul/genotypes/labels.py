@@ -27,6 +27,11 @@ class Marker(NamedTuple):
         return _CHROMOSOMES.get(chromosome, chromosome), self.position or self.name
 
     @property
+    def autosomal(self) -> bool:
+        """As plink2 has it, for humans: all but X, Y and the mitochondria."""
+        return self.place[0] not in ("X", "Y", "MT")
+
+    @property
     def alleles(self) -> tuple[str, str]:
         """(counted, other) in one spelling. PLINK writes 0 for an allele that no sample carries."""
         counted, other = (UNKNOWN_ALLELE if a == "0" else a.upper() for a in (self.counted, self.other))

@@ -44,7 +44,7 @@ def transpose(packed: Packed, columns: int) -> Packed:
     """The packed transpose of a packed (rows, columns) matrix. The input's filler may be anything."""
     rows, width = packed.shape
     out = np.empty((4 * width, row_bytes(rows)), np.uint8)
-    tall = 4 * max(128, _BLOCK_BYTES // (4 * width))
+    tall = 4 * max(128, _BLOCK_BYTES // max(1, 4 * width))
     wide = max(1, _BLOCK_BYTES // max(1, min(rows, tall)))
     for top in range(0, rows, tall):
         for left in range(0, width, wide):

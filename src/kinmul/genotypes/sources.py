@@ -3,18 +3,18 @@
 import os
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
 
 from kinmul.errors import Refused
+from kinmul.genotypes import files
 from kinmul.genotypes.chunks import MAX_MARKERS, chunk_rows
-from kinmul.genotypes.formats import bed
-from kinmul.genotypes.formats.arrays import ArrayRows, NpyFile
-from kinmul.genotypes.formats.panel import bad_file
-from kinmul.genotypes.labels import Labels, Marker
+from kinmul.genotypes.formats import npy
+from kinmul.genotypes.formats.arrays import ArrayRows
+from kinmul.genotypes.labels import Labels
 from kinmul.genotypes.packing import MISSING, count_missing, unpack
+from kinmul.genotypes.selection import Names, Selection, read_panels
 from kinmul.genotypes.tiles import Tiles
 from kinmul.kernel import Packed
 
@@ -39,7 +39,8 @@ class Source:
             raise Refused("bad-input", f"missing is 'refuse' or 'pairwise', not {self.missing!r}")
         if not (self.samples and self.markers):
             size = f"{self.samples:,} samples and {self.markers:,} markers"
-            raise Refused("bad-input", f"{self.name} is empty: it has {size}")
+            left_out = f" ({describe(self.report)})" if self.report else ""
+            raise Refused("bad-input", f"{self.name} is empty: it has {size}{left_out}")
         if self.markers > MAX_MARKERS:
             raise Refused(
                 "bad-input",
@@ -74,54 +75,54 @@ class Source:
         )
 
 
-def open_source(source: Any, *, missing: Missing = "refuse") -> Source:
-    """`source` is a path, or anything with .shape and row slices. A Source is returned as it is."""
+def open_source(
+    source: Any,
+    *,
+    missing: Missing = "refuse",
+    keep: Names | None = None,
+    extract: Names | None = None,
+    drop_unusable: bool = False,
+    autosomes: bool = False,
+) -> Source:
+    """Opens a path, a pattern or a list of paths, or anything with .shape and row slices.
+
+    Several files hold the same samples at successive markers. `keep` lists the samples to use and `extract`
+    the markers. `drop_unusable` leaves out the markers that are otherwise refused: multi-allelic, polyploid
+    or with fractional dosages. `autosomes` leaves out X, Y and MT. A Source is returned as it is.
+
+    A file that is stored marker by marker is read to its end here, into a scratch file.
+    """
+    selection = Selection(keep, extract, drop_unusable, autosomes)
     if isinstance(source, Source):
+        selection.refuse_lists(source.name)
         return source
-    if not isinstance(source, str | os.PathLike):
-        return _open_array(source if hasattr(source, "shape") else _as_array(source), "the array", missing)
-    path = Path(source)
-    if path.suffix in (".bim", ".fam"):
-        path = path.with_suffix(".bed")
-    elif not path.exists() and Path(f"{path}.bed").exists():
-        path = Path(f"{path}.bed")
-    if not path.is_file():
-        raise bad_file(path, "no such file")
-    if path.suffix == ".npy":
-        return _open_array(NpyFile(path), str(path), missing, (path.name,))
-    if path.suffix != ".bed":
-        raise bad_file(path, "is of no format that kinmul reads")
-    panel = bed.read(path)
-    markers: list[Marker] = []
-
-    def calls() -> Iterator[Packed]:
-        for slab in panel.slabs:
-            markers.extend(slab.markers)
-            yield slab.calls
-
-    tiles = Tiles(calls(), len(panel.samples))
-    return Source(
-        name=str(path),
-        samples=tiles.samples,
-        markers=tiles.markers,
-        read=tiles.packed,
-        missing=missing,
-        labels=Labels(panel.samples, panel.families, markers),
-        files=(path.name,),
-    )
+    locations = source if isinstance(source, list | tuple) else [source]
+    if not (locations and all(isinstance(location, str | os.PathLike) for location in locations)):
+        name = "the array"
+        selection.refuse_lists(name)
+        return _source(ArrayRows(_as_array(source), name), name=name, missing=missing)
+    paths = files.find(locations)
+    name = str(paths[0]) + (f" with {len(paths) - 1} more files" if paths[1:] else "")
+    names = tuple(path.name for path in paths)
+    if paths[0].suffix == ".npy":
+        selection.refuse_lists(name)
+        return _source(npy.read(paths, name), name=name, missing=missing, files=names)
+    tiles, labels, report = read_panels(paths, selection)
+    return _source(tiles, name=name, missing=missing, files=names, labels=labels, report=report)
 
 
-def _as_array(rows: Any) -> np.ndarray:
+def describe(report: dict[str, int]) -> str:
+    return ", ".join(f"{what.replace('_', ' ')} {count:,}" for what, count in report.items())
+
+
+def _source(rows: ArrayRows | Tiles, **facts: Any) -> Source:
+    return Source(samples=rows.samples, markers=rows.markers, read=rows.packed, **facts)
+
+
+def _as_array(rows: Any) -> Any:
     try:
-        return np.asarray(rows)
+        return rows if hasattr(rows, "shape") else np.asarray(rows)
     except ValueError as error:
         raise Refused(
             "bad-input", f"a cohort is a path or a matrix of samples by markers: {error}"
         ) from error
-
-
-def _open_array(array: Any, name: str, missing: Missing, files: tuple[str, ...] = ()) -> Source:
-    rows = ArrayRows(array, name)
-    return Source(
-        name=name, samples=rows.samples, markers=rows.markers, read=rows.packed, missing=missing, files=files
-    )

@@ -1,8 +1,6 @@
-"""Arrays, .npy files, and anything else with a shape and row slices: samples by markers."""
+"""Arrays, and anything else with a shape and row slices: samples by markers."""
 
 import threading
-from contextlib import nullcontext
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -10,7 +8,6 @@ from numpy.typing import NDArray
 
 from kinmul.errors import Refused
 from kinmul.genotypes.chunks import row_bytes
-from kinmul.genotypes.formats.panel import bad_file
 from kinmul.genotypes.packing import MISSING, pack
 from kinmul.kernel import Packed
 
@@ -20,14 +17,14 @@ _PACK_ENTRIES = 1 << 18  # few enough to stay in the cache
 
 
 class ArrayRows:
-    def __init__(self, array: Any, name: str) -> None:
+    def __init__(self, array: Any, name: str, *, transposed: bool = False) -> None:
+        """`transposed` says that the researcher knows these rows as columns."""
         shape = tuple(array.shape)
         if len(shape) != 2 or not all(isinstance(size, int | np.integer) for size in shape):
             raise Refused("bad-input", f"{name} has the shape {shape}; a cohort is samples by markers")
         self.samples, self.markers = int(shape[0]), int(shape[1])
-        self._array, self._name = array, name
-        # Nothing says that an unknown kind of array can be read by two threads at once.
-        self._turn = nullcontext() if isinstance(array, np.ndarray | NpyFile) else threading.Lock()
+        self._array, self._name, self._transposed = array, name, transposed
+        self._turn = threading.Lock()  # not every kind of array can be sliced by two threads at once
 
     def packed(self, lo: int, hi: int) -> Packed:
         out = np.empty((hi - lo, row_bytes(self.markers)), np.uint8)
@@ -60,23 +57,7 @@ class ArrayRows:
         if wrong.any():
             row, column = np.argwhere(wrong)[0]
             value = values[row, column]
+            row, column = (column, top + row) if self._transposed else (top + row, column)
             why = "fractional dosages are never rounded" if 0 < value < 2 else "genotypes are 0, 1 or 2"
-            raise Refused("bad-input", f"{self._name} has {value} at row {top + row}, column {column}; {why}")
+            raise Refused("bad-input", f"{self._name} has {value} at row {row}, column {column}; {why}")
         return np.where(valid, values, MISSING)
-
-
-class NpyFile:
-    """Maps the file afresh for each slice, so that the rows read earlier do not stay in memory."""
-
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self.shape = self._map().shape
-
-    def __getitem__(self, rows: slice) -> NDArray:
-        return self._map()[rows]
-
-    def _map(self) -> NDArray:
-        try:
-            return np.lib.format.open_memmap(self._path, mode="r")
-        except Exception as error:  # the header is Python source, and its parser raises many things
-            raise bad_file(self._path, f"is truncated or not a .npy file of numbers ({error})") from error

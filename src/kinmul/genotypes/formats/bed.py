@@ -1,13 +1,13 @@
 """PLINK 1: .bed, .bim and .fam. The calls are already two bits each, so they are never widened."""
 
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.genotypes.chunks import row_bytes
-from kinmul.genotypes.formats.panel import Panel, Slab, bad_file, parse_position, read_lines, slab_markers
+from kinmul.genotypes.formats.panel import Panel, Slab, bad_file, read_lines, slab_markers
 from kinmul.genotypes.labels import Marker
 from kinmul.genotypes.packing import LOW_BITS
 from kinmul.kernel import Packed
@@ -16,23 +16,29 @@ MAGIC = b"\x6c\x1b\x01"
 
 
 def read(path: Path) -> Panel:
-    families, samples = read_fam(path.with_suffix(".fam"))
-    markers = read_bim(path.with_suffix(".bim"))
+    families, samples = _read_fam(path.with_suffix(".fam"))
+    markers = _read_bim(path.with_suffix(".bim"))
     _check(path, len(samples), len(markers))
     return Panel(samples, families, _slabs(path, len(samples), markers))
 
 
-def read_fam(path: Path) -> tuple[list[str], list[str]]:
+def _read_fam(path: Path) -> tuple[list[str], list[str]]:
     """Family IDs and sample IDs."""
     rows = [fields[:2] for _, fields in _six_columns(path)]
     return [row[0] for row in rows], [row[1] for row in rows]
 
 
-def read_bim(path: Path) -> list[Marker]:
+def _read_bim(path: Path) -> list[Marker]:
     return [
-        Marker(name, chromosome, parse_position(position, path, line), first, second)
+        Marker(name, chromosome, _position(position, path, line), first, second)
         for line, (chromosome, name, _, position, first, second) in _six_columns(path)
     ]
+
+
+def _position(text: str, path: Path, line: int) -> int:
+    if not (text.isascii() and text.isdigit() and len(text) < 19):
+        raise bad_file(path, f"line {line:,} has the position {text[:40]!r}, which is not a count of bases")
+    return int(text)
 
 
 def _six_columns(path: Path) -> Iterator[tuple[int, list[str]]]:
@@ -58,7 +64,7 @@ def _check(path: Path, samples: int, markers: int) -> None:
         )
 
 
-def _slabs(path: Path, samples: int, markers: list[Marker]) -> Iterator[Slab]:
+def _slabs(path: Path, samples: int, markers: list[Marker]) -> Generator[Slab, None, None]:
     width = row_bytes(samples)
     step = slab_markers(width)
     with path.open("rb") as file:
@@ -68,6 +74,8 @@ def _slabs(path: Path, samples: int, markers: list[Marker]) -> Iterator[Slab]:
             calls = np.empty((len(some), width), np.uint8)
             if file.readinto(calls.data) != calls.size:
                 raise bad_file(path, "was truncated while it was being read")
+            if samples % 4 and np.ptp(calls[:, -1] >> 2 * (samples % 4)):
+                raise bad_file(path, f"has calls for more than the {samples:,} samples that its .fam lists")
             _recode(calls)
             yield Slab(some, calls)
 

@@ -1,14 +1,18 @@
 """What every reader of a marker-by-marker file gives, and what they share."""
 
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Generator, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal
 
 from kinmul.errors import Refused
 from kinmul.genotypes.labels import Marker
 from kinmul.kernel import Packed
 
 SLAB_BYTES = 8 << 20
+
+# Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele.
+Flaw = Literal["multi_allelic", "fractional", "polyploid"]
 
 
 @dataclass(frozen=True)
@@ -17,6 +21,7 @@ class Slab:
 
     markers: list[Marker]
     calls: Packed  # one row a marker
+    flaws: dict[int, Flaw] = field(default_factory=dict)  # by row; those rows hold nothing of use
 
 
 @dataclass(frozen=True)
@@ -25,7 +30,7 @@ class Panel:
 
     samples: list[str]
     families: list[str] | None
-    slabs: Iterator[Slab]
+    slabs: Generator[Slab, None, None]
 
 
 def slab_markers(bytes_a_marker: int) -> int:
@@ -47,9 +52,3 @@ def read_lines(path: Path) -> Iterator[tuple[int, list[str]]]:
         raise bad_file(path, f"cannot be read ({error.strerror})") from error
     except UnicodeDecodeError as error:
         raise bad_file(path, "is not UTF-8 text; it is damaged or of another format") from error
-
-
-def parse_position(text: str, path: Path, line: int) -> int:
-    if not (text.isascii() and text.isdigit() and len(text) < 19):
-        raise bad_file(path, f"line {line:,} has the position {text[:40]!r}, which is not a whole number")
-    return int(text)

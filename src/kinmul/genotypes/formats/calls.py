@@ -1,0 +1,31 @@
+"""Codes from the two ways in which files record a call: as alleles, and as a dosage."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.genotypes.packing import MISSING
+
+NO_CALL = -1
+NO_COPY = -2  # fills the place of a chromosome copy that the sample does not have
+
+
+def from_alleles(alleles: NDArray) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
+    """Codes for (markers, samples, ploidy) allele numbers, and which markers have more than two copies.
+
+    A haploid call counts as homozygous, as PLINK stores it, and a half call as missing.
+    """
+    first = alleles[..., 0]
+    second = alleles[..., 1] if alleles.shape[2] > 1 else first
+    if alleles.min() >= 0:
+        codes = first + second
+    else:
+        second = np.where(second == NO_COPY, first, second)
+        codes = np.where((first < 0) | (second < 0), MISSING, first + second)
+    return codes.astype(np.uint8) & 3, (alleles[..., 2:] != NO_COPY).any(axis=(1, 2))
+
+
+def from_dosages(dosages: NDArray) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
+    """Codes for (markers, samples) dosages, NaN where missing, and which markers have any but 0, 1, 2."""
+    absent = np.isnan(dosages).view(np.uint8)
+    none, one, two = ((dosages == copies).view(np.uint8) for copies in range(3))
+    return one + 2 * two + MISSING * absent, ~(none | one | two | absent).all(axis=1)

@@ -1,0 +1,65 @@
+"""PLINK 2: .pgen, .pvar (or .pvar.zst) and .psam, through pgenlib."""
+
+from collections.abc import Generator
+from pathlib import Path
+
+import numpy as np
+import pgenlib
+
+from kinmul.genotypes.formats.calls import from_dosages
+from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file, read_lines
+from kinmul.genotypes.labels import Marker
+from kinmul.genotypes.packing import pack
+
+_STEP_CALLS = 1 << 18  # few enough to stay in the cache
+
+
+def read(path: Path) -> Panel:
+    families, samples = _read_psam(path.with_suffix(".psam"))
+    pvar = next((p for p in map(path.with_suffix, (".pvar", ".pvar.zst")) if p.is_file()), None)
+    if pvar is None:
+        raise bad_file(path.with_suffix(".pvar"), "no such file")
+    variants = pgenlib.PvarReader(bytes(pvar))
+    reader = pgenlib.PgenReader(bytes(path), raw_sample_ct=len(samples), pvar=variants)
+    return Panel(samples, families, _slabs(reader, variants, len(samples)))
+
+
+def _read_psam(path: Path) -> tuple[list[str] | None, list[str]]:
+    lines = [line for line in read_lines(path) if not line[1][0].startswith("##")]
+    header = ["FID", "IID"]  # of a file without one, which is laid out as a .fam
+    width = len(lines[0][1]) if lines else 0
+    if lines and lines[0][1][0].startswith("#"):
+        header = [name.removeprefix("#") for name in lines.pop(0)[1]]
+    if not lines or "IID" not in header[: min(2, width)]:
+        raise bad_file(path, "lists no sample IDs")
+    for number, fields in lines:
+        if len(fields) != width:
+            raise bad_file(path, f"line {number:,} has {len(fields)} columns where {width} belong")
+    families = [fields[0] for _, fields in lines] if header[0] == "FID" else None
+    return families, [fields[header.index("IID")] for _, fields in lines]
+
+
+def _slabs(
+    reader: pgenlib.PgenReader, variants: pgenlib.PvarReader, samples: int
+) -> Generator[Slab, None, None]:
+    count, step = variants.get_variant_ct(), max(1, _STEP_CALLS // samples)
+    for start in range(0, count, step):
+        numbers = range(start, min(start + step, count))
+        # Hard calls are dosages that plink2 has rounded, so only the dosages show the fractions.
+        dosages = np.zeros((len(numbers), samples), np.float32)
+        flaws: dict[int, Flaw] = {}
+        for row, number in enumerate(numbers):
+            if variants.get_allele_ct(number) > 2:
+                flaws[row] = "multi_allelic"
+            else:
+                reader.read_dosages(number, dosages[row])
+        dosages[dosages == -9] = np.nan
+        codes, fractional = from_dosages(dosages)
+        flaws |= dict.fromkeys(np.flatnonzero(fractional).tolist(), "fractional")
+        yield Slab([_marker(variants, number) for number in numbers], pack(codes), flaws)
+
+
+def _marker(variants: pgenlib.PvarReader, number: int) -> Marker:
+    alleles = [variants.get_allele_code(number, n).decode() for n in range(variants.get_allele_ct(number))]
+    name, chromosome = variants.get_variant_id(number).decode(), variants.get_variant_chrom(number).decode()
+    return Marker(name, chromosome, variants.get_variant_pos(number), ",".join(alleles[1:]), alleles[0])

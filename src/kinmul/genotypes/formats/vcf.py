@@ -1,0 +1,105 @@
+"""VCF and BCF, plain or compressed, through cyvcf2, with checks for the damage that htslib lets pass."""
+
+import gzip
+from collections.abc import Generator, Iterator
+from itertools import islice
+from pathlib import Path
+
+import cyvcf2
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.genotypes.formats.calls import NO_COPY, from_alleles, from_dosages
+from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file
+from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker
+from kinmul.genotypes.packing import pack
+
+_STEP_CALLS = 1 << 18
+_GZIP = b"\x1f\x8b"
+_BGZF_END = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
+_FIXED_COLUMNS = 9
+
+
+def read(path: Path) -> Panel:
+    _check_end(path)
+    reader = cyvcf2.VCF(str(path.absolute()))  # htslib would fetch a name that looks like a URL
+    if not reader.samples:
+        raise bad_file(path, "has no samples")
+    return Panel(reader.samples, None, _slabs(path, _records(path, reader), len(reader.samples)))
+
+
+def _check_end(path: Path) -> None:
+    """A BGZF file that was cut between two blocks is sound in all but its last block."""
+    with path.open("rb") as file:
+        start = file.read(14)
+        file.seek(max(0, path.stat().st_size - len(_BGZF_END)))
+        if start.startswith(_GZIP) and start.endswith(b"BC") and file.read() != _BGZF_END:
+            raise bad_file(path, "is truncated: it lacks BGZF's closing block")
+
+
+def _records(path: Path, reader: cyvcf2.VCF) -> Iterator[cyvcf2.Variant]:
+    """Reads a text file's lines alongside: htslib ignores surplus columns, and a last line cut short."""
+    with path.open("rb") as file:
+        compressed = file.read(2) == _GZIP
+    with gzip.open(path) if compressed else path.open("rb") as lines:
+        if lines.read(3) == b"BCF":
+            yield from reader
+            return
+        lines.seek(0)
+        expected = _FIXED_COLUMNS + len(reader.samples)
+        for number, line in enumerate(lines, start=1):
+            if line.startswith(b"##") or not line.rstrip(b"\r\n"):
+                continue
+            if not line.endswith(b"\n"):
+                raise bad_file(path, f"is truncated: line {number:,} has no end")
+            if (columns := line.count(b"\t") + 1) != expected:
+                raise bad_file(path, f"line {number:,} has {columns:,} columns where {expected:,} belong")
+            if line.startswith(b"#"):
+                continue
+            if b"\0" in line or (record := next(reader, None)) is None:
+                raise bad_file(path, f"line {number:,} is damaged")
+            yield record
+    if next(reader, None) is not None:
+        raise bad_file(path, "has a header line among its markers")
+
+
+def _slabs(path: Path, records: Iterator[cyvcf2.Variant], samples: int) -> Generator[Slab, None, None]:
+    while some := list(islice(records, max(1, min(1024, _STEP_CALLS // samples)))):
+        markers = [_marker(record) for record in some]
+        codes = np.zeros((len(some), samples), np.uint8)
+        flaws: dict[int, Flaw] = {}
+        for row, record in enumerate(some):
+            try:
+                calls = _calls(record)
+            except ValueError as error:
+                raise bad_file(path, f"{markers[row]} {error}") from error
+            if isinstance(calls, str):
+                flaws[row] = calls
+            else:
+                codes[row] = calls
+        yield Slab(markers, pack(codes), flaws)
+
+
+def _marker(record: cyvcf2.Variant) -> Marker:
+    return Marker(
+        record.ID or ".", record.CHROM, record.POS, ",".join(record.ALT) or UNKNOWN_ALLELE, record.REF
+    )
+
+
+def _calls(record: cyvcf2.Variant) -> NDArray[np.uint8] | Flaw:
+    if len(record.ALT) > 1:
+        return "multi_allelic"
+    fields = record.FORMAT
+    if "DS" in fields:  # where it has fractions, GT is only its rounding
+        codes, fractional = from_dosages(record.format("DS")[None, :, 0].astype(np.float32))
+        if fractional[0]:
+            return "fractional"
+        if "GT" not in fields:
+            return codes[0]
+    if "GT" not in fields:
+        raise ValueError("has neither GT nor DS")
+    alleles = record.genotype.array()[None, :, :-1]  # the last column is the phase
+    if alleles.max() > len(record.ALT) or alleles.min() < NO_COPY:
+        raise ValueError("has a call of an allele that it does not list")
+    codes, polyploid = from_alleles(alleles)
+    return "polyploid" if polyploid[0] else codes[0]

@@ -1,0 +1,99 @@
+"""VCF Zarr, as bio2zarr and sgkit write it."""
+
+from collections.abc import Generator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import zarr
+from numpy.typing import NDArray
+
+from kinmul.genotypes.chunks import row_bytes
+from kinmul.genotypes.formats.calls import NO_COPY, from_alleles, from_dosages
+from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file
+from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker
+from kinmul.genotypes.packing import pack
+
+_SLAB_BYTES = 64 << 20  # generous, since a chunk that is taller than a slab is expanded once for each
+_FETCH_CALLS = 1 << 23
+_NEEDED = ("call_genotype", "sample_id", "contig_id", "variant_contig", "variant_position", "variant_allele")
+_DOSAGES = ("call_DS", "call_dosage")
+
+
+def read(path: Path) -> Panel:
+    group = zarr.open_group(path.absolute(), mode="r")
+    arrays: dict[str, Any] = {
+        name: group[name] for name in (*_NEEDED, *_DOSAGES, "variant_id") if name in group
+    }
+    _check(path, arrays)
+    return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays))
+
+
+def _check(path: Path, arrays: dict[str, Any]) -> None:
+    if absent := [name for name in _NEEDED if name not in arrays]:
+        raise bad_file(path, f"is not VCF Zarr with called genotypes: it lacks {', '.join(absent)}")
+    markers, samples = arrays["variant_position"].shape[0], arrays["sample_id"].shape[0]
+    for name, array in arrays.items():
+        start = {"call": (markers, samples), "variant": (markers,)}.get(name.split("_")[0], ())
+        if array.shape[: len(start)] != start:
+            size = f"{markers:,} markers and {samples:,} samples"
+            raise bad_file(path, f"{name} has the shape {array.shape}, but there are {size}")
+        # Zarr leaves out chunks of zeros, and reads lost ones as zeros. Only the first contig's number makes
+        # such chunks in the ordinary course.
+        if name not in ("variant_contig", "variant_id") and (
+            lost := array.nchunks - array.nchunks_initialized
+        ):
+            raise bad_file(
+                path,
+                f"{name} lacks {lost:,} of its {array.nchunks:,} chunks; copy it again, or if they truly "
+                "hold only zeros, write it with zarr's write_empty_chunks",
+            )
+
+
+def _slabs(path: Path, arrays: dict[str, Any]) -> Generator[Slab, None, None]:
+    count, samples, _ = arrays["call_genotype"].shape
+    step = max(1, min(arrays["call_genotype"].chunks[0], _SLAB_BYTES // row_bytes(samples)))
+    contigs = _strings(arrays["contig_id"][:])
+    for start in range(0, count, step):
+        rows = slice(start, min(start + step, count))
+        yield _slab(path, arrays, rows, _markers(arrays, rows, contigs))
+
+
+def _slab(path: Path, arrays: dict[str, Any], rows: slice, markers: list[Marker]) -> Slab:
+    genotypes = arrays["call_genotype"]
+    listed = np.array([0 if m.counted == UNKNOWN_ALLELE else 1 + m.counted.count(",") for m in markers])
+    flaws: dict[int, Flaw] = {}
+    parts = []
+    step = 4 * row_bytes(min(genotypes.chunks[1], 1 + 4 * _FETCH_CALLS // len(markers)))
+    for left in range(0, genotypes.shape[1], step):
+        alleles = genotypes[rows, left : left + step]
+        wrong = (alleles.max(axis=(1, 2)) > listed) | (alleles.min(axis=(1, 2)) < NO_COPY)
+        if wrong.any():
+            raise bad_file(path, f"{markers[wrong.argmax()]} has a call of an allele that it does not list")
+        codes, polyploid = from_alleles(alleles)
+        parts.append(pack(codes))
+        flaws |= _flag(polyploid, "polyploid")
+        for name in arrays.keys() & _DOSAGES:
+            dosages = arrays[name][rows, left : left + step]
+            flaws |= _flag(from_dosages(dosages.reshape(len(markers), -1))[1], "fractional")
+    return Slab(markers, np.hstack(parts), flaws | _flag(listed > 1, "multi_allelic"))
+
+
+def _flag(rows: NDArray[np.bool_], flaw: Flaw) -> dict[int, Flaw]:
+    return dict.fromkeys(np.flatnonzero(rows).tolist(), flaw)
+
+
+def _markers(arrays: dict[str, Any], rows: slice, contigs: list[str]) -> list[Marker]:
+    positions = arrays["variant_position"][rows].tolist()
+    names = _strings(arrays["variant_id"][rows]) if "variant_id" in arrays else ["."] * len(positions)
+    alleles = map(_strings, arrays["variant_allele"][rows])
+    return [
+        Marker(name or ".", contigs[contig], position, ",".join(filter(None, alt)) or UNKNOWN_ALLELE, ref)
+        for name, contig, position, (ref, *alt) in zip(
+            names, arrays["variant_contig"][rows].tolist(), positions, alleles, strict=True
+        )
+    ]
+
+
+def _strings(array: NDArray) -> list[str]:
+    return [item.decode() if isinstance(item, bytes) else str(item) for item in array.tolist()]
