@@ -6,13 +6,15 @@ from typing import Literal
 
 import msgspec
 
+from kinmul.errors import KinmulError
+
 Role = Literal["worker", "coordinator", "head", "ledger", "store", "etcd"]
 
 MIB = 1 << 20
 GIB = 1 << 30
 
 # A node owns this many consecutive ports, starting at its `port`.
-PORTS: dict[Role, int] = {"worker": 8, "coordinator": 10, "head": 10, "ledger": 2, "store": 8, "etcd": 2}
+PORTS: dict[Role, int] = {"worker": 5, "coordinator": 4, "head": 1, "ledger": 2, "store": 8, "etcd": 2}
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -41,11 +43,14 @@ class Secrets(Section, frozen=True, kw_only=True):
 
 
 class Tls(Section, frozen=True, kw_only=True):
-    """PEM texts: the cluster's own authority, and the certificate that all its nodes present."""
+    """PEM texts: the cluster's own authority, and the certificate that its listed nodes present."""
 
     authority: str
+    authority_key: str  # Ray checks addresses, so each of its nodes issues itself a certificate
     certificate: str
     key: str
+    api_certificate_file: str = ""  # the operator's own for the API, on the coordinators' disks
+    api_key_file: str = ""
 
     def __repr__(self) -> str:
         return "Tls(...)"
@@ -90,4 +95,7 @@ class Config(Section, frozen=True, kw_only=True):
 
 
 def load(path: Path) -> Config:
-    return msgspec.convert(tomllib.loads(path.read_text()), Config)
+    try:
+        return msgspec.convert(tomllib.loads(path.read_text()), Config)
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise KinmulError(f"{path}: {error}; docs/operating.md lists the settings") from None

@@ -89,11 +89,7 @@ class Children:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> bool:
-        """Stops the children, last started first, then kills whatever they left behind."""
-        for child in self._children[::-1]:
-            self.stop(child)
-        _kill(psutil.Process().children(recursive=True))
-        self._reap()
+        self.stop_all()
         for number, handler in self._handlers.items():
             signal.signal(number, handler)
         os.close(signal.set_wakeup_fd(-1))
@@ -160,6 +156,13 @@ class Children:
             if child in self._children:
                 self._children.remove(child)
 
+    def stop_all(self) -> None:
+        """Stops the children, last started first, then kills whatever they left behind."""
+        for child in self._children[::-1]:
+            self.stop(child)
+        _kill(_descendants(os.getpid()))
+        self._reap()
+
     def pause(self, seconds: float, *, readable: Sequence[int] = ()) -> None:
         """Sleeps, but returns early when a child ends or one of `readable` is. Raises `Stopping`."""
         if not self.stopping:
@@ -176,7 +179,7 @@ class Children:
         """Polls `ready`. Raises `NodeFailed` at the deadline, or as soon as one of `needed` has ended."""
         deadline = time.monotonic() + timeout_s
         while not ready():
-            _require_alive(needed)
+            require_alive(needed)
             if time.monotonic() > deadline:
                 raise NodeFailed(f"waited {timeout_s:.0f} s for {what}; see the logs in {self._logs}")
             self.pause(0.1)
@@ -184,7 +187,7 @@ class Children:
     def watch(self, *needed: Child) -> None:
         """Blocks until we are told to stop. Raises `NodeFailed` if one of `needed` ends first."""
         while True:
-            _require_alive(needed)
+            require_alive(needed)
             self.pause(5)
 
     def _on_signal(self, number: int, _: FrameType | None) -> None:
@@ -201,9 +204,11 @@ class Children:
 
 
 def tail(log: Path, size: int = 2000) -> str:
+    """The end of a log, without the native stack frames that would crowd out the reason for a crash."""
     with contextlib.suppress(OSError), log.open("rb") as file:
-        file.seek(max(0, log.stat().st_size - size))
-        return file.read().decode(errors="replace").strip()
+        file.seek(max(0, log.stat().st_size - 10 * size))
+        lines = file.read().decode(errors="replace").splitlines()
+        return "\n".join(line for line in lines if " [0x" not in line)[-size:].strip()
     return ""
 
 
@@ -217,7 +222,7 @@ def trim(log: Path) -> None:
                 os.truncate(log, 0)
 
 
-def _require_alive(children: Sequence[Child]) -> None:
+def require_alive(children: Sequence[Child]) -> None:
     for child in children:
         if not child.alive:
             raise NodeFailed(child.last_words())
@@ -225,10 +230,22 @@ def _require_alive(children: Sequence[Child]) -> None:
 
 def _family(pid: int) -> list[psutil.Process]:
     try:
-        root = psutil.Process(pid)
-        return [root, *root.children(recursive=True)]
+        return [psutil.Process(pid), *_descendants(pid)]
     except psutil.NoSuchProcess:
         return []
+
+
+def _descendants(pid: int) -> list[psutil.Process]:
+    """psutil reads all of /proc for this, which is quadratic when hundreds of nodes stop at once."""
+    if not Path("/proc/thread-self/children").exists():
+        return psutil.Process(pid).children(recursive=True)
+    found: list[psutil.Process] = []
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                for child in (thread / "children").read_text().split():
+                    found += _family(int(child))
+    return found
 
 
 def _signal(processes: Sequence[psutil.Process], number: signal.Signals) -> None:

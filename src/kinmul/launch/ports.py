@@ -37,6 +37,11 @@ def is_free(port: int) -> bool:
     return True
 
 
+def take(port: int) -> bool:
+    """Claims the block at `port` if nobody uses or has claimed it."""
+    return port not in _claims and all(map(is_free, range(port, port + BLOCK))) and claim(port)
+
+
 def free_blocks() -> Iterator[int]:
     """Claims and yields the first ports of free blocks, in random order."""
     candidates = _candidates()
@@ -46,7 +51,7 @@ def free_blocks() -> Iterator[int]:
 
 def first_free(candidates: Iterable[int]) -> Iterator[int]:
     for port in candidates:
-        if port not in _claims and all(map(is_free, range(port, port + BLOCK))) and claim(port):
+        if take(port):
             yield port
     raise NodeFailed(f"no block of {BLOCK} free ports is left on this machine; run fewer nodes on it")
 

@@ -2,6 +2,9 @@
 
 import msgspec
 
+from kinmul.config import Config
+from kinmul.ledger.visit import visit
+
 
 class Member(msgspec.Struct, frozen=True, kw_only=True):
     name: str
@@ -17,3 +20,31 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     kernel: str
     quarantined: str | None = None  # the reason
     draining: bool = False
+
+
+_REGISTER = """
+INSERT INTO members (name, machine, host, port, actor, version, protocol, cores, rate, memory_bytes, kernel)
+VALUES (%(name)s, %(machine)s, %(host)s, %(port)s, %(actor)s, %(version)s, %(protocol)s, %(cores)s, %(rate)s,
+        %(memory_bytes)s, %(kernel)s)
+ON CONFLICT (name) DO UPDATE
+SET machine = excluded.machine, host = excluded.host, port = excluded.port, actor = excluded.actor,
+    version = excluded.version, protocol = excluded.protocol, cores = excluded.cores, rate = excluded.rate,
+    memory_bytes = excluded.memory_bytes, kernel = excluded.kernel, registered_at = now(),
+    draining = members.draining AND NOT %(restarted)s
+"""
+
+
+def register(config: Config, member: Member, *, restarted: bool) -> None:
+    """Records where a worker is. Restarting its node ends its draining, but never its quarantine."""
+    with visit(config) as connection:
+        connection.execute(_REGISTER, {**msgspec.structs.asdict(member), "restarted": restarted})
+
+
+def announce_leaving(config: Config, member: Member) -> None:
+    with visit(config) as connection:
+        connection.execute("UPDATE members SET draining = true WHERE actor = %s", [member.actor])
+
+
+def leave(config: Config, member: Member) -> None:
+    with visit(config) as connection:
+        connection.execute("DELETE FROM members WHERE actor = %s AND quarantined IS NULL", [member.actor])

@@ -1,0 +1,3 @@
+from kinmul.cli.main import main
+
+main()

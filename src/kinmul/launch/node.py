@@ -1,0 +1,102 @@
+"""`kinmul node`: finding out which node this is, and running it in the foreground."""
+
+import contextlib
+import fcntl
+import hashlib
+import importlib
+import logging
+import os
+import resource
+import socket
+import time
+from pathlib import Path
+
+from kinmul.config import Config, Node, Role
+from kinmul.launch import logs, ports
+from kinmul.launch.children import NodeFailed
+
+log = logging.getLogger(__name__)
+
+FIRST_WORKER_PORT = 7500
+_LOCK = "node.lock"
+_LOCK_WAIT_S = 5  # a supervisor that was just killed may not have let go yet
+
+
+def run(config: Config, node: Node, directory: Path) -> None:
+    occupy(directory)
+    os.chdir(directory)
+    ports.claim(node.port)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)  # a worker has a lane to each of its peers
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    logs.configure(node.name, "node", echo=True)
+    log.info("starting as a %s at %s:%d", node.role, node.host, node.port)
+    importlib.import_module(f"kinmul.launch.{node.role}_node").run(config, node, directory)
+    log.info("stopped")
+
+
+def identify(
+    config: Config, role: Role, directory: Path, *, name: str | None, host: str | None, port: int | None
+) -> Node:
+    """The listed node that is meant, or a new worker."""
+    listed = config.nodes_of(role)
+    meant = [node for node in listed if node.name == name]
+    if not meant and role == "worker":
+        host = host or _own_address(config)
+        port = port or next(ports.first_free(range(FIRST_WORKER_PORT, 10_000, ports.BLOCK)))
+        return Node(name=name or _worker_name(host, directory), role=role, host=host, port=port)
+    if host or port:
+        raise NodeFailed("--host and --port are for workers that the configuration does not list")
+    meant = meant if name else [node for node in listed if is_local(node.host)]
+    if len(meant) != 1:
+        known = ", ".join(f"{node.name} at {node.host}" for node in listed) or "none"
+        raise NodeFailed(f"cannot tell which {role} this is; pass --name. The configuration lists {known}")
+    return meant[0]
+
+
+def is_local(host: str) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind((host, 0))
+        except OSError:
+            return False
+    return True
+
+
+def _own_address(config: Config) -> str:
+    """The address from which this machine reaches the head. No packet is sent."""
+    head = config.nodes_of("head")[0]
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        try:
+            probe.connect((head.host, head.port))
+        except OSError as error:
+            raise NodeFailed(f"no route to {head.name} at {head.host} ({error}); pass --host") from None
+        return str(probe.getsockname()[0])
+
+
+def _worker_name(host: str, directory: Path) -> str:
+    """The same at every start, so that a restart ends no quarantine, and unlike that of any other worker."""
+    mark = hashlib.sha256(f"{host}:{directory}".encode()).hexdigest()[:6]
+    return f"{socket.gethostname().split('.')[0]}-{mark}"
+
+
+def occupy(directory: Path) -> None:
+    """Makes the folder, and keeps others out of it for as long as this process lives."""
+    directory.mkdir(parents=True, exist_ok=True)
+    _lock(directory / _LOCK)
+
+
+def require_vacant(parent: Path) -> None:
+    """Refuses if a node runs in any folder of `parent`, as one that was restarted by hand may."""
+    for path in parent.glob(f"*/{_LOCK}"):
+        os.close(_lock(path))
+
+
+def _lock(path: Path) -> int:
+    file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    deadline = time.monotonic() + _LOCK_WAIT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return file
+        time.sleep(0.1)
+    raise NodeFailed(f"another kinmul process runs in {path.parent}; stop it, or use another --dir")

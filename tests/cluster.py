@@ -1,0 +1,258 @@
+"""A real cluster for tests: `kinmul up` in a subprocess, and faults that strike whole nodes."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import httpx
+import psutil
+
+import kinmul
+from kinmul.config import Config, load
+from kinmul.launch.children import tail
+
+KINMUL = [sys.executable, "-m", "kinmul"]
+
+
+def wait_until(ready: Callable[[], Any], what: str, timeout_s: float = 120) -> Any:
+    """The first true value of `ready`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := ready()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_s} s for {what}")
+        time.sleep(0.1)
+    return value
+
+
+def alive(process: psutil.Process) -> bool:
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def signal_all(processes: list[psutil.Process], number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def freeze_tree(root: psutil.Process) -> list[psutil.Process]:
+    """Stops a process and its descendants, also those born meanwhile."""
+    frozen: list[psutil.Process] = []
+    while fresh := [process for process in tree(root) if process not in frozen]:
+        signal_all(fresh, signal.SIGSTOP)
+        frozen += fresh
+    return frozen
+
+
+def kill_tree(root: psutil.Process) -> None:
+    frozen = freeze_tree(root)
+    signal_all(frozen, signal.SIGKILL)
+    wait_until(lambda: not any(map(alive, frozen)), "killed processes to end")
+
+
+def tree(root: psutil.Process) -> list[psutil.Process]:
+    try:
+        return [root, *root.children(recursive=True)] if alive(root) else []
+    except psutil.NoSuchProcess:
+        return []
+
+
+@dataclass
+class Node:
+    """One entry of cluster.json."""
+
+    name: str
+    role: str
+    dir: Path
+    ports: list[int]
+    argv: list[str]
+    process: psutil.Process
+
+    @property
+    def pid(self) -> int:
+        return self.process.pid
+
+    @property
+    def alive(self) -> bool:
+        return alive(self.process)
+
+    @property
+    def output(self) -> Path:
+        return self.dir.parent / "logs" / f"{self.name}.log"
+
+    def processes(self) -> list[psutil.Process]:
+        return tree(self.process)
+
+    def freeze(self) -> None:
+        freeze_tree(self.process)
+
+    def thaw(self) -> None:
+        signal_all(self.processes(), signal.SIGCONT)
+
+    def kill(self) -> None:
+        kill_tree(self.process)
+
+    def stop(self) -> None:
+        self.process.terminate()
+        wait_until(lambda: not self.alive, f"{self.name} to stop")
+
+    def wipe(self) -> None:
+        """Kills it and empties its folder."""
+        self.kill()
+        shutil.rmtree(self.dir)
+        self.dir.mkdir()
+
+    def restart(self, env: Mapping[str, str] | None = None) -> None:
+        """Kills it if need be and runs its argv. It does not wait for the node to be ready."""
+        self.kill()
+        with self.output.open("ab") as log:
+            self.process = psutil.Popen(
+                self.argv, env={**os.environ, **(env or {})}, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+
+
+class Cluster:
+    def __init__(self, directory: Path) -> None:
+        self.dir = directory
+        self.nodes: list[Node] = []
+        self.url = self.token = ""
+        self.ca: str | None = None
+        self.up: psutil.Popen | None = None
+
+    def start(self, *options: str, env: Mapping[str, str] | None = None, timeout_s: float = 300) -> None:
+        """Runs `kinmul up` with these options. After `stop` it carries on with what is stored."""
+        description, output = self.dir / "cluster.json", self.dir / "up.log"
+        description.unlink(missing_ok=True)
+        with output.open("ab") as log:
+            up = self.up = psutil.Popen(
+                [*KINMUL, "up", "--dir", str(self.dir), *options],
+                env={**os.environ, **(env or {})},
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+        wait_until(lambda: description.exists() or up.poll() is not None, "cluster.json", timeout_s)
+        if not description.exists():
+            raise RuntimeError(f"`kinmul up` exited with {up.returncode}:\n{tail(output, 6000)}")
+        told = json.loads(description.read_text())
+        self.url, self.token, self.ca = told["url"], told["token"], told.get("ca")
+        self.nodes = [
+            Node(
+                one["name"],
+                one["role"],
+                Path(one["dir"]),
+                one["ports"],
+                one["argv"],
+                psutil.Process(one["pid"]),
+            )
+            for one in told["nodes"]
+        ]
+
+    def stop(self) -> None:
+        """Stops it politely, as an operator would."""
+        for node in self.nodes:
+            if node.alive and isinstance(node.process, psutil.Popen):  # restarted, so unknown to `up`
+                node.thaw()
+                node.stop()
+        if self.up and self.up.poll() is None:
+            self.up.terminate()
+            self.up.wait(120)
+
+    def kill(self) -> None:
+        """Kills every process at once."""
+        roots = [root for root in (self.up, *(node.process for node in self.nodes)) if root]
+        for root in roots:
+            kill_tree(root)
+            if isinstance(root, psutil.Popen):
+                root.wait()
+
+    def __getitem__(self, name: str) -> Node:
+        return next(node for node in self.nodes if node.name == name)
+
+    def role(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
+
+    @property
+    def workers(self) -> list[Node]:
+        return self.role("worker")
+
+    @property
+    def config(self) -> Config:
+        return load(self.dir / "cluster.toml")
+
+    @property
+    def env(self) -> dict[str, str]:
+        """What the command line and `kinmul.connect()` need."""
+        return {
+            "KINMUL_URL": self.url,
+            "KINMUL_TOKEN": self.token,
+            **({"KINMUL_CA": self.ca} if self.ca else {}),
+        }
+
+    def connect(self, token: str | None = None) -> Any:
+        return kinmul.connect(self.url, token=token or self.token)
+
+    def states(self, coordinator: int = 0) -> dict[str, str]:
+        """Each worker's state as one coordinator sees it; empty while that does not answer."""
+        try:
+            answer = httpx.get(
+                f"{self.url.split(',')[coordinator]}/v1/workers",
+                headers={"Authorization": f"Bearer {self.token}"},
+                verify=ssl.create_default_context(cafile=self.ca) if self.ca else False,
+                trust_env=False,
+            )
+            return {worker["name"]: worker["state"] for worker in answer.raise_for_status().json()}
+        except httpx.HTTPError:
+            return {}
+
+    def wait_for_state(self, state: str, *nodes: Node, coordinator: int = 0, timeout_s: float = 120) -> None:
+        """Until these workers, or all, are in `state`. One that was just killed may still count as live."""
+        names = [node.name for node in nodes or self.workers]
+
+        def reached() -> bool:
+            states = self.states(coordinator)
+            return all(states.get(name, "down") == state for name in names)
+
+        wait_until(reached, f"{', '.join(names)} to be {state}", timeout_s)
+
+
+@contextlib.contextmanager
+def running(
+    workers: int = 4,
+    *,
+    coordinators: int | None = None,
+    replicated: bool = False,
+    tls: bool = False,
+    settings: Mapping[str, object] | None = None,
+    env: Mapping[str, str] | None = None,
+    timeout_s: float = 300,
+) -> Iterator[Cluster]:
+    """A fresh cluster that leaves nothing behind. KINMUL_KEEP=1 keeps its folder, for the logs."""
+    options = ["--workers", str(workers), *["--replicated"] * replicated, *["--tls"] * tls]
+    options += ["--coordinators", str(coordinators)] if coordinators else []
+    for key, value in (settings or {}).items():
+        options += ["--set", f"{key}={json.dumps(value)}"]
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="kinmul-test-")))
+    try:
+        cluster.start(*options, env=env, timeout_s=timeout_s)
+        yield cluster
+    finally:
+        try:
+            cluster.stop()  # PostgreSQL, if killed, would leave its shared memory behind
+        finally:
+            cluster.kill()
+            if not os.environ.get("KINMUL_KEEP"):
+                shutil.rmtree(cluster.dir)
