@@ -1,0 +1,155 @@
+"""Connections to PostgreSQL, and the one way in which they are used.
+
+A call sends all its statements in a single message. The server runs them as one transaction, each with a
+fresh snapshot, and commits without hearing from us again. So a coordinator that freezes can hold no lock,
+provided that a call which takes locks has an answer small enough for the socket's buffer.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Coroutine, Mapping
+from typing import Any, TypeVar
+
+import msgspec
+import psycopg
+from psycopg.conninfo import conninfo_to_dict
+from psycopg.rows import dict_row
+
+from kinmul.config import Config
+from kinmul.errors import Unavailable
+from kinmul.ledger import connect
+
+DEADLINE_S = 5.0
+
+T = TypeVar("T")
+Row = dict[str, Any]
+Connection = psycopg.AsyncConnection[Row]
+
+_OUTAGES = (psycopg.OperationalError, psycopg.InterfaceError, psycopg.errors.ReadOnlySqlTransaction)
+# Compiling a query costs far more than any of ours takes.
+_SESSION = "SET jit = off; SET idle_in_transaction_session_timeout = '2s'"
+
+
+def as_json(value: object) -> str:
+    return msgspec.json.encode(value).decode()
+
+
+class Database:
+    def __init__(self, config: Config, size: int) -> None:
+        self._config = config
+        self._slots = asyncio.Semaphore(size)
+        self._idle: list[Connection] = []
+        self._abandoned: set[asyncio.Task[Any]] = set()
+
+    async def run(self, sql: str, values: Mapping[str, Any] | None = None, *, confirm: bool = True) -> list[Row]:
+        """The rows of the last statement. It may be sent twice, so it must be safe to repeat.
+
+        With `confirm`, all that the call wrote or saw is replicated by the time it returns.
+        """
+        try:
+            async with asyncio.timeout(DEADLINE_S), self._slots:
+                return await self._detached(self._run(sql, values, confirm))
+        except TimeoutError:
+            self.close()
+            raise Unavailable(f"the ledger did not answer within {DEADLINE_S:g} s") from None
+        except _OUTAGES as error:
+            self.close()
+            raise Unavailable(f"the ledger is unavailable: {str(error).splitlines()[0]}") from None
+
+    async def read(self, kind: type[T], sql: str, values: Mapping[str, Any] | None = None) -> list[T]:
+        return [msgspec.convert(row, kind) for row in await self.run(sql, values)]
+
+    async def listen(self, channel: str) -> AsyncIterator[str]:
+        """Notifications, until the connection is lost. Some may be missed, so they are only hints."""
+        with contextlib.suppress(TimeoutError, *_OUTAGES):
+            connection = await self._connect()
+            try:
+                while True:
+                    async with asyncio.timeout(DEADLINE_S):  # repeated, as the proof that the server lives
+                        await connection.execute(f"LISTEN {channel}")
+                    async for notice in connection.notifies(timeout=DEADLINE_S):
+                        yield notice.payload
+            finally:
+                await connection.close()
+
+    def close(self) -> None:
+        """Drops the idle connections. When one has failed, the others lead to the same server."""
+        while self._idle:
+            self._idle.pop().pgconn.finish()
+
+    async def _detached(self, work: Coroutine[Any, Any, T]) -> T:
+        """psycopg, when cancelled, waits for the server to agree. A frozen one never does; the caller goes on."""
+        task = asyncio.create_task(work)
+        try:
+            return await asyncio.shield(task)
+        except asyncio.CancelledError:
+            task.cancel()
+            self._abandoned.add(task)
+            task.add_done_callback(self._abandoned.discard)
+            raise
+
+    async def _run(self, sql: str, values: Mapping[str, Any] | None, confirm: bool) -> list[Row]:
+        if self._idle:
+            with contextlib.suppress(*_OUTAGES):  # the server may have restarted since it was last used
+                return await self._run_on(self._idle.pop(), sql, values, confirm)
+            self.close()
+        return await self._run_on(await self._connect(), sql, values, confirm)
+
+    async def _run_on(
+        self, connection: Connection, sql: str, values: Mapping[str, Any] | None, confirm: bool
+    ) -> list[Row]:
+        try:
+            cursor = await connection.execute(sql, values)
+            while cursor.nextset():
+                pass
+            rows = await cursor.fetchall() if cursor.description else []
+            if confirm:
+                await connect.confirm(self._config, connection)
+        except BaseException:
+            await connection.close()
+            raise
+        self._idle.append(connection)
+        return rows
+
+    async def _connect(self) -> Connection:
+        """Tries all hosts at once: in turn, each frozen one would cost two seconds."""
+        dsn = connect.dsn(self._config)
+        attempts = [asyncio.create_task(_open(dsn, address)) for address in _addresses(dsn)]
+        failures = []
+        try:
+            for attempt in asyncio.as_completed(attempts):
+                try:
+                    return await attempt
+                except psycopg.OperationalError as error:
+                    failures.append(error)
+            raise failures[0]
+        finally:
+            for task in attempts:
+                task.cancel()
+                task.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+
+def _addresses(dsn: str) -> list[dict[str, Any]]:
+    settings = conninfo_to_dict(dsn)
+    hosts, ports = (str(settings.get(name, "")).split(",") for name in ("host", "port"))
+    if len(hosts) != len(ports) or len(hosts) == 1 or "hostaddr" in settings:
+        return [{}]
+    return [{"host": host, "port": port} for host, port in zip(hosts, ports, strict=True)]
+
+
+async def _open(dsn: str, address: dict[str, Any]) -> Connection:
+    connection = await Connection.connect(
+        dsn,
+        autocommit=True,
+        row_factory=dict_row,
+        cursor_factory=psycopg.AsyncClientCursor,
+        client_encoding="utf8",
+        target_session_attrs="read-write",
+        **address,
+    )
+    try:
+        await connection.execute(_SESSION)
+    except BaseException:
+        await connection.close()
+        raise
+    return connection

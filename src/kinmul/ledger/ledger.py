@@ -1,0 +1,32 @@
+"""A coordinator's view of the ledger. Every call has a deadline, and raises `Unavailable` past it."""
+
+from kinmul.config import Config
+from kinmul.ledger import schema
+from kinmul.ledger.cohorts import Cohorts
+from kinmul.ledger.database import Database
+from kinmul.ledger.garbage import Garbage
+from kinmul.ledger.jobs import Jobs
+from kinmul.ledger.ownership import Ownership
+from kinmul.ledger.roster import Members
+from kinmul.ledger.tables import Tables
+from kinmul.ledger.users import Users
+
+
+class Ledger:
+    def __init__(self, config: Config) -> None:
+        # Running jobs have connections of their own, so that a flood of requests cannot cost a lease.
+        self._requests, self._running = Database(config, size=8), Database(config, size=6)
+        self.users = Users(self._requests)
+        self.cohorts = Cohorts(self._requests, config.policy)
+        self.jobs = Jobs(self._requests, config.policy)
+        self.tables = Tables(self._requests)
+        self.garbage = Garbage(self._requests, config.policy)
+        self.ownership = Ownership(self._running)
+        self.members = Members(self._running)
+
+    async def migrate(self) -> None:
+        await schema.migrate(self._requests)
+
+    def close(self) -> None:
+        self._requests.close()
+        self._running.close()

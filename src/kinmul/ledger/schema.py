@@ -1,0 +1,36 @@
+"""Versioned migrations: the files in migrations/, each applied once, in the order of their names."""
+
+import contextlib
+from importlib.resources import files
+
+from psycopg import sql
+from psycopg.errors import UniqueViolation
+
+from kinmul.errors import KinmulError
+from kinmul.ledger.database import Database
+
+_LOCK = "SELECT pg_advisory_xact_lock(hashtext('kinmul migrations'));"
+_APPLIED = f"""{_LOCK}
+    CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, applied_at timestamptz DEFAULT now());
+    SELECT name FROM migrations"""
+
+
+class SchemaTooNew(KinmulError):
+    """The ledger was migrated by a later version of kinmul."""
+
+
+def scripts() -> dict[str, str]:
+    found = (files("kinmul.ledger") / "migrations").iterdir()
+    return dict(sorted((file.name, file.read_text()) for file in found if file.name.endswith(".sql")))
+
+
+async def migrate(database: Database) -> None:
+    """Safe when several coordinators start at once: a script and its record are one transaction."""
+    known = scripts()
+    applied = {row["name"] for row in await database.run(_APPLIED)}
+    if unknown := sorted(applied - set(known)):
+        raise SchemaTooNew(f"the ledger has migrations that this version lacks, {unknown}; upgrade kinmul")
+    for name, script in known.items():
+        if name not in applied:
+            with contextlib.suppress(UniqueViolation):  # another coordinator was first
+                await database.run(f"{_LOCK} INSERT INTO migrations VALUES ({sql.quote(name)});\n{script}")
