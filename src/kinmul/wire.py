@@ -25,7 +25,8 @@ An error is a `Problem`, with the status that `STATUS` gives for its reason.
     GET    /v1/me                                      -> UserInfo
     GET    /v1/workers                                 -> [WorkerInfo]
 
-For administrators only:
+For administrators only, as is `everyone=true`, which also opens other users' jobs to status, timeline and
+cancel, though never their tables:
 
     GET    /v1/users                                   -> [UserInfo]
     POST   /v1/users                      NewUser      -> Token
@@ -40,7 +41,7 @@ For administrators only:
 from datetime import datetime
 from typing import Annotated, Any, Literal
 
-from pydantic import BaseModel, ConfigDict, Field
+from pydantic import BaseModel, ConfigDict, FailFast, Field
 
 from kinmul.errors import Reason
 
@@ -59,6 +60,7 @@ STATUS: dict[str, int] = {
 
 State = Literal["queued", "running", "done", "failed", "cancelled"]
 ENDED: tuple[State, ...] = ("done", "failed", "cancelled")
+WorkerState = Literal["live", "slow", "down", "draining", "quarantined"]
 
 Name = Annotated[str, Field(pattern=r"^[^\x00-\x1f\x7f/]+$", max_length=200)]
 Key = Annotated[str, Field(pattern=r"^[^\x00-\x1f\x7f]+$", max_length=200)]
@@ -66,6 +68,7 @@ Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
 Count = Annotated[int, Field(ge=1, lt=2**31)]
 Index = Annotated[int, Field(ge=0, lt=2**31)]
 Blocks = Annotated[int, Field(ge=1, le=65535)]
+Texts = Annotated[list[str], FailFast()]
 
 
 class Asked(BaseModel):
@@ -94,23 +97,23 @@ class NewUpload(Asked):
 class Markers(Asked):
     """One entry a marker in each list that the source has. Genotypes count the `counted` allele."""
 
-    names: list[str] | None = None
-    chromosomes: list[str] | None = None
-    positions: list[Annotated[int, Field(ge=-(2**62), le=2**62)]] | None = None
-    counted: list[str] | None = None
-    other: list[str] | None = None
+    names: Texts | None = None
+    chromosomes: Texts | None = None
+    positions: Annotated[list[Annotated[int, Field(ge=-(2**62), le=2**62)]], FailFast()] | None = None
+    counted: Texts | None = None
+    other: Texts | None = None
 
 
 class Labels(Asked):
-    samples: list[str] | None = None
-    families: list[str] | None = None
+    samples: Texts | None = None
+    families: Texts | None = None
     markers: Markers = Markers()
     alignment: dict[str, Any] | None = None  # what was matched, corrected and dropped
-    sources: list[str] = Field([], max_length=1000)  # file names
+    sources: list[str] = Field(default=[], max_length=1000, fail_fast=True)  # file names
 
 
 class Completion(Asked):
-    digests: list[Digest]  # of every chunk, in order
+    digests: list[Digest] = Field(fail_fast=True)  # of every chunk, in order
     labels: Labels = Labels()
     name: Name | None = None  # a name means the newest of your cohorts that bears it, or else a shared one
     shared: bool = False
@@ -142,7 +145,7 @@ class Upload(Told):
 
 
 class Chunks(Asked):
-    chunks: list[Index] = Field(max_length=MAX_BATCH)
+    chunks: list[Index] = Field(max_length=MAX_BATCH, fail_fast=True)
 
 
 class Urls(Told):
@@ -161,8 +164,8 @@ class Submission(Asked):
     q: Blocks | None = None
     workers: Blocks | None = None
     reuse: bool = True
-    basis: Literal["monomial", "lagrange"] | None = Field(None, description="For experiments.")
-    prime_bits: int | None = Field(None, ge=2, le=31, description="For experiments.")
+    basis: Literal["monomial", "lagrange"] | None = Field(default=None, description="For experiments.")
+    prime_bits: int | None = Field(default=None, ge=2, le=31, description="For experiments.")
 
 
 class PlanInfo(Told):
@@ -262,7 +265,7 @@ class CorruptChunk(Asked):
 
 
 class Verdict(Told):
-    """`intact`: read it again. `repairing`: once the job is no longer `repairing`, fetch the manifest anew."""
+    """`intact`: read it again. `repairing`: fetch the manifest anew once the job no longer is."""
 
     outcome: Literal["intact", "repairing", "lost"]
     message: str
@@ -289,7 +292,7 @@ class UserInfo(Told):
 class WorkerInfo(Told):
     name: str
     machine: str
-    state: Literal["live", "slow", "down", "draining", "quarantined"]
+    state: WorkerState
     quarantined: str | None  # why
     cores: float
     rate: float  # byte multiply-adds a second

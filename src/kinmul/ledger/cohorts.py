@@ -61,6 +61,7 @@ _COMPLETE = f"""
 WITH completed AS (
     UPDATE cohorts SET state = 'ready', name = %(name)s, shared = %(shared)s, facts = %(facts)s,
         label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
+        size_bytes = size_bytes + %(label_bytes)s,
         touched_at = clock_timestamp(), shared_at = clock_timestamp()
     WHERE {_OWN} AND state = 'staging' RETURNING id
 )
@@ -68,8 +69,8 @@ INSERT INTO graves SELECT 'staging/' || id FROM completed ON CONFLICT DO NOTHING
 SELECT {_RECORD} FROM cohorts WHERE {_OWN} AND state = 'ready'
 """
 
-# An ID outranks a name, and one's own cohorts outrank the shared. Among those, the first to share a name keeps
-# it: otherwise anybody could slip their own genotypes into other people's scripts.
+# An ID outranks a name, and one's own cohorts outrank the shared. Among those, the first to share a name
+# keeps it: otherwise anybody could slip their genotypes into other people's scripts.
 _FIND = f"""
 SELECT found.*, reference FROM unnest(%(references)s::text[]) AS reference, LATERAL (
     SELECT {_RECORD} FROM cohorts WHERE {VISIBLE} AND (id = reference OR name = reference)
@@ -121,6 +122,7 @@ class Cohorts:
             "digests": as_json(labels.label_digests),
             "samples": labels.sample_labels,
             "markers": labels.marker_labels,
+            "label_bytes": len(labels.sample_labels) + len(labels.marker_labels),
         }
         return next(iter(await self._database.read(CohortRecord, _COMPLETE, values)), None)
 
@@ -134,7 +136,9 @@ class Cohorts:
         return await self._database.read(CohortRecord, sql, {"user": user})
 
     async def labels(self, user: str, cohort_id: str) -> PackedLabels | None:
-        sql = f"SELECT label_digests, sample_labels, marker_labels FROM cohorts WHERE id = %(id)s AND {VISIBLE}"
+        sql = (
+            f"SELECT label_digests, sample_labels, marker_labels FROM cohorts WHERE id = %(id)s AND {VISIBLE}"
+        )
         return next(iter(await self._database.read(PackedLabels, sql, {"user": user, "id": cohort_id})), None)
 
     async def change(

@@ -41,7 +41,9 @@ class Database:
         self._idle: list[Connection] = []
         self._abandoned: set[asyncio.Task[Any]] = set()
 
-    async def run(self, sql: str, values: Mapping[str, Any] | None = None, *, confirm: bool = True) -> list[Row]:
+    async def run(
+        self, sql: str, values: Mapping[str, Any] | None = None, *, confirm: bool = True
+    ) -> list[Row]:
         """The rows of the last statement. It may be sent twice, so it must be safe to repeat.
 
         With `confirm`, all that the call wrote or saw is replicated by the time it returns.
@@ -78,7 +80,7 @@ class Database:
             self._idle.pop().pgconn.finish()
 
     async def _detached(self, work: Coroutine[Any, Any, T]) -> T:
-        """psycopg, when cancelled, waits for the server to agree. A frozen one never does; the caller goes on."""
+        """Cancelled, psycopg waits for the server to agree. The caller must not wait with it."""
         task = asyncio.create_task(work)
         try:
             return await asyncio.shield(task)

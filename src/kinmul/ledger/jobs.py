@@ -91,7 +91,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 _RECORDS = """
 WITH places AS (
     SELECT json_object_agg(id, place)::jsonb AS of_job FROM (
-        SELECT id, row_number() OVER (ORDER BY rank) AS place FROM jobs WHERE active AND state = 'queued') AS q
+        SELECT id, row_number() OVER (ORDER BY rank) AS place FROM jobs WHERE active AND state = 'queued'
+    ) AS queue
 ), limits AS (
     SELECT user_name, size_class FROM jobs WHERE active AND state <> 'queued'
     GROUP BY 1, 2 HAVING count(*) >= %(per_user)s
@@ -111,7 +112,8 @@ _MINE = "id = %(id)s AND NOT deleted AND (%(user)s IS NULL OR user_name = %(user
 _UNFINISHED = "FROM jobs WHERE active AND user_name = %(user)s"
 _REUSABLE = """
     FROM jobs j JOIN jobs t ON t.id = j.table_id
-    WHERE j.user_name = %(user)s AND j.state = 'done' AND NOT j.deleted AND NOT t.repairing AND t.error IS NULL
+    WHERE j.user_name = %(user)s AND j.state = 'done' AND NOT j.deleted
+        AND NOT t.repairing AND t.error IS NULL
 """
 
 _PRECEDENTS = f"""
@@ -240,7 +242,9 @@ class Jobs:
         return msgspec.structs.asdict(order) | made
 
     async def _records(self, sql: str, values: dict[str, Any]) -> list[JobRecord]:
-        return await self._database.read(JobRecord, sql, values | {"per_user": self._policy.running_jobs_per_user})
+        return await self._database.read(
+            JobRecord, sql, values | {"per_user": self._policy.running_jobs_per_user}
+        )
 
     async def _why_not(self, values: dict[str, Any]) -> Exception:
         sql = f"""SELECT (SELECT count(*) {_UNFINISHED}) AS unfinished, stored_bytes(%(user)s) AS stored,
@@ -257,5 +261,6 @@ class Jobs:
 
 def too_many(unfinished: int) -> Refused:
     return Refused(
-        "no-room", f"you have {unfinished:,} unfinished jobs, which is the limit; wait for some, or cancel them"
+        "no-room",
+        f"you have {unfinished:,} unfinished jobs, which is the limit; wait for some, or cancel them",
     )

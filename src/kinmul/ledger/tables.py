@@ -45,7 +45,8 @@ WHERE {_READABLE}
 _REOPEN = """
 SELECT FROM cohorts c, jobs j WHERE j.id = %(id)s AND c.id IN (j.a, j.b) ORDER BY c.id FOR SHARE OF c;
 WITH inputs AS (
-    SELECT bool_and(c.state = 'ready') AS there FROM cohorts c, jobs j WHERE j.id = %(id)s AND c.id IN (j.a, j.b)
+    SELECT bool_and(c.state = 'ready') AS there
+    FROM cohorts c, jobs j WHERE j.id = %(id)s AND c.id IN (j.a, j.b)
 )
 UPDATE jobs SET repairing = there, error = CASE WHEN NOT there THEN %(lost)s END, epoch = epoch + 1,
     lease_until = NULL

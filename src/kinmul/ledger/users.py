@@ -33,7 +33,9 @@ class Users:
         sql = """
             INSERT INTO users VALUES (%(name)s, %(admin)s, %(hash)s) ON CONFLICT DO NOTHING;
             SELECT 1 FROM users WHERE token_hash = %(hash)s"""
-        return bool(await self._database.run(sql, {"name": user.name, "admin": user.admin, "hash": token_hash}))
+        return bool(
+            await self._database.run(sql, {"name": user.name, "admin": user.admin, "hash": token_hash})
+        )
 
     async def set_token(self, name: str, token_hash: str | None) -> bool:
         """False if there is no such user."""

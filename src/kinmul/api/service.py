@@ -1,0 +1,73 @@
+"""What the routes work with, and who is calling."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Annotated, ParamSpec, TypeVar
+
+from fastapi import Depends, Path, Request
+
+from kinmul import wire
+from kinmul.api.endings import Endings
+from kinmul.api.metrics import Metrics
+from kinmul.config import Config
+from kinmul.coordinator.runner import Runner
+from kinmul.errors import Refused
+from kinmul.ledger import Ledger
+from kinmul.ledger.users import User
+from kinmul.store.client import Store
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Service:
+    config: Config
+    name: str
+    ledger: Ledger
+    store: Store
+    runner: Runner
+    endings: Endings = field(default_factory=Endings)
+    metrics: Metrics = field(default_factory=Metrics)
+    migrated: asyncio.Event = field(default_factory=asyncio.Event)
+    warnings: list[str] = field(default_factory=list)
+    # Few, because the threads share the interpreter with running jobs, and a chunk can be tens of megabytes.
+    threads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))
+    chunk_reads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))
+
+    async def aside(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+        """Does CPU work off the event loop."""
+        async with self.threads:
+            return await asyncio.to_thread(work, *args, **kwargs)
+
+
+def require_admin(user: User) -> None:
+    if not user.admin:
+        raise Refused("unauthorized", f"only an administrator may do this, and {user.name} is not one")
+
+
+def not_found(kind: str, reference: str) -> Refused:
+    """The same words whether it does not exist or is somebody else's."""
+    return Refused("not-found", f"you have no {kind} {reference!r}")
+
+
+# These are async only so that FastAPI does not send each of them to a thread.
+async def _service(request: Request) -> Service:
+    return request.app.state.service
+
+
+async def _caller(request: Request) -> User:
+    return request.state.user
+
+
+async def _whose(request: Request, everyone: bool = False) -> str | None:
+    if everyone:
+        require_admin(request.state.user)
+    return None if everyone else request.state.user.name
+
+
+Served = Annotated[Service, Depends(_service)]
+Caller = Annotated[User, Depends(_caller)]
+Whose = Annotated[str | None, Depends(_whose)]  # the user whose jobs are meant; None is anybody's
+Reference = Annotated[wire.Name, Path()]

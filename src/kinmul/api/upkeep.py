@@ -1,0 +1,74 @@
+"""What every coordinator does unasked: collect garbage, look for rot, and pass on the news of ended jobs.
+
+Each function does one round, and returns the seconds to rest before the next.
+"""
+
+import logging
+import time
+
+from kinmul import wire
+from kinmul.api.service import Service
+from kinmul.config import MIB
+from kinmul.errors import Corrupt
+from kinmul.ledger.tables import Placed
+from kinmul.store import keys
+
+COLLECT_EVERY_S = 5.0
+COLLECT_SHARE = 0.01  # of the time, at most, goes on listing a store that has grown large
+SCRUB_BYTES_PER_S = 4 * MIB  # a third of a terabyte a day, for each coordinator
+
+log = logging.getLogger(__name__)
+
+
+async def relay_endings(service: Service) -> float:
+    async for job_id, state in service.ledger.jobs.endings():
+        service.endings.announce(job_id)
+        service.metrics.endings.labels(state).inc()
+        if state == "cancelled":
+            service.runner.wake()
+    return 0.5
+
+
+async def collect(service: Service) -> float:
+    """Goes by what the store holds, and so also finds what a straggler wrote after its job was buried."""
+    await service.ledger.garbage.bury()
+    began = time.monotonic()
+    held = [prefix.rstrip("/") for parent in keys.PARENTS for prefix in await service.store.prefixes(parent)]
+    listing_s = time.monotonic() - began
+    for prefix in await service.ledger.garbage.buried(held):
+        await service.store.delete_prefix(f"{prefix}/")
+        service.metrics.collected.inc()
+    return min(600, max(COLLECT_EVERY_S, listing_s / COLLECT_SHARE))
+
+
+async def scrub(service: Service) -> float:
+    every_s = service.config.policy.scrub_every_s
+    placed = await service.ledger.tables.next_to_scrub(every_s) if every_s else None
+    if placed is None:
+        return min(60, every_s or 60)
+    await examine(service, placed)
+    return max(0.05, placed.size_bytes / SCRUB_BYTES_PER_S)
+
+
+async def examine(service: Service, placed: Placed) -> wire.Verdict:
+    """Reads a chunk, and has it recomputed if no copy is sound."""
+    if placed.good and await _is_intact(service, placed):
+        verdict = wire.Verdict(outcome="intact", message=f"the store has a sound copy of chunk {placed.chunk}")
+    elif lost := await service.ledger.tables.reopen(placed):
+        verdict = wire.Verdict(outcome="lost", message=lost)
+    else:
+        service.runner.wake()
+        verdict = wire.Verdict(outcome="repairing", message=f"chunk {placed.chunk} is being recomputed")
+    if verdict.outcome != "intact":
+        log.warning("the store lost a chunk: %s", verdict.message, extra={"job": placed.table_id})
+    service.metrics.chunk_checks.labels(verdict.outcome).inc()
+    return verdict
+
+
+async def _is_intact(service: Service, placed: Placed) -> bool:
+    async with service.chunk_reads:
+        try:
+            await service.store.get_checked(keys.table_chunk(placed.table_id, placed.digest), placed.digest)
+        except Corrupt:
+            return False
+    return True
