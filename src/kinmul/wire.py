@@ -164,6 +164,7 @@ class Submission(Asked):
     q: Blocks | None = None
     workers: Blocks | None = None
     reuse: bool = True
+    split_both: bool = False  # only codes with p, q >= 2
     basis: Literal["monomial", "lagrange"] | None = Field(default=None, description="For experiments.")
     prime_bits: int | None = Field(default=None, ge=2, le=31, description="For experiments.")
 

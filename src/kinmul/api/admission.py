@@ -15,9 +15,11 @@ from kinmul.api.service import Service, not_found
 from kinmul.errors import Refused
 from kinmul.genotypes.chunks import digest
 from kinmul.ledger.cohorts import CohortRecord
-from kinmul.ledger.jobs import JobRecord, Order, Stored, Work, too_many
-from kinmul.scheduling import costs, fairness, planner
+from kinmul.ledger.jobs import JobRecord, Order, Stored, Work, key_spent, too_many
+from kinmul.scheduling.costs import Forecast, forecast
+from kinmul.scheduling.fairness import rank
 from kinmul.scheduling.plan import Cohort, Plan, Reducer, Request
+from kinmul.scheduling.planner import plan as choose_plan
 from kinmul.scheduling.pool import WorkerView
 
 # Seconds of the whole pool that part small jobs from medium and large. A user's jobs are counted in each
@@ -63,6 +65,7 @@ class Wish:
 
     def request(self, split_both: bool) -> Request:
         code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis", "prime_bits"})
+        split_both = split_both or self.asked.split_both
         return Request(a=self.a.facts, b=self.b.facts, reducer=self.reducer, split_both=split_both, **code)
 
     def reusable(self, stored: list[Stored]) -> Stored | None:
@@ -71,6 +74,8 @@ class Wish:
             return None
         code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis"}, exclude_none=True)
         fitting = [table for table in stored if all(getattr(table.plan, k) == v for k, v in code.items())]
+        if self.asked.split_both:
+            fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
 
 
@@ -88,7 +93,7 @@ async def submit(service: Service, user: str, asked: wire.Submission) -> JobReco
         raise Refused(
             "bad-input",
             f"the key {asked.key!r} belongs to job {job.id}, which has other cohorts or options; choose "
-            "another key, or delete that job",
+            "another key",
         )
     return job
 
@@ -97,42 +102,44 @@ async def dry_run(service: Service, user: str, asked: wire.Submission) -> wire.D
     wish = await _wish(service, user, asked)
     stored = wish.reusable((await service.ledger.jobs.precedents(user, None, wish.contents)).stored)
     if stored:
-        plan, forecast = stored.plan, costs.Forecast(0, 0, 0, stored.table_bytes, 0)
+        plan, cost = stored.plan, Forecast(0, 0, 0, stored.table_bytes, 0)
     else:
         request = wish.request(service.config.policy.split_both)
-        plan, forecast = await service.aside(_plan, request, service.runner.pool())
+        plan, cost = await service.aside(_plan, request, service.runner.pool())
     return wire.DryRun(
         plan=plan_info(plan),
         shape=(wish.a.facts.samples, wish.b.facts.samples),
         stripes=len(plan.stripes),
         reused=stored is not None,
-        seconds=forecast.seconds,
-        cpu_s=forecast.cpu_s,
-        bytes_moved=forecast.bytes_moved,
-        table_bytes=forecast.table_bytes,
-        multiply_adds=forecast.multiply_adds,
+        seconds=cost.seconds,
+        cpu_s=cost.cpu_s,
+        bytes_moved=cost.bytes_moved,
+        table_bytes=cost.table_bytes,
+        multiply_adds=cost.multiply_adds,
     )
 
 
 async def _admit(service: Service, wish: Wish) -> JobRecord:
     jobs, policy, key = service.ledger.jobs, service.config.policy, wish.asked.key
     before = await jobs.precedents(wish.user, key, wish.contents)
-    if before.key_taken and (job := await jobs.with_key(wish.user, key)):
-        return job
+    if before.key_taken:
+        if job := await jobs.with_key(wish.user, key):
+            return job
+        raise key_spent(key)
     if (stored := wish.reusable(before.stored)) and (job := await jobs.reuse(wish.order, stored.id)):
         log.info("accepted, with the table of %s", stored.id, extra={"job": job.id})
         return job
     if len(before.unfinished) >= policy.queued_jobs_per_user:  # before planning, so that a flood costs little
         raise too_many(len(before.unfinished))
     pool = service.runner.pool()
-    plan, forecast = await service.aside(_plan, wish.request(policy.split_both), pool)
+    plan, cost = await service.aside(_plan, wish.request(policy.split_both), pool)
     rate = sum(worker.rate for worker in pool if worker.live) or sum(worker.rate for worker in pool)
     work = Work(
         plan=plan,
-        multiply_adds=forecast.multiply_adds,
-        table_bytes=int(forecast.table_bytes),
-        size_class=bisect(SIZE_CLASSES_S, forecast.multiply_adds / rate),
-        rank=fairness.rank(time.time(), forecast.multiply_adds, before.unfinished, rate),
+        multiply_adds=cost.multiply_adds,
+        table_bytes=cost.table_bytes,
+        size_class=bisect(SIZE_CLASSES_S, cost.multiply_adds / rate),
+        rank=rank(time.time(), cost.multiply_adds, before.unfinished, rate),
     )
     job = await jobs.accept(wish.order, work)
     service.runner.wake()
@@ -140,9 +147,9 @@ async def _admit(service: Service, wish: Wish) -> JobRecord:
     return job
 
 
-def _plan(request: Request, pool: list[WorkerView]) -> tuple[Plan, costs.Forecast]:
-    plan = planner.plan(request, pool)
-    return plan, costs.forecast(plan, pool)
+def _plan(request: Request, pool: list[WorkerView]) -> tuple[Plan, Forecast]:
+    plan = choose_plan(request, pool)
+    return plan, forecast(plan, pool)
 
 
 async def _wish(service: Service, user: str, asked: wire.Submission) -> Wish:

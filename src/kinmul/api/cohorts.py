@@ -54,7 +54,9 @@ async def complete_upload(
     upload = await _upload(service, user.name, upload_id)
     chunks = chunk_count(upload.samples, upload.markers)
     if len(asked.digests) != chunks:
-        raise Refused("bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests came")
+        raise Refused(
+            "bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests came"
+        )
     if upload.state == "staging":
         cohort = await _confirm(service, user.name, upload, asked)
     else:
@@ -112,7 +114,8 @@ def _chunks_of(asked: wire.NewUpload) -> int:
     chunks = chunk_count(asked.samples, asked.markers)
     if chunks > MAX_CHUNKS:
         raise Refused(
-            "bad-input", f"the cohort makes {chunks:,} chunks and the most is {MAX_CHUNKS:,}; split its samples"
+            "bad-input",
+            f"the cohort makes {chunks:,} chunks and the most is {MAX_CHUNKS:,}; split its samples",
         )
     return chunks
 

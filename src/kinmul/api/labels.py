@@ -17,7 +17,13 @@ from kinmul.ledger.cohorts import PackedLabels
 NOTES_BYTES = MIB  # of the alignment report and the file names, which every manifest repeats
 
 # What stands in for a list that one of two cohorts lacks, in the order of `Marker`'s fields.
-_BLANKS = {"names": ".", "chromosomes": "", "positions": 0, "counted": UNKNOWN_ALLELE, "other": UNKNOWN_ALLELE}
+_BLANKS = {
+    "names": ".",
+    "chromosomes": "",
+    "positions": 0,
+    "counted": UNKNOWN_ALLELE,
+    "other": UNKNOWN_ALLELE,
+}
 
 
 def pack(labels: wire.Labels, samples: int, markers: int) -> PackedLabels:
@@ -53,7 +59,9 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
     shared = {name for name in _BLANKS if all(side[name] is not None for side in sides)}
     if not shared:
         return None
-    columns = ([side[name] if name in shared else repeat(_BLANKS[name]) for name in _BLANKS] for side in sides)
+    columns = (
+        [side[name] if name in shared else repeat(_BLANKS[name]) for name in _BLANKS] for side in sides
+    )
     return marker_differences(*(map(Marker, *side) for side in columns))  # type: ignore[arg-type]
 
 

@@ -32,7 +32,9 @@ async def health(service: Served) -> dict[str, str]:
 async def metrics(service: Served) -> Response:
     """For Prometheus. Any user's token will do: they name no user, cohort or job."""
     jobs, workers = await service.ledger.jobs.counts(), await list_workers(service)
-    return Response(service.metrics.render(jobs, workers, len(service.warnings)), media_type=CONTENT_TYPE_LATEST)
+    return Response(
+        service.metrics.render(jobs, workers, len(service.warnings)), media_type=CONTENT_TYPE_LATEST
+    )
 
 
 @router.get("/v1/service")
@@ -113,7 +115,9 @@ def _record(user: User, deed: str, name: str, found: bool) -> None:
 async def _accounts(service: Service, name: str | None) -> list[wire.UserInfo]:
     quota = service.config.policy.quota_bytes
     return [
-        wire.UserInfo(name=a.name, admin=a.admin, revoked=a.revoked, stored_bytes=a.stored_bytes, quota_bytes=quota)
+        wire.UserInfo(
+            name=a.name, admin=a.admin, revoked=a.revoked, stored_bytes=a.stored_bytes, quota_bytes=quota
+        )
         for a in await service.ledger.users.accounts(name)
     ]
 
@@ -121,7 +125,9 @@ async def _accounts(service: Service, name: str | None) -> list[wire.UserInfo]:
 async def _set_token(service: Service, user: User, name: str, hashed: str | None) -> None:
     require_admin(user)
     if name == ADMIN.name:
-        raise Refused("bad-input", f"the token of {name!r} is in the cluster's configuration; change it there")
+        raise Refused(
+            "bad-input", f"the token of {name!r} is in the cluster's configuration; change it there"
+        )
     if not await service.ledger.users.set_token(name, hashed):
         raise not_found("user", name)
     log.info("%s %s the token of %s", user.name, "replaced" if hashed else "revoked", name)

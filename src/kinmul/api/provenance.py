@@ -10,8 +10,6 @@ from kinmul.coding.check import ERROR_BOUND_LOG2
 from kinmul.ledger.tables import TableRecord
 from kinmul.scheduling.plan import Cohort, Plan
 
-_BOUND = -abs(ERROR_BOUND_LOG2)
-
 
 def provenance(job_id: str, table: TableRecord, rows: wire.Labels, columns: wire.Labels) -> dict[str, Any]:
     """`inputs` are this job's. `plan` is that of the job which computed the table."""
@@ -22,10 +20,10 @@ def provenance(job_id: str, table: TableRecord, rows: wire.Labels, columns: wire
         "computed_by": table.table_id,
         "computed_at": table.computed_at.isoformat(),
         "transposed": table.transposed,
-        "inputs": {"a": _input(table.a, a, rows), "b": _input(table.b, b, columns)},
+        "inputs": [_input(table.a, a, rows), _input(table.b, b, columns)],
         "plan": msgspec.to_builtins(plan) | {"digest": plan.digest},
         "primes": list(plan.primes),
-        "check": {"test": "Freivalds", "error_bound_log2": _BOUND, "for_each": "chunk"},
+        "check": {"test": "Freivalds", "error_bound_log2": ERROR_BOUND_LOG2, "for_each": "chunk"},
         "versions": {"computed": table.version, "served": kinmul.__version__},
         "methods": methods(plan, a, b, table.version, aligned=bool(rows.alignment or columns.alignment)),
     }
@@ -42,7 +40,7 @@ def methods(plan: Plan, a: Cohort, b: Cohort, version: str, *, aligned: bool) ->
         "Each pair was compared over the markers called in both samples." if a.missing or b.missing else "",
         _arithmetic(plan),
         "Every chunk of every product was verified against the original genotypes by Freivalds' test, which "
-        f"a wrong chunk passes with probability below 2^{_BOUND}.",
+        f"a wrong chunk passes with probability below 2^{ERROR_BOUND_LOG2}.",
         _reduction(plan),
         f"The BLAKE3 content hash of the input is {a.digest}."
         if same

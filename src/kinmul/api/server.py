@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable, Iterator
 
 import uvicorn
 
-from kinmul import tls
 from kinmul.api import app, upkeep
 from kinmul.api.service import Service
 from kinmul.config import Config, Node
@@ -16,6 +15,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.mesh.links import Links
 from kinmul.store.client import Store
+from kinmul.tls import server_context
 
 log = logging.getLogger(__name__)
 
@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 class _Server(uvicorn.Server):
     @contextlib.contextmanager
     def capture_signals(self) -> Iterator[None]:
-        """Signals are the caller's. There is nothing to wind down, since a coordinator may die at any time."""
+        """Signals are the caller's. Nothing needs winding down, since a coordinator may die at any time."""
         yield
 
 
@@ -58,7 +58,7 @@ def _http(service: Service, node: Node) -> uvicorn.Server:
         timeout_keep_alive=75,  # longer than clients keep theirs, so that it is they who close
     )
     settings.load()
-    settings.ssl = tls.server_context(service.config)
+    settings.ssl = server_context(service.config)
     return _Server(settings)
 
 

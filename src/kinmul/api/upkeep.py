@@ -53,7 +53,9 @@ async def scrub(service: Service) -> float:
 async def examine(service: Service, placed: Placed) -> wire.Verdict:
     """Reads a chunk, and has it recomputed if no copy is sound."""
     if placed.good and await _is_intact(service, placed):
-        verdict = wire.Verdict(outcome="intact", message=f"the store has a sound copy of chunk {placed.chunk}")
+        verdict = wire.Verdict(
+            outcome="intact", message=f"the store has a sound copy of chunk {placed.chunk}"
+        )
     elif lost := await service.ledger.tables.reopen(placed):
         verdict = wire.Verdict(outcome="lost", message=lost)
     else:

@@ -7,27 +7,29 @@ may have been restored from a backup that is older than the store.
 from kinmul.config import Policy
 from kinmul.ledger.database import Database
 
-_BATCH = "LIMIT 500 FOR UPDATE SKIP LOCKED"
+# A deleted job's row stays this long, so that a late copy of its submission does not make it anew.
+KEY_MEMORY_S = 86400
+
+_BATCH = "LIMIT 500 FOR NO KEY UPDATE SKIP LOCKED"
 
 # Each step skips what is locked, and so never waits, nor makes anybody wait for long.
 _BURY = f"""
-UPDATE jobs SET deleted = true, key = NULL
+UPDATE jobs SET deleted_at = now()
 WHERE id IN (SELECT id FROM jobs WHERE expires_at < now() AND NOT deleted {_BATCH});
 
-WITH stopped AS (
-    UPDATE jobs SET collected = true
-    WHERE id IN (SELECT id FROM jobs WHERE state IN ('failed', 'cancelled') AND NOT collected {_BATCH})
+WITH unread AS (
+    UPDATE jobs SET collected = true, repairing = false, timeline = CASE WHEN NOT deleted THEN timeline END
+    WHERE id IN (
+        SELECT id FROM jobs j WHERE NOT collected AND (deleted OR state IN ('failed', 'cancelled'))
+            AND NOT EXISTS (SELECT FROM jobs WHERE table_id = j.id AND state = 'done' AND NOT deleted)
+        {_BATCH})
     RETURNING id
-), forgotten AS (DELETE FROM chunks WHERE job_id IN (SELECT id FROM stopped))
-INSERT INTO graves SELECT 'tables/' || id FROM stopped ON CONFLICT DO NOTHING;
+), forgotten AS (DELETE FROM chunks WHERE job_id IN (SELECT id FROM unread))
+INSERT INTO graves SELECT 'tables/' || id FROM unread ON CONFLICT DO NOTHING;
 
-WITH removed AS (
-    DELETE FROM jobs WHERE id IN (
-        SELECT id FROM jobs j WHERE deleted
-            AND NOT EXISTS (SELECT FROM jobs other WHERE other.table_id = j.id AND other.id <> j.id) {_BATCH})
-    RETURNING id, table_id
-)
-INSERT INTO graves SELECT 'tables/' || id FROM removed WHERE id = table_id ON CONFLICT DO NOTHING;
+DELETE FROM jobs WHERE id IN (
+    SELECT id FROM jobs j WHERE deleted AND collected AND deleted_at < now() - interval '{KEY_MEMORY_S} s'
+        AND NOT EXISTS (SELECT FROM jobs WHERE table_id = j.id AND id <> j.id) {_BATCH});
 
 UPDATE cohorts SET state = 'deleted', key = NULL WHERE id IN (
     SELECT id FROM cohorts

@@ -110,6 +110,7 @@ _ONE = f"{_RECORDS} AND j.id = %(id)s"
 _ACCEPTED = f"{_RECORDS} AND (j.id = %(id)s OR j.key = %(key)s)"
 _MINE = "id = %(id)s AND NOT deleted AND (%(user)s IS NULL OR user_name = %(user)s)"
 _UNFINISHED = "FROM jobs WHERE active AND user_name = %(user)s"
+_KEY_TAKEN = "EXISTS (SELECT FROM jobs WHERE user_name = %(user)s AND key = %(key)s)"
 _REUSABLE = """
     FROM jobs j JOIN jobs t ON t.id = j.table_id
     WHERE j.user_name = %(user)s AND j.state = 'done' AND NOT j.deleted
@@ -117,7 +118,7 @@ _REUSABLE = """
 """
 
 _PRECEDENTS = f"""
-SELECT EXISTS (SELECT FROM jobs WHERE user_name = %(user)s AND key = %(key)s) AS key_taken,
+SELECT {_KEY_TAKEN} AS key_taken,
     (SELECT coalesce(json_agg(work), '[]') {_UNFINISHED}) AS unfinished,
     (SELECT coalesce(json_agg(found), '[]') FROM (
         SELECT DISTINCT ON (t.id) j.id, t.content, t.plan, t.table_bytes {_REUSABLE}
@@ -222,8 +223,8 @@ class Jobs:
         return next(iter(await self._records(_CANCEL + _ONE, {"user": user, "id": job_id})), None)
 
     async def delete(self, user: str, job_id: str) -> bool:
-        """Hides the job at once and frees its key. Its table goes when no other job shares it."""
-        sql = f"{_CANCEL} UPDATE jobs SET deleted = true, key = NULL WHERE {_MINE} RETURNING 1"
+        """Hides the job at once. Its table goes when no other job shares it."""
+        sql = f"{_CANCEL} UPDATE jobs SET deleted_at = now() WHERE {_MINE} RETURNING 1"
         return bool(await self._database.run(sql, {"user": user, "id": job_id}))
 
     async def counts(self) -> dict[str, int]:
@@ -248,8 +249,10 @@ class Jobs:
 
     async def _why_not(self, values: dict[str, Any]) -> Exception:
         sql = f"""SELECT (SELECT count(*) {_UNFINISHED}) AS unfinished, stored_bytes(%(user)s) AS stored,
-            {WITHIN_QUOTA} AS fits, {_COHORTS_HELD} AS there"""
+            {WITHIN_QUOTA} AS fits, {_COHORTS_HELD} AS there, {_KEY_TAKEN} AS key_taken"""
         [row] = await self._database.run(sql, values)
+        if row["key_taken"]:
+            return key_spent(values["key"])
         if not row["there"]:
             return Refused("not-found", "a cohort was deleted while the job was being submitted")
         if not row["fits"]:
@@ -257,6 +260,10 @@ class Jobs:
         if row["unfinished"] >= values["queued"]:
             return too_many(row["unfinished"])
         return Unavailable("there was no room for the job a moment ago, but now there is; submit it again")
+
+
+def key_spent(key: str | None) -> Refused:
+    return Refused("not-found", f"the job with the key {key!r} was deleted; choose another key")
 
 
 def too_many(unfinished: int) -> Refused:

@@ -50,8 +50,9 @@ CREATE TABLE jobs (
     state        text NOT NULL CHECK (state IN ('queued', 'running', 'done', 'failed', 'cancelled')),
     repairing    boolean NOT NULL DEFAULT false,
     active       boolean GENERATED ALWAYS AS (state IN ('queued', 'running') OR repairing) STORED,
-    deleted      boolean NOT NULL DEFAULT false,
-    collected    boolean NOT NULL DEFAULT false,  -- failed or cancelled, and its chunks are buried
+    deleted_at   timestamptz,
+    deleted      boolean GENERATED ALWAYS AS (deleted_at IS NOT NULL) STORED,
+    collected    boolean NOT NULL DEFAULT false,  -- nobody can read its table, and that has a grave
     error        text,
     owner        text,
     epoch        integer NOT NULL DEFAULT 0,
@@ -72,8 +73,8 @@ CREATE INDEX ON jobs (table_id);
 CREATE INDEX ON jobs (a);
 CREATE INDEX ON jobs (b);
 CREATE INDEX ON jobs (expires_at) WHERE expires_at IS NOT NULL AND NOT deleted;
-CREATE INDEX ON jobs (id) WHERE deleted;
-CREATE INDEX ON jobs (id) WHERE state IN ('failed', 'cancelled') AND NOT collected;
+CREATE INDEX ON jobs (deleted_at) WHERE deleted;
+CREATE INDEX ON jobs (id) WHERE NOT collected AND (deleted OR state IN ('failed', 'cancelled'));
 
 -- A row for every chunk of the plan, from acceptance on. A table is whole when all of them are good.
 CREATE TABLE chunks (
