@@ -15,7 +15,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.mesh.links import Links
 from kinmul.store.client import Store
-from kinmul.tls import server_context
+from kinmul.tls import api_context
 
 log = logging.getLogger(__name__)
 
@@ -58,7 +58,7 @@ def _http(service: Service, node: Node) -> uvicorn.Server:
         timeout_keep_alive=75,  # longer than clients keep theirs, so that it is they who close
     )
     settings.load()
-    settings.ssl = server_context(service.config)
+    settings.ssl = api_context(service.config)
     return _Server(settings)
 
 
