@@ -1,0 +1,34 @@
+import tempfile
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+import pytest
+
+from kinmul.ledger import Ledger
+from tests.ledger.desk import Desk, Server
+
+
+@pytest.fixture(scope="module")
+def server() -> Iterator[Server]:
+    with tempfile.TemporaryDirectory(prefix="kinmul-test-") as root:
+        started = Server(Path(root))
+        try:
+            started.start()
+            yield started
+        finally:
+            started.stop()
+
+
+@pytest.fixture
+async def desk(server: Server) -> AsyncIterator[Desk]:
+    """An empty ledger with the users ann and bob."""
+    server.sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+    opened = Desk(server)
+    await opened.furnish()
+    yield opened
+    opened.close()
+
+
+@pytest.fixture
+def ledger(desk: Desk) -> Ledger:
+    return desk.ledger

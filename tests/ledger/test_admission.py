@@ -1,0 +1,75 @@
+import asyncio
+
+import pytest
+
+from kinmul.errors import Refused
+from kinmul.ledger import Ledger
+from kinmul.ledger.cohorts import OPEN_UPLOADS
+from tests.ledger.desk import Desk, order
+
+
+async def test_one_key_gives_one_job_however_many_coordinators_race(desk: Desk):
+    cohort = await desk.cohort(shared=True)
+    jobs = await asyncio.gather(*(desk.job(cohort, key="run-7", through=desk.open()) for _ in range(8)))
+    assert len({job.id for job in jobs}) == 1
+    assert (await desk.job(cohort, key="run-7", user="bob")).id != jobs[0].id
+
+
+async def test_a_late_copy_of_a_submission_does_not_revive_a_deleted_job(desk: Desk, ledger: Ledger):
+    cohort = await desk.cohort()
+    await ledger.jobs.delete("ann", (await desk.job(cohort, key="run-7")).id)
+    await ledger.garbage.bury()
+    with pytest.raises(Refused, match="was deleted"):
+        await desk.job(cohort, key="run-7")
+
+
+@pytest.mark.parametrize("policy", [{"queued_jobs_per_user": 5}, {"quota_bytes": 80 + 5 * 256}])
+async def test_a_flood_through_several_coordinators_stops_exactly_at_the_limit(desk: Desk, policy: dict):
+    cohort, ledgers = await desk.cohort(), [desk.open(**policy) for _ in range(3)]
+    flood = (desk.job(cohort, key=str(n), through=ledgers[n % 3]) for n in range(40))
+    outcomes = await asyncio.gather(*flood, return_exceptions=True)
+    assert [outcome.reason for outcome in outcomes if isinstance(outcome, Exception)] == ["no-room"] * 35
+    accepted = next(outcome for outcome in outcomes if not isinstance(outcome, Exception))
+    assert (await desk.job(cohort, key=accepted.key, through=ledgers[0])).id == accepted.id
+    await desk.job(user="bob", through=ledgers[0])
+    await ledgers[0].jobs.cancel("ann", accepted.id)
+    await desk.job(cohort, through=ledgers[0])
+
+
+async def test_unfinished_uploads_are_limited_and_count_towards_the_quota(desk: Desk, ledger: Ledger):
+    with pytest.raises(Refused, match="1,001 bytes"):
+        await desk.open(quota_bytes=1000).cohorts.begin("ann", "big", 1, 1, 1001)
+    uploads = [await ledger.cohorts.begin("ann", str(n), 1, 1, 1) for n in range(OPEN_UPLOADS)]
+    with pytest.raises(Refused, match="unfinished uploads"):
+        await ledger.cohorts.begin("ann", "one more", 1, 1, 1)
+    assert (await ledger.cohorts.begin("ann", "0", 1, 1, 1)).id == uploads[0].id
+    assert (await ledger.users.accounts("ann"))[0].stored_bytes == OPEN_UPLOADS
+
+
+async def test_no_job_is_accepted_on_a_cohort_that_is_gone_or_not_shared(desk: Desk, ledger: Ledger):
+    cohort = await desk.cohort()
+    with pytest.raises(Refused):
+        await desk.job(cohort, user="bob")
+    await ledger.cohorts.delete("ann", cohort.id)
+    with pytest.raises(Refused):
+        await desk.job(cohort)
+
+
+async def test_one_user_cannot_reuse_anothers_table(desk: Desk, ledger: Ledger):
+    cohort = await desk.cohort(shared=True)
+    job_id = await desk.finished(cohort)
+    assert not (await ledger.jobs.precedents("bob", None, ["c"])).stored
+    assert await ledger.jobs.reuse(order(cohort, "bob"), job_id) is None
+
+
+async def test_nobody_can_take_over_a_name_that_another_shared_first(desk: Desk, ledger: Ledger):
+    async def meaning(user: str) -> str:
+        return (await ledger.cohorts.find(user, "panel"))["panel"].facts.id
+
+    older = await desk.cohort("bob", "panel")
+    first = await desk.cohort("ann", "panel", shared=True)
+    await desk.cohort("bob", "panel", shared=True)
+    await ledger.cohorts.change("bob", older.id, None, True)
+    assert await meaning("admin") == first.id
+    assert await meaning("bob") != first.id
+    assert (await desk.cohort("ann", "panel", shared=True)).id == await meaning("admin")

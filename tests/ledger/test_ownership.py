@@ -1,0 +1,133 @@
+import asyncio
+
+import pytest
+
+from kinmul.ledger import Ledger
+from kinmul.ledger.ownership import Fenced, Progress
+from tests.ledger.desk import CHUNKS, Desk
+
+
+async def test_coordinators_that_claim_at_once_never_share_a_job_nor_pass_a_users_limit(desk: Desk):
+    cohort = await desk.cohort()
+    for _ in range(30):
+        await desk.job(cohort)
+    rounds = [desk.claim(f"owner-{n}", desk.open(), limit=3, per_user=20) for n in range(10)]
+    claimed = [claim.job_id for claims in await asyncio.gather(*rounds) for claim in claims]
+    assert len(claimed) == len(set(claimed)) == 20
+
+
+async def test_jobs_start_by_rank_and_small_ones_pass_their_users_large_ones(desk: Desk, ledger: Ledger):
+    late, early = [await desk.job(rank=rank, size_class=2) for rank in (2, 1)]
+    assert [claim.job_id for claim in await desk.claim(per_user=1)] == [early.id]
+    small, others = await desk.job(rank=3), await desk.job(user="bob", rank=4, size_class=2)
+    assert (await ledger.jobs.get("bob", others.id)).place == 3
+    assert [claim.job_id for claim in await desk.claim(per_user=1)] == [small.id, others.id]
+    waiting = await desk.open(running_jobs_per_user=1).jobs.get("ann", late.id)
+    assert (waiting.state, waiting.place, waiting.at_limit) == ("queued", 1, True)
+
+
+async def test_a_job_stays_queued_while_too_few_workers_live(desk: Desk):
+    pinned, free = await desk.job(pinned=True), await desk.job()
+    assert await desk.claim(live_workers=1) == []
+    assert [claim.job_id for claim in await desk.claim(live_workers=3)] == [free.id]
+    assert [claim.job_id for claim in await desk.claim(live_workers=4)] == [pinned.id]
+
+
+async def test_a_takeover_resumes_from_what_was_committed_and_fences_the_old_owner(
+    desk: Desk, ledger: Ledger
+):
+    job = await desk.job()
+    [old] = await desk.claim("old", lease_s=0)
+    await ledger.ownership.commit(job.id, old.epoch, CHUNKS[:1], Progress(stripes_done=1), finished=False)
+    [new] = await desk.claim("new")
+    assert (new.epoch, new.done, new.plan.digest) == (old.epoch + 1, {0: CHUNKS[0][1]}, job.plan.digest)
+
+    before = await ledger.jobs.get("ann", job.id)
+    forged = [(chunk, "f" * 64, 1) for chunk in range(4)]
+    for finished in (False, True):
+        with pytest.raises(Fenced):
+            await ledger.ownership.commit(job.id, old.epoch, forged, Progress(), finished=finished)
+    await ledger.ownership.fail(job.id, old.epoch, "gave up")
+    assert await ledger.ownership.renew("old", {job.id: old.epoch}, 600) == set()
+    assert await ledger.jobs.get("ann", job.id) == before
+
+    await ledger.ownership.commit(job.id, new.epoch, CHUNKS[1:], Progress(), finished=True)
+    assert (await ledger.tables.get("ann", job.id)).chunks == {chunk: digest for chunk, digest, _ in CHUNKS}
+    with pytest.raises(Fenced):
+        await ledger.ownership.commit(job.id, old.epoch, forged, Progress(), finished=True)
+
+
+async def test_a_renewed_lease_cannot_be_taken(desk: Desk, ledger: Ledger):
+    job = await desk.job()
+    [claim] = await desk.claim("one", lease_s=0)
+    assert await ledger.ownership.renew("one", {job.id: claim.epoch}, 600) == {job.id}
+    assert await desk.claim("two") == []
+
+
+async def test_a_job_is_done_only_with_every_chunk_and_finishing_twice_is_harmless(
+    desk: Desk, ledger: Ledger
+):
+    job = await desk.job()
+    [claim] = await desk.claim()
+    with pytest.raises(ValueError, match="never committed"):
+        await ledger.ownership.commit(
+            job.id, claim.epoch, [*CHUNKS[:3], (9, "x", 1)], Progress(), finished=True
+        )
+    assert await ledger.tables.get("ann", job.id) is None
+    for _ in range(2):
+        await ledger.ownership.commit(job.id, claim.epoch, CHUNKS[3:], Progress(), finished=True)
+    done = await ledger.jobs.get("ann", job.id)
+    assert (done.state, done.table_bytes, done.expires_at) == ("done", 400, None)
+
+
+@pytest.mark.parametrize("ending", ["cancel", "delete"])
+async def test_the_owner_of_a_cancelled_job_can_change_nothing(desk: Desk, ledger: Ledger, ending: str):
+    job = await desk.job()
+    [claim] = await desk.claim()
+    await getattr(ledger.jobs, ending)("ann", job.id)
+    assert await ledger.ownership.renew("one", {job.id: claim.epoch}, 600) == set()
+    with pytest.raises(Fenced):
+        await ledger.ownership.commit(job.id, claim.epoch, CHUNKS, Progress(), finished=True)
+    assert desk.server.sql("SELECT state FROM jobs") == ["cancelled"]
+
+
+async def test_a_timeline_stays_until_another_is_given(desk: Desk, ledger: Ledger):
+    job = await desk.job()
+    [claim] = await desk.claim()
+    for timeline in ([("w", "multiply", 0, 0.5, None, "")], None):
+        await ledger.ownership.commit(job.id, claim.epoch, [], Progress(timeline=timeline), finished=False)
+    assert await ledger.jobs.timeline("ann", job.id) == [["w", "multiply", 0, 0.5, None, ""]]
+
+
+async def test_a_table_stays_done_while_its_lost_chunks_are_recomputed(desk: Desk, ledger: Ledger):
+    job_id = await desk.finished()
+    placed = await ledger.tables.place("ann", job_id, [1, 2])
+    assert await ledger.tables.reopen(placed[1]) is None
+    [first] = await desk.claim()
+    assert set(first.done) == {0, 2, 3}
+    assert await ledger.tables.reopen(placed[1]) is None
+    assert await desk.claim() == [], "a second report of one chunk must not restart its repair"
+
+    assert await ledger.tables.reopen(placed[2]) is None
+    [second] = await desk.claim()
+    assert set(second.done) == {0, 3}
+    with pytest.raises(Fenced):
+        await ledger.ownership.commit(job_id, first.epoch, CHUNKS[1:2], Progress(), finished=True)
+    job = await ledger.jobs.get("ann", job_id)
+    assert (job.state, job.repairing) == ("done", True)
+    assert len((await ledger.tables.get("ann", job_id)).chunks) == 4
+
+    await ledger.ownership.commit(job_id, second.epoch, CHUNKS, Progress(), finished=True)
+    mended = await ledger.jobs.get("ann", job_id)
+    assert (mended.repairing, mended.error, mended.ended_at) == (False, None, job.ended_at)
+
+
+async def test_a_failed_repair_leaves_the_job_done_but_its_table_is_not_reused(desk: Desk, ledger: Ledger):
+    job_id = await desk.finished()
+    assert (await ledger.jobs.precedents("ann", None, ["c"])).stored
+    await ledger.tables.reopen((await ledger.tables.place("ann", job_id, [0]))[0])
+    [claim] = await desk.claim()
+    await ledger.ownership.fail(job_id, claim.epoch, "the store is full")
+    job = await ledger.jobs.get("ann", job_id)
+    assert (job.state, job.repairing, job.error) == ("done", False, "the store is full")
+    assert not (await ledger.jobs.precedents("ann", None, ["c"])).stored
