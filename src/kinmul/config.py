@@ -62,6 +62,12 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
     cache_bytes: int = 20 * GIB  # on disk
 
 
+class StoreSettings(Section, frozen=True, kw_only=True):
+    capacity_bytes: int = 0  # of each bundled store node; 0 is as much as its disk holds
+    repair_after_s: float = 60  # how long a store node may be silent before its copies are made again
+    scrub_bytes_per_s: int = 10 * MIB  # the pace at which a node with replicas rereads its copies
+
+
 class Policy(Section, frozen=True, kw_only=True):
     split_both: bool = False  # plan only codes with p, q >= 2
     running_jobs: int = 64  # for each coordinator
@@ -88,6 +94,7 @@ class Config(Section, frozen=True, kw_only=True):
     bucket: str = "kinmul"
     tls: Tls | None = None
     worker: WorkerSettings = WorkerSettings()
+    store: StoreSettings = StoreSettings()
     policy: Policy = Policy()
     external: External = External()
 

@@ -1,62 +1,162 @@
-"""A store node: one self-contained SeaweedFS."""
+"""A store node: it starts its SeaweedFS, catches up, lets the service in, and then watches and repairs."""
 
 import asyncio
-import json
+import logging
 import os
-import sysconfig
+import threading
+import time
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from pathlib import Path
+from typing import Any
 
 from kinmul.config import Config, Node
-from kinmul.errors import KinmulError
-from kinmul.launch.children import Children
-from kinmul.launch.configure import write_private
-from kinmul.store.gateway import Gateway, access_key
+from kinmul.errors import Corrupt, Unavailable
+from kinmul.launch import history
+from kinmul.launch.children import Child, Children, NodeFailed
+from kinmul.launch.seaweed import Seaweed, Servers
+from kinmul.launch.store_disk import Disk
+from kinmul.store import status
+from kinmul.store.gateway import Gateway
+from kinmul.store.repair import Keeper
+
+log = logging.getLogger(__name__)
+
+READY = "ready"
+TICK_S = 0.1
+FIRST_WRITE_S = 120
+REPLICA_WAIT_S = 60
+SQUEEZE_EVERY_S = 5
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
     os.umask(0o077)
-    directory = directory.resolve()
-    (directory / "data").mkdir(parents=True, exist_ok=True)
-    secret = config.secrets.store_secret_key
-    identities = [
-        {"name": name, "credentials": [{"accessKey": key, "secretKey": secret}], "actions": ["Admin"]}
-        for name, key in (
-            ("service", access_key(config, "service")),
-            ("keeper", access_key(config, "keeper")),
-        )
-    ]
-    write_private(directory / "identities.json", json.dumps({"identities": identities}))
-    ports = ["s3.port", "s3.port.grpc", "master.port", "master.port.grpc"]
-    ports += ["volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"]
-    argv = [
-        str(Path(sysconfig.get_path("scripts"), "weed")),
-        "-logtostderr",
-        "server",
-        f"-dir={directory / 'data'}",
-        f"-ip={node.host}",
-        *(f"-{name}={node.port + offset}" for offset, name in enumerate(ports)),
-        "-master.telemetry=false",
-        "-master.peers=none",
-        "-master.volumeSizeLimitMB=1024",
-        "-volume.max=10000",
-        "-volume.preStopSeconds=0",
-        "-filer",
-        "-filer.maxMB=32",
-        "-s3",
-        "-s3.iam=false",
-        "-s3.port.iceberg=0",
-        "-s3.port.lance=0",
-        f"-s3.config={directory / 'identities.json'}",
-    ]
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / READY).unlink(missing_ok=True)
+    disk = Disk(directory.resolve(), config.store)
+    if not disk.whole and len(config.nodes_of("store")) == 1:
+        history.refuse_if_emptied(config, node, directory)
+    unsynced = disk.prepare()
+    if unsynced:
+        log.warning("%s is not durable: %s", node.name, unsynced)
     with Children(directory / "logs") as children:
-        weed = children.start("weed", argv, cwd=directory, grace_s=0)
-        children.wait_for("the store's first write", lambda: _writes(config, node), weed, timeout_s=120)
-        children.watch(weed)
+        seaweed = Seaweed(config, node, disk, children)
+        servers = seaweed.start()
+        warden = Warden(config, node, disk, servers, unsynced)
+        _supervise(children, seaweed, servers, disk, _in_background(warden.run))
 
 
-def _writes(config: Config, node: Node) -> bool:
-    try:
-        asyncio.run(Gateway(config, node, "keeper").put("node/started", b"1"))
-    except KinmulError:
-        return False
-    return True
+class Warden:
+    """Decides whom the node admits, tells the other nodes how it is, and runs its repairs."""
+
+    def __init__(
+        self, config: Config, node: Node, disk: Disk, servers: Servers, unsynced: str | None
+    ) -> None:
+        self._config = config
+        self._node = node
+        self._disk = disk
+        self._servers = servers
+        self._unsynced = unsynced
+        self._own = Gateway(config, node, "keeper")
+        self._keeper = Keeper(config, node)
+        self._replicated = len(config.nodes_of("store")) > 1
+        self._serving = False
+
+    async def run(self) -> None:
+        await self._come_up()
+        tasks = [self._watch_room(), self._tell_changes(), self._serve()]
+        await asyncio.gather(*tasks)
+
+    async def _come_up(self) -> None:
+        """Until its volumes have reported to the master, a node would call intact objects unreadable."""
+        deadline = time.monotonic() + FIRST_WRITE_S
+        while not (await self._tell() or await status.read(self._own)):  # reading will do on a full disk
+            if time.monotonic() > deadline:
+                raise NodeFailed(
+                    f"SeaweedFS took no write in {FIRST_WRITE_S} s; see {self._disk.directory}/logs"
+                )
+            await asyncio.sleep(TICK_S)
+
+    async def _serve(self) -> None:
+        if self._replicated:
+            await self._catch_up()
+        self._disk.mark_whole()
+        history.record(self._config, self._node, self._disk.directory)
+        self._serving = True
+        self._servers.admit(serving=True, full=self._keeper.full)
+        while not await status.read(Gateway(self._config, self._node)):  # a signal has no reply
+            await asyncio.sleep(TICK_S / 5)
+        (self._disk.directory / READY).touch()
+        log.info("%s serves on port %d", self._node.name, self._node.port)
+        if self._replicated:
+            await asyncio.gather(self._keeper.keep(), self._keeper.scrub())
+
+    async def _catch_up(self) -> None:
+        """With the nodes that answer. Readers never take one node's word that an object is missing."""
+        emptied = not self._disk.whole and history.held_data(self._config, self._node, self._disk.directory)
+        deadline = time.monotonic() + REPLICA_WAIT_S
+        while True:
+            view = await self._keeper.survey()
+            if emptied and not view.whole - {self._node.name}:
+                if time.monotonic() > deadline:
+                    history.refuse_if_emptied(self._config, self._node, self._disk.directory)
+            elif await self._keeper.mend(view):
+                return
+            await asyncio.sleep(0.5)
+
+    async def _watch_room(self) -> None:
+        while True:
+            if (full := self._disk.is_full()) != self._keeper.full:
+                log.warning("%s %s", self._node.name, "is full" if full else "has room again")
+                self._keeper.full = full
+                self._servers.admit(serving=self._serving, full=full)
+            await asyncio.sleep(TICK_S)
+
+    async def _tell_changes(self) -> None:
+        told = None
+        while True:
+            if (now := self._status()) != told and await self._tell():
+                told = now
+            await asyncio.sleep(5 * TICK_S)
+
+    async def _tell(self) -> bool:
+        try:
+            await status.write(self._own, self._status())
+        except (Unavailable, Corrupt):
+            return False
+        return True
+
+    def _status(self) -> status.Status:
+        return status.Status(whole=self._disk.whole, full=self._keeper.full, unsynced=self._unsynced)
+
+
+def _supervise(
+    children: Children, seaweed: Seaweed, servers: Servers, disk: Disk, warden: Future[None]
+) -> None:
+    squeeze: Child | None = None
+    squeezed = 0.0
+    while not warden.done():
+        children.pause(1)
+        for child in servers.children:
+            if not child.alive:
+                raise NodeFailed(child.last_words())
+        if squeeze and not squeeze.alive:
+            children.stop(squeeze)
+            squeeze, squeezed = None, time.monotonic()
+        if not squeeze and time.monotonic() > squeezed + SQUEEZE_EVERY_S and disk.is_full():
+            squeeze = seaweed.squeeze()
+    warden.result()
+
+
+def _in_background(main: Callable[[], Coroutine[Any, Any, None]]) -> Future[None]:
+    """Children must be started and awaited on the main thread, so the event loop gets another."""
+    ended: Future[None] = Future()
+
+    def body() -> None:
+        try:
+            ended.set_result(asyncio.run(main()))
+        except Exception as error:
+            ended.set_exception(error)
+
+    threading.Thread(target=body, daemon=True).start()
+    return ended

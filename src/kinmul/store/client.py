@@ -9,8 +9,6 @@ import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from blake3 import blake3
-
 from kinmul.config import Config
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.store.gateway import Data, Gateway, Identity, Method, Missing
@@ -32,6 +30,7 @@ class Store:
 
     def __init__(self, config: Config, *, deadline_s: float = DEADLINE_S) -> None:
         self._gateways = _gateways(config, "service")
+        self._uploaders = _gateways(config, "uploader")
         self._deleters = _gateways(config, "keeper")  # a full node takes no write of the service's
         self._copies = min(COPIES, len(self._gateways))
         self._deadline_s = deadline_s
@@ -59,18 +58,11 @@ class Store:
 
     async def get(self, key: str) -> bytes:
         """Raises `Missing` only when every node says so, since one may have lost its disk."""
-        return await self._read(key, lambda gateway: gateway.get(key))
+        return await self._read(key, None)
 
     async def get_checked(self, key: str, digest: str) -> bytes:
         """The first copy with this digest. Raises `Corrupt`, or its subclass `Missing`, if there is none."""
-
-        async def attempt(gateway: Gateway) -> bytes:
-            data = await gateway.get(key)
-            if blake3(data).hexdigest() != digest:
-                raise Corrupt(f"{gateway.name}'s copy of {key} fails its hash")
-            return data
-
-        return await self._read(key, attempt)
+        return await self._read(key, digest)
 
     async def keys(self, prefix: str) -> list[str]:
         """The whole keys under `prefix`, on the nodes that answer."""
@@ -100,18 +92,19 @@ class Store:
         """For each key a URL on every node, likeliest first. A reader goes on to the next on any failure."""
         if method == "PUT" and not all(map(is_staged, keys)):
             raise ValueError("only staging keys may be written through a signed URL")
-        urls = {name: await g.sign(method, list(keys), seconds) for name, g in self._gateways.items()}
+        signers = self._uploaders if method == "PUT" else self._gateways
+        urls = {name: await signer.sign(method, list(keys), seconds) for name, signer in signers.items()}
         return [[urls[name][at] for name in ranking(key, urls)] for at, key in enumerate(keys)]
 
     def _ranked(self, key: str) -> list[Gateway]:
         return [self._gateways[name] for name in ranking(key, self._gateways)]
 
-    async def _read(self, key: str, attempt: Callable[[Gateway], Awaitable[bytes]]) -> bytes:
+    async def _read(self, key: str, digest: str | None) -> bytes:
         gateways = self._ranked(key)
         # A staged chunk has one copy and its uploader still has another: better sent again than waited for.
         expendable = is_staged(key) and len(gateways) > 1
         seconds = min(self._deadline_s, STAGED_DEADLINE_S) if expendable else self._deadline_s
-        outcome = await self._gets.gather(gateways, attempt, 1, seconds)
+        outcome = await self._gets.gather(gateways, lambda gateway: gateway.get(key, digest), 1, seconds)
         if outcome.values:
             return next(iter(outcome.values.values()))
         if len(outcome.refusals) == len(gateways) or (expendable and outcome.refusals):

@@ -8,11 +8,13 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Literal
 
 import obstore
+from blake3 import blake3
 from obstore.exceptions import BaseError, PermissionDeniedError
 from obstore.store import S3Store
 
-from kinmul.config import Config, Node
+from kinmul.config import MIB, Config, Node
 from kinmul.errors import Corrupt, Unavailable
+from kinmul.store.keys import STATUS, is_staged
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig
@@ -22,23 +24,29 @@ os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 
 Method = Literal["GET", "PUT"]
 Data = bytes | bytearray | memoryview
-Identity = Literal["service", "keeper"]
+# A store node admits the keeper always, the service once it has caught up, the uploader only to staging/.
+Identity = Literal["service", "uploader", "keeper"]
 
 ATTEMPT_S = 60
+MOST_STAGED_BYTES = 256 * MIB  # a signed URL takes any size, and a worker reads it into memory
 PAGE = 1000  # the most keys that S3 lists or deletes in one request
+_BROKEN_SIGNS = ("<Code>InternalError<", "IncompleteBody")
 
 
 class Missing(Corrupt):
     """Nothing is stored under the key."""
 
 
+class _Broken(Unavailable):
+    """The endpoint is there, but reported an internal error or cut the body short."""
+
+
 class Full(Exception):
-    """The endpoint takes no more objects."""
+    """A store node takes no more objects. It says so by denying the write."""
 
 
 def access_key(config: Config, identity: Identity) -> str:
-    """A store node admits the keeper at all times, but the service only to what it is fit for."""
-    return config.secrets.store_access_key + ("-keeper" if identity == "keeper" else "")
+    return config.secrets.store_access_key + ("" if identity == "service" else f"-{identity}")
 
 
 class Gateway:
@@ -78,14 +86,43 @@ class Gateway:
             try:
                 await obstore.put_async(self._s3, key, data, use_multipart=False)
             except PermissionDeniedError as error:
-                if "<Code>AccessDenied<" in str(error):
+                if "<Code>AccessDenied<" in str(error) and not self._config.external.store_endpoint:
                     raise Full from error
                 raise
 
-    async def get(self, key: str) -> bytes:
+    async def get(self, key: str, digest: str | None = None) -> bytes:
+        try:
+            data = await self._download(key)
+        except _Broken:
+            data = await self._second_opinion(key)
+        if digest is not None and blake3(data).hexdigest() != digest:
+            raise Corrupt(f"{self.name}'s copy of {key} fails its hash")
+        return data
+
+    async def _download(self, key: str) -> bytes:
         with self._sorting_failures(key):
             response = await obstore.get_async(self._s3, key)
+            if is_staged(key) and response.meta["size"] > MOST_STAGED_BYTES:
+                raise Corrupt(f"{key} has {response.meta['size']:,} bytes, which no chunk has")
             return (await response.bytes_async()).to_bytes()
+
+    async def _second_opinion(self, key: str) -> bytes:
+        """SeaweedFS fails in the same way over a rotted object and over a passing fault of its own.
+
+        It is the object if it fails again on a node that can read another before and after.
+        """
+        await self._prove_health()
+        try:
+            return await self._download(key)
+        except _Broken as error:
+            await self._prove_health()
+            raise Corrupt(f"{self.name} cannot read its copy of {key}") from error
+
+    async def _prove_health(self) -> None:
+        try:
+            await self._download(STATUS)
+        except Missing as error:  # always so on an operator's own S3, whose errors are taken as passing
+            raise Unavailable(f"{self.name} broke off a read") from error
 
     async def delete(self, keys: list[str]) -> None:
         with self._sorting_failures(keys[0]):
@@ -112,4 +149,6 @@ class Gateway:
         except FileNotFoundError as error:
             raise Missing(f"{self.name} does not hold {key}") from error
         except BaseError as error:
-            raise Unavailable(f"{self.name}: {str(error).splitlines()[0][:300]}") from error
+            text = str(error)
+            kind = _Broken if any(sign in text for sign in _BROKEN_SIGNS) else Unavailable
+            raise kind(f"{self.name}: {text.splitlines()[0][:300]}") from error

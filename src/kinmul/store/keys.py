@@ -1,10 +1,15 @@
 """Where things lie in the store. Each cohort, table and upload has a prefix that is deleted as a whole."""
 
-PARENTS = ("staging/", "cohorts/", "tables/")
+import re
+
+STAGING = "staging/"
+PARENTS = (STAGING, "cohorts/", "tables/")
+NODE = "node/"  # a store node's own objects
+STATUS = f"{NODE}status"
 
 
 def staging_of(cohort_id: str) -> str:
-    return f"staging/{cohort_id}/"
+    return f"{STAGING}{cohort_id}/"
 
 
 def staged(cohort_id: str, index: int) -> str:
@@ -22,4 +27,14 @@ def table_chunk(job_id: str, digest: str) -> str:
 
 
 def is_staged(key: str) -> bool:
-    return key.startswith("staging/")
+    return key.startswith(STAGING)
+
+
+def is_replicated(key: str) -> bool:
+    return not key.startswith((STAGING, NODE))
+
+
+def digest_of(key: str) -> str | None:
+    """The BLAKE3 digest of the bytes under `key`, if it is named by one."""
+    name = key.rpartition("/")[2]
+    return name if re.fullmatch("[0-9a-f]{64}", name) else None

@@ -1,0 +1,196 @@
+"""One self-contained SeaweedFS: a master, a volume server and a filer on loopback, behind an S3 gateway.
+
+They are four processes because `weed server` waits three seconds at start and joins its parts by sockets
+in /tmp that are named by port alone. journal/store-of-independent-nodes.md says why nodes are not clustered.
+"""
+
+import json
+import os
+import secrets
+import shutil
+import signal
+import socket
+import sysconfig
+from dataclasses import dataclass
+from pathlib import Path
+
+import tomli_w
+
+from kinmul.config import MIB, Config, Node
+from kinmul.launch import certificates
+from kinmul.launch.children import Child, Children
+from kinmul.launch.store_disk import Disk
+from kinmul.store.gateway import Identity, access_key
+from kinmul.store.keys import STAGING
+
+WEED = Path(sysconfig.get_path("scripts"), "weed")
+OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on the next port
+START_S = 600  # a volume server reads the index of every volume first
+WRITABLE_VOLUMES = 4  # each takes one synchronous write at a time
+_IDENTITIES_BYTES = 8192
+
+
+class Admission:
+    """Whom the gateway lets in. The list is a file in memory, since it must change when the disk is full."""
+
+    def __init__(self, config: Config) -> None:
+        self.descriptor = os.memfd_create("identities")
+        self._config = config
+        self.write(serving=False, full=False)
+
+    def write(self, *, serving: bool, full: bool) -> None:
+        bucket = self._config.bucket
+        actions: dict[Identity, list[str]] = {"keeper": ["Admin"]}
+        if serving:
+            actions["service"] = [f"Read:{bucket}", f"List:{bucket}", *([] if full else [f"Write:{bucket}"])]
+            actions["uploader"] = [] if full else [f"Write:{bucket}/{STAGING}*"]
+        secret = self._config.secrets.store_secret_key
+        identities = [
+            {
+                "name": name,
+                "credentials": [{"accessKey": access_key(self._config, name), "secretKey": secret}],
+                "actions": allowed,
+            }
+            for name, allowed in actions.items()
+        ]
+        # Always one write of one length, so that the gateway never reads half a list.
+        os.pwrite(
+            self.descriptor, json.dumps({"identities": identities}).ljust(_IDENTITIES_BYTES).encode(), 0
+        )
+
+
+@dataclass(frozen=True)
+class Servers:
+    children: tuple[Child, ...]
+    admission: Admission
+
+    def admit(self, *, serving: bool, full: bool) -> None:
+        self.admission.write(serving=serving, full=full)
+        self.children[-1].process.send_signal(signal.SIGHUP)
+
+
+class Seaweed:
+    def __init__(self, config: Config, node: Node, disk: Disk, children: Children) -> None:
+        self._config = config
+        self._node = node
+        self._disk = disk
+        self._children = children
+        self._run = disk.directory / "run"
+        self._inner = node.host if node.host.startswith("127.") else "127.0.0.1"
+
+    def start(self) -> Servers:
+        """Returns once the gateway listens, with only the keeper admitted."""
+        self._write_settings()
+        admission = Admission(self._config)
+        master = self._start("master", self._master_flags())
+        self._await_port("master", master)
+        volume = self._start("volume", self._volume_flags())
+        filer = self._start("filer", self._filer_flags())
+        self._await_port("volume", volume)
+        self._await_port("filer", filer)
+        s3 = self._start("s3", self._s3_flags(admission), admission.descriptor)
+        return Servers((master, volume, filer, s3), admission)
+
+    def squeeze(self) -> Child:
+        """Compacts every volume with any garbage to speak of. The master by itself waits for a third."""
+        script = "lock; volume.vacuum -garbageThreshold=0.002; unlock"
+        argv = ["sh", "-c", f'echo "{script}" | exec "$@"', "sh", *self._weed("shell")]
+        return self._children.start(
+            "squeeze", [*argv, f"-master={self._address('master')}"], cwd=self._run, grace_s=0
+        )
+
+    def _master_flags(self) -> list[str]:
+        return [
+            "-mdir=master",  # all that it knows it learns again from the volume server
+            "-peers=none",
+            "-telemetry=false",
+            "-disableHttp",  # its HTTP hands anyone a token for any object
+            f"-volumeSizeLimitMB={self._disk.volume_bytes // MIB}",
+            "-vacuumIntervalSeconds=30",
+        ]
+
+    def _volume_flags(self) -> list[str]:
+        return [
+            f"-master={self._address('master')}",
+            f"-dir={self._disk.volumes}",
+            "-max=100000",
+            "-minFreeSpace=0",  # it would stop deletions too; `Disk.is_full` stops only writes
+            "-preStopSeconds=0",
+            "-readMode=local",
+        ]
+
+    def _filer_flags(self) -> list[str]:
+        return [f"-master={self._address('master')}", "-disableHttp", "-localSocket=filer.sock"]
+
+    def _s3_flags(self, admission: Admission) -> list[str]:
+        return [
+            f"-filer={self._address('filer')}",
+            f"-config=/proc/self/fd/{admission.descriptor}",
+            "-localSocket=s3.sock",
+            "-iam=false",
+            "-port.iceberg=0",
+            "-port.lance=0",
+            "-concurrentFileUploadLimit=1024",
+            *(["-cert.file=public.pem", "-key.file=public.pem"] if self._config.tls else []),
+        ]
+
+    def _start(self, part: str, flags: list[str], *descriptors: int) -> Child:
+        """Stopping is always a kill: all that was confirmed is on disk, and recovery stays well trodden."""
+        port = self._node.port + OFFSETS[part]
+        host = self._node.host if part == "s3" else self._inner
+        argv = [*self._weed(part), f"-ip={host}", f"-port={port}", f"-port.grpc={port + 1}", *flags]
+        return self._children.start(
+            part, argv, cwd=self._run, stop_signal=signal.SIGKILL, pass_fds=descriptors
+        )
+
+    def _weed(self, command: str) -> list[str]:
+        return [str(WEED), "-logtostderr", f"-config_dir={self._run}", command]
+
+    def _address(self, part: str) -> str:
+        port = self._node.port + OFFSETS[part]
+        return f"{self._inner}:{port}.{port + 1}"
+
+    def _await_port(self, part: str, child: Child) -> None:
+        def listens() -> bool:
+            with socket.socket() as probe:
+                return probe.connect_ex((self._inner, self._node.port + OFFSETS[part] + 1)) == 0
+
+        self._children.wait_for(f"SeaweedFS's {part}", listens, child, timeout_s=START_S)
+
+    def _write_settings(self) -> None:
+        """The keys and the certificate that join the parts are this node's alone, and new at every start."""
+        shutil.rmtree(self._run, ignore_errors=True)
+        (self._run / "master").mkdir(parents=True)
+        inner = certificates.new_authority(self._node.name, [self._inner, self._node.host])
+        files = {
+            "authority.pem": inner.authority,
+            "inner.pem": inner.certificate + inner.key,
+            "security.toml": tomli_w.dumps(_security()),
+            "master.toml": tomli_w.dumps(_master()),
+            "filer.toml": tomli_w.dumps({"leveldb2": {"enabled": True, "dir": str(self._disk.names)}}),
+        }
+        if self._config.tls:
+            files["public.pem"] = self._config.tls.certificate + self._config.tls.key
+        for name, text in files.items():
+            (self._run / name).write_text(text)
+
+
+def _security() -> dict[str, object]:
+    def signing() -> dict[str, object]:
+        return {"key": secrets.token_hex(32), "expires_after_seconds": 3600}
+
+    pair = {"cert": "inner.pem", "key": "inner.pem"}
+    return {
+        "jwt": {kind: {**signing(), "read": signing()} for kind in ("signing", "filer_signing")},
+        "grpc": {"ca": "authority.pem", **dict.fromkeys([*OFFSETS, "client"], pair)},
+    }
+
+
+def _master() -> dict[str, object]:
+    purge = "fs.log.purge -daysAgo=1"  # the filer's log of changes, which would grow for ever
+    return {
+        "master": {
+            "maintenance": {"scripts": purge, "sleep_minutes": 600},
+            "volume_growth": {"copy_1": WRITABLE_VOLUMES},
+        }
+    }

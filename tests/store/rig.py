@@ -1,0 +1,165 @@
+"""Real store nodes with nothing else around them, and ways to hurt them."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
+from typing import Self
+
+import psutil
+from blake3 import blake3
+
+from kinmul.config import Config, Node
+from kinmul.launch import configure
+from kinmul.store import keys
+from kinmul.store.client import Store
+from kinmul.store.gateway import Gateway
+
+DEADLINE_S = 90
+
+
+class Stores:
+    def __init__(self, root: Path, config: Config) -> None:
+        self.root = root
+        self.config = config
+        self.names = [node.name for node in config.nodes_of("store")]
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    @classmethod
+    def of(cls, root: Path, count: int, *settings: str) -> Self:
+        config = configure.fresh(configure.local_nodes({"store": count}))
+        return cls(root, configure.with_settings(config, settings))
+
+    def __enter__(self) -> Self:
+        try:
+            self.start(*self.names)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill(*self.processes)
+
+    def node(self, name: str) -> Node:
+        return next(node for node in self.config.nodes if node.name == name)
+
+    def gateway(self, name: str) -> Gateway:
+        """Straight to one node, even if it is catching up or full."""
+        return Gateway(self.config, self.node(name), "keeper")
+
+    def spawn(self, name: str) -> subprocess.Popen[bytes]:
+        (self.root / name / "ready").unlink(missing_ok=True)
+        file = self.root / "cluster.toml"
+        configure.save(self.config, file)
+        command = ["node", "store", "--config", file, "--dir", self.root / name, "--name", name]
+        with (self.root / f"{name}.out").open("wb") as output:
+            self.processes[name] = subprocess.Popen(
+                [Path(sys.executable).with_name("kinmul"), *command], stdout=output, stderr=output
+            )
+        return self.processes[name]
+
+    def output(self, name: str) -> str:
+        return (self.root / f"{name}.out").read_text()
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            self.spawn(name)
+        self.await_serving(*names)
+
+    def await_serving(self, *names: str) -> None:
+        deadline = time.monotonic() + DEADLINE_S
+        for name in names:
+            while not (self.root / name / "ready").exists():
+                if self.processes[name].poll() is not None or time.monotonic() > deadline:
+                    raise RuntimeError(f"{name} does not serve:\n{self.output(name)}")
+                time.sleep(0.05)
+
+    def family(self, name: str) -> list[psutil.Process]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            root = psutil.Process(self.processes[name].pid)
+            return [root, *root.children(recursive=True)]
+        return []
+
+    def signal(self, name: str, number: signal.Signals) -> list[psutil.Process]:
+        family = self.family(name)
+        for process in family:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+        return family
+
+    def kill(self, *names: str) -> None:
+        for name in names:
+            family = self.signal(name, signal.SIGKILL)
+            self.processes.pop(name).wait()
+            deadline = time.monotonic() + DEADLINE_S
+            while any(map(_holds_files, family)) and time.monotonic() < deadline:
+                time.sleep(0.01)
+
+    @contextlib.contextmanager
+    def paused(self, name: str) -> Iterator[None]:
+        self.signal(name, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.signal(name, signal.SIGCONT)
+
+    def empty(self, name: str) -> None:
+        shutil.rmtree(self.root / name)
+
+    def rot(self, name: str, data: bytes) -> bool:
+        """Flips a bit in the middle of every copy of `data` on this node's disk. False if there is none."""
+        found = False
+        for path in (self.root / name).rglob("*.dat"):
+            content, at = path.read_bytes(), -1
+            while (at := content.find(data, at + 1)) >= 0:
+                with path.open("r+b") as file:
+                    file.seek(at + len(data) // 2)
+                    file.write(bytes([data[len(data) // 2] ^ 1]))
+                found = True
+        return found
+
+    def bytes_on_disk(self, name: str) -> int:
+        total = 0
+        for path in (self.root / name / "data").rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                total += path.stat().st_blocks * 512
+        return total
+
+    async def holdings(self, name: str) -> set[str]:
+        return {key async for page in self.gateway(name).pages("") for key in page if keys.is_replicated(key)}
+
+
+def _holds_files(process: psutil.Process) -> bool:
+    try:
+        return process.is_running() and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
+    except psutil.NoSuchProcess:
+        return False
+
+
+def chunk(job: str, size: int = 50_000) -> tuple[str, bytes]:
+    data = os.urandom(size)
+    return keys.table_chunk(job, blake3(data).hexdigest()), data
+
+
+async def fill(store: Store, job: str, count: int, size: int = 50_000) -> dict[str, bytes]:
+    objects = dict(chunk(job, size) for _ in range(count))
+    await asyncio.gather(*(store.put(key, data) for key, data in objects.items()))
+    return objects
+
+
+async def unreadable(store: Store, objects: dict[str, bytes]) -> list[str]:
+    got = await asyncio.gather(*map(store.get, objects), return_exceptions=True)
+    return [f"{key}: {data!r:.200}" for key, data in zip(objects, got, strict=True) if data != objects[key]]
+
+
+async def until(condition: Callable[[], Awaitable[object]]) -> None:
+    async with asyncio.timeout(DEADLINE_S):
+        while not await condition():
+            await asyncio.sleep(0.2)

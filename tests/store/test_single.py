@@ -1,0 +1,144 @@
+"""One store node, shared by the tests of this file."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Iterator
+
+import httpx
+import msgspec
+import pytest
+from tests.store.rig import Stores, chunk, fill, unreadable
+
+from kinmul.config import External
+from kinmul.errors import Corrupt, Unavailable
+from kinmul.store import durability, keys
+from kinmul.store.client import Missing, Store
+
+NAME = "store-0"
+
+
+@pytest.fixture(scope="module")
+def stores(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stores]:
+    with Stores.of(tmp_path_factory.mktemp("single"), 1) as stores:
+        yield stores
+
+
+@pytest.fixture
+def store(stores: Stores) -> Store:
+    return Store(stores.config)
+
+
+@pytest.mark.parametrize("size", [0, 1, 50_000, 16 << 20])
+async def test_what_was_put_is_read_back(store: Store, size: int) -> None:
+    key, data = chunk("sizes", size)
+    await store.put(key, memoryview(data))
+    assert await store.get(key) == data
+    assert await store.get_checked(key, str(keys.digest_of(key))) == data
+
+
+async def test_an_absent_object_is_missing_and_a_wrong_one_corrupt(store: Store) -> None:
+    key, data = chunk("wrong")
+    with pytest.raises(Missing):
+        await store.get(key)
+    await store.put(key, data[1:])
+    with pytest.raises(Corrupt, match="fails its hash"):
+        await store.get_checked(key, str(keys.digest_of(key)))
+
+
+async def test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour(store: Store) -> None:
+    doomed, neighbour = await fill(store, "job", 1100, 10), await fill(store, "job2", 3)
+    assert await store.keys("tables/job/") == sorted(doomed)
+    assert {"tables/job/", "tables/job2/"} <= set(await store.prefixes("tables/"))
+    await store.delete_prefix("tables/job/")
+    assert await store.keys("tables/job/") == []
+    assert "tables/job/" not in await store.prefixes("tables/")
+    assert await unreadable(store, neighbour) == []
+
+
+async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
+    key = keys.staged("cohort", 0)
+    [[put]], [[get]] = await store.sign("PUT", [key], 60), await store.sign("GET", [key], 60)
+    httpx.put(put, content=b"genotypes").raise_for_status()
+    answer = httpx.get(get, headers={"Origin": "http://page.invalid"})
+    assert answer.content == b"genotypes"
+    assert answer.headers["Access-Control-Allow-Origin"] in ("*", "http://page.invalid")
+
+
+async def test_a_writer_that_dies_midway_spoils_no_confirmed_object(store: Store) -> None:
+    objects = await fill(store, "rewritten", 150, 200_000)
+    pick = random.Random(0)
+
+    async def die_writing(key: str) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(pick.uniform(0, 0.02)):
+                await store.put(key, objects[key])
+
+    for key in objects:
+        await asyncio.gather(die_writing(key), die_writing(key))
+    assert await unreadable(store, objects) == []
+
+
+async def test_a_rotted_object_is_corrupt_until_it_is_put_again(stores: Stores, store: Store) -> None:
+    small, large = chunk("rot"), chunk("rot", 12_000_000)
+    objects = dict([small, large])
+    await asyncio.gather(*map(store.put, objects, objects.values()))
+    assert stores.rot(NAME, small[1])
+    assert stores.rot(NAME, large[1][-1000:])  # this fails only after the first megabytes were sent
+    reads = (store.get_checked(key, str(keys.digest_of(key))) for key in objects)
+    assert [type(error) for error in await asyncio.gather(*reads, return_exceptions=True)] == [Corrupt] * 2
+    await asyncio.gather(*map(store.put, objects, objects.values()))
+    assert await unreadable(store, objects) == []
+
+
+async def test_a_frozen_node_is_unavailable_and_never_missing(stores: Stores, store: Store) -> None:
+    objects = await fill(store, "frozen", 1)
+    hasty = Store(stores.config, deadline_s=0.5)
+    with stores.paused(NAME):
+        for call in (hasty.get(*objects), hasty.put(*chunk("frozen")), hasty.keys("tables/")):
+            with pytest.raises(Unavailable):
+                await call
+    assert await unreadable(store, objects) == []
+
+
+async def test_calls_wait_out_a_kill_and_a_restart(stores: Stores, store: Store) -> None:
+    objects = await fill(store, "restart", 50)
+    stores.kill(NAME)
+    stores.spawn(NAME)
+    assert (await asyncio.gather(unreadable(store, objects), store.keys("tables/restart/"))) == [
+        [],
+        sorted(objects),
+    ]
+
+
+async def test_an_operators_own_s3_serves_in_place_of_the_nodes(stores: Stores) -> None:
+    external = External(store_endpoint=stores.gateway(NAME).url)
+    config = msgspec.structs.replace(stores.config, nodes=(), external=external)
+    store = Store(config)
+    assert await unreadable(store, await fill(store, "external", 3)) == []
+    [[url]] = await store.sign("PUT", [keys.staged("external", 0)], 60)
+    httpx.put(url, content=b"x").raise_for_status()
+    await store.delete_prefix("tables/external/")
+    assert await store.keys("tables/external/") == []
+    assert await asyncio.to_thread(durability.problems, config) == []
+    [problem] = await asyncio.to_thread(durability.problems, msgspec.structs.replace(config, bucket="other"))
+    assert "'other' cannot be written" in problem
+
+
+async def test_objects_of_a_vanished_volume_are_corrupt_until_put_again(stores: Stores, store: Store) -> None:
+    objects = await fill(store, "vanished", 20)
+    stores.kill(NAME)
+    for path in (stores.root / NAME).rglob("kinmul_*"):
+        path.unlink()
+    stores.start(NAME)
+    failures = await asyncio.gather(*map(store.get, objects), return_exceptions=True)
+    assert all(isinstance(failure, Corrupt) for failure in failures), failures
+    await asyncio.gather(*map(store.put, objects, objects.values()))
+    assert await unreadable(store, objects) == []
+
+
+def test_an_emptied_node_without_a_replica_refuses_to_start(stores: Stores) -> None:
+    stores.kill(NAME)
+    stores.empty(NAME)
+    assert stores.spawn(NAME).wait(60) != 0
+    assert "was emptied" in stores.output(NAME)
