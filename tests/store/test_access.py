@@ -11,12 +11,12 @@ import httpx
 import msgspec
 import psutil
 import pytest
-from tests.store.rig import Stores, chunk
 
 from kinmul.config import PORTS
 from kinmul.launch import certificates
 from kinmul.store import keys
 from kinmul.store.client import Store
+from tests.store.rig import Stores, chunk
 
 NAME = "store-0"
 KEY, SECRET = chunk("private", 2000)
@@ -60,11 +60,33 @@ def test_only_its_own_ports_are_open_and_only_on_loopback(stores: Stores) -> Non
     assert listening(stores) == [(node.host, node.port + offset) for offset in range(PORTS["store"])]
 
 
-async def test_no_port_gives_or_changes_anything_without_a_credential(stores: Stores, http: httpx.Client) -> None:
+async def test_no_port_gives_or_changes_anything_without_a_credential(
+    stores: Stores, http: httpx.Client
+) -> None:
     fid = file_id(stores)
-    paths = ["", "kinmul", "kinmul?list-type=2", f"kinmul/{KEY}", f"buckets/kinmul/{KEY}", fid, "ui/index.html"]
-    paths += ["buckets/kinmul/tables/private/", f"?proxyChunkId={fid}", "dir/assign", "status", "debug/pprof/"]
-    paths += [f"dir/lookup?fileId={fid}&read=yes", "col/delete?collection=kinmul", "submit", ".tus/x", "metrics"]
+    paths = [
+        "",
+        "kinmul",
+        "kinmul?list-type=2",
+        f"kinmul/{KEY}",
+        f"buckets/kinmul/{KEY}",
+        fid,
+        "ui/index.html",
+    ]
+    paths += [
+        "buckets/kinmul/tables/private/",
+        f"?proxyChunkId={fid}",
+        "dir/assign",
+        "status",
+        "debug/pprof/",
+    ]
+    paths += [
+        f"dir/lookup?fileId={fid}&read=yes",
+        "col/delete?collection=kinmul",
+        "submit",
+        ".tus/x",
+        "metrics",
+    ]
     answers = []
     for host, port in listening(stores):
         scheme = "https" if stores.config.tls and port == stores.node(NAME).port else "http"
@@ -75,7 +97,9 @@ async def test_no_port_gives_or_changes_anything_without_a_credential(stores: St
     assert any(a.status_code == 401 and a.request.url.path == f"/{fid}" for a in answers)
     telling = (SECRET, KEY[-64:].encode(), b'"fid"', b"eyJ", b"goroutine")  # every JWT starts with eyJ
     for answer in answers:
-        told = (answer.content + repr(answer.headers).encode()).replace(answer.request.url.path[-64:].encode(), b"")
+        told = (answer.content + repr(answer.headers).encode()).replace(
+            answer.request.url.path[-64:].encode(), b""
+        )
         assert answer.is_error or not any(sign in told for sign in telling), answer.request
         assert SECRET not in answer.content, answer.request
     assert await Store(stores.config).get(KEY) == SECRET
@@ -87,7 +111,10 @@ def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: in
     def greeted(context: ssl.SSLContext | None) -> bool:
         """gRPC opens with a SETTINGS frame."""
         node = stores.node(NAME)
-        with contextlib.suppress(OSError), socket.create_connection((node.host, node.port + offset), 10) as raw:
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection((node.host, node.port + offset), 10) as raw,
+        ):
             with context.wrap_socket(raw) if context else raw as line:
                 line.sendall(HTTP2_PREFACE)
                 return line.recv(9)[3:4] == b"\4"
@@ -107,7 +134,9 @@ def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: in
     assert [greeted(None), greeted(tls(None)), greeted(tls("other.pem"))] == [False] * 3
 
 
-async def test_a_signed_put_writes_its_staging_key_and_nothing_else(stores: Stores, http: httpx.Client) -> None:
+async def test_a_signed_put_writes_its_staging_key_and_nothing_else(
+    stores: Stores, http: httpx.Client
+) -> None:
     store, staged = Store(stores.config), keys.staged("mine", 0)
     [[url]] = await store.sign("PUT", [staged], 60)
     source = f"/kinmul/{KEY}"

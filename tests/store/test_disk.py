@@ -12,13 +12,13 @@ from pathlib import Path
 
 import httpx
 import pytest
-from tests.store.rig import Stores, chunk, fill, unreadable, until
 
 from kinmul.config import MIB
 from kinmul.errors import Refused
 from kinmul.launch import store_disk
 from kinmul.store import durability, keys
 from kinmul.store.client import Store
+from tests.store.rig import Stores, chunk, fill, unreadable, until
 
 NAME = "store-0"
 SHUTDOWN = 0x8004587D  # EXT4_IOC_SHUTDOWN, and XFS_IOC_GOINGDOWN

@@ -1,6 +1,5 @@
 """Three store nodes, of which one at a time is hurt."""
 
-import asyncio
 import contextlib
 import shutil
 from collections import Counter
@@ -8,12 +7,12 @@ from collections.abc import AsyncIterator, Iterator
 
 import httpx
 import pytest
-from tests.store.rig import Stores, chunk, fill, unreadable, until
 
 from kinmul.errors import Unavailable
 from kinmul.store import keys
 from kinmul.store.client import Missing, Store
 from kinmul.store.placement import ranking
+from tests.store.rig import Stores, chunk, fill, unreadable, until
 
 PROMPT_S = 10  # far less than a request's own timeout, so only hedging can meet it
 
@@ -152,7 +151,9 @@ async def test_a_chunk_staged_on_a_lost_node_can_be_sent_to_another(stores: Stor
     assert await store.get(key) == b"genotypes"
 
 
-async def test_nodes_that_all_restart_at_once_do_not_wait_for_each_other(stores: Stores, store: Store) -> None:
+async def test_nodes_that_all_restart_at_once_do_not_wait_for_each_other(
+    stores: Stores, store: Store
+) -> None:
     objects = await fill(store, "all", 30)
     stores.kill(*stores.names)
     stores.start(*stores.names)

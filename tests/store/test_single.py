@@ -8,12 +8,12 @@ from collections.abc import Iterator
 import httpx
 import msgspec
 import pytest
-from tests.store.rig import Stores, chunk, fill, unreadable
 
 from kinmul.config import External
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.store import durability, keys
 from kinmul.store.client import Missing, Store
+from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
 

@@ -6,7 +6,8 @@ polynomial of degree pq − 1, which any pq distinct points determine.
 
 monomial   B̃(x) = Σ Bⱼ·xᵖʲ, at the points 0, 1, 2, …
 lagrange   B̃(x) = Σ Bⱼ·ℓⱼ(xᵖ), at cosets of the p-th roots of unity. On coset j < q, B̃ is Bⱼ itself, so the
-           first pq points multiply raw genotypes on one side, and on both if p = 1.
+           first pq points multiply raw genotypes on one side, and on both if p = 1. When q = 1 the two sides
+           change places, so that a small B is the one that everybody holds whole.
 """
 
 import math
@@ -21,6 +22,11 @@ from numpy.typing import NDArray
 from kinmul.coding import field
 
 Basis = Literal["monomial", "lagrange"]
+
+
+def root_order(basis: Basis, p: int, q: int) -> int:
+    """The order of the roots of unity that such a code's fields must have."""
+    return p if basis == "lagrange" and q > 1 else 1
 
 
 @dataclass(frozen=True)
@@ -39,7 +45,7 @@ class Code:
         for prime in self.primes:
             if not field.is_prime(prime) or prime <= self.points:
                 raise ValueError(f"{prime} is not a prime above the number of points, {self.points}")
-            if self.basis == "lagrange" and (prime - 1) % self.p:
+            if (prime - 1) % root_order(self.basis, self.p, self.q):
                 raise ValueError(f"there are no roots of unity of order {self.p} modulo {prime}")
 
     def vectors(self, point: int, prime: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
@@ -48,7 +54,8 @@ class Code:
 
     def raw_sides(self, point: int) -> tuple[bool, bool]:
         """Whether this point's share of A, and of B, is one block as it is."""
-        return self.p == 1, self.q == 1 or (self.basis == "lagrange" and point < self.p * self.q)
+        systematic = self.basis == "lagrange" and point < self.p * self.q
+        return self.p == 1 or (systematic and self.q == 1), self.q == 1 or systematic
 
     def decoder(self, points: Sequence[int], prime: int) -> NDArray[np.int64]:
         """The matrix that turns the replies at these pq points into the blocks, Cᵢⱼ at row j·p + i."""
@@ -69,6 +76,8 @@ def _decoder(code: Code, points: tuple[int, ...], prime: int) -> NDArray[np.int6
 
 @lru_cache(maxsize=4096)
 def _vectors(basis: Basis, p: int, q: int, point: int, prime: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    if basis == "lagrange" and q == 1:
+        return _lagrange_weights(1, p, point, prime), (1,)
     if basis == "monomial":
         x = point
         v = tuple(pow(x, p * j, prime) for j in range(q))

@@ -27,7 +27,7 @@ def product(left: Share, right: Share, markers: int, prime: int, stop: Stop | No
         if stop:
             stop.check()
         span = slice(start // 4, (min(start + SLAB, markers) + 3) // 4)
-        slab = _encode(left, span, prime).astype(dtype) @ _encode(right, span, prime).astype(dtype).T
+        slab: NDArray = _encode(left, span, prime).astype(dtype) @ _encode(right, span, prime).astype(dtype).T
         total += slab.astype(np.int64)
         if count % 512 == 0:  # 512 · 2⁵³ < 2⁶³
             total %= prime

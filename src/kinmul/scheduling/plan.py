@@ -6,6 +6,7 @@ One band of each makes a *chunk* of the table, which is a codeword of its own: e
 encoding a band serves many chunks.
 """
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal
@@ -37,6 +38,13 @@ class Product(msgspec.Struct, frozen=True):
     right: Lens
     low: int
     high: int
+
+    def primes_from(self, primes: tuple[int, ...]) -> tuple[int, ...]:
+        """As many of these primes as it takes to tell all possible entries apart."""
+        for count in range(1, len(primes) + 1):
+            if math.prod(primes[:count]) > self.high - self.low:
+                return primes[:count]
+        raise ValueError(f"the primes {primes} cannot tell {self.low} to {self.high} apart")
 
 
 class Reducer(msgspec.Struct, frozen=True):
@@ -97,6 +105,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def needed(self) -> int:
         """Replies that decode a stripe."""
         return self.p * self.q
+
+    @cached_property
+    def layers(self) -> tuple[tuple[Product, int], ...]:
+        """Each product with each of its primes. A piece is one array of residues for each, end to end."""
+        return tuple((each, prime) for each in self.products for prime in each.primes_from(self.primes))
 
     @property
     def markers(self) -> int:

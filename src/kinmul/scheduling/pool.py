@@ -1,5 +1,7 @@
 """What is known of the workers when a job is planned or placed."""
 
+import math
+
 import msgspec
 
 
@@ -8,7 +10,17 @@ class WorkerView(msgspec.Struct, frozen=True, kw_only=True):
     machine: str  # workers of one machine fail together
     rate: float  # byte multiply-adds a second, over all its cores
     memory_bytes: int
+    cores: float = 1  # a fraction if it shares one
     live: bool = True  # it answers, and is neither quarantined nor draining
     slow: bool = False
     backlog_s: float = 0  # work that it has queued
     cached: frozenset[str] = frozenset()  # digests of cohorts that it has used lately
+
+    @property
+    def slots(self) -> int:
+        """Products that it runs at once."""
+        return slots_for(self.cores)
+
+
+def slots_for(cores: float) -> int:
+    return max(1, math.ceil(cores - 0.01))

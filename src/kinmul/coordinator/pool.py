@@ -1,0 +1,216 @@
+"""This coordinator's line to each worker: who is alive, and an exchange of orders and reports with each."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import msgspec
+
+from kinmul.errors import Unavailable
+from kinmul.ledger.members import Member
+from kinmul.mesh.links import Links
+from kinmul.scheduling.messages import PROTOCOL, JobOrders, Orders, Outcome, Report
+from kinmul.scheduling.pool import WorkerView
+
+log = logging.getLogger(__name__)
+
+MOST_CALLS = 2  # unanswered, to one worker; more would pile up for a frozen one and swamp it on thawing
+GRACE_S = 1.0  # beyond when an answer is due
+CALL_S = 45.0
+SLOW_FOR_S = 8.0
+IDLE_CALLS_S = 150  # to the whole pool, which sets how long a large pool's reports may be held
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_report = msgspec.msgpack.Decoder(Report).decode
+
+
+class Tenant(Protocol):
+    """A job that has seats on some workers."""
+
+    remaining_s: float
+
+    def orders_for(self, name: str) -> tuple[JobOrders, int]:
+        """With the number of the brief that they rest on. The brief is included until it is acknowledged."""
+
+    def briefed(self, name: str, number: int) -> None: ...
+    def reported(self, name: str, outcome: Outcome) -> None: ...
+    def worker_changed(self, name: str, *, up: bool, for_good: bool) -> None: ...
+
+
+@dataclass(eq=False)
+class Line:
+    member: Member
+    tenants: dict[str, Tenant] = field(default_factory=dict)
+    answering: bool = False
+    live: bool = False
+    tried: bool = False
+    leaving: bool = False
+    stale: bool = False  # the worker does not have its latest orders
+    calls: set[asyncio.Task[None]] = field(default_factory=set)
+    sequence: int = 0
+    due_at: float = 0
+    failures: int = 0
+    retry_at: float = 0
+    slow_until: float = 0
+    backlog_s: float = 0
+    cached: frozenset[str] = frozenset()
+
+
+class Pool:
+    def __init__(self, name: str, links: Links) -> None:
+        self.lines: dict[str, Line] = {}
+        self._session = f"{name}/{secrets.token_hex(4)}"
+        self._links = links
+        self._banned: dict[str, float] = {}  # until the ledger says so too
+        self._ticked_at = time.monotonic()
+
+    @property
+    def live_count(self) -> int:
+        return sum(line.live for line in self.lines.values())
+
+    @property
+    def _hold_s(self) -> float:
+        return min(6.0, max(1.5, len(self.lines) / IDLE_CALLS_S))
+
+    def views(self, names: Iterable[str] | None = None) -> list[WorkerView]:
+        """Every worker that could take work, whether or not it answers just now."""
+        now = time.monotonic()
+        lines = self.lines.values() if names is None else [self.lines[n] for n in names if n in self.lines]
+        return [
+            WorkerView(
+                name=line.member.name,
+                machine=line.member.machine,
+                rate=line.member.rate,
+                memory_bytes=line.member.memory_bytes,
+                cores=line.member.cores,
+                live=line.live,
+                slow=line.slow_until > now,
+                backlog_s=line.backlog_s + sum(tenant.remaining_s for tenant in line.tenants.values()),
+                cached=line.cached,
+            )
+            for line in lines
+            if line.member.protocol == PROTOCOL
+        ]
+
+    def set_members(self, members: Iterable[Member]) -> None:
+        listed = {member.name: member for member in members}
+        for name in self.lines.keys() - listed.keys():
+            self._hang_up(self.lines.pop(name))
+        for name, member in listed.items():
+            line = self.lines.get(name)
+            if line is None or line.member.actor != member.actor:
+                self.lines[name] = Line(member, tenants=line.tenants if line else {})
+                if line:
+                    self._hang_up(line)
+            else:
+                line.member = member
+                self._judge(line)
+
+    def ban(self, name: str) -> None:
+        self._banned[name] = time.monotonic() + 10
+        if line := self.lines.get(name):
+            self._judge(line)
+
+    def send(self, name: str) -> None:
+        """Has this worker's orders sent as soon as they can be."""
+        if line := self.lines.get(name):
+            line.stale = True
+            self._pump(line)
+
+    def suspect(self, name: str) -> None:
+        if line := self.lines.get(name):
+            line.slow_until = time.monotonic() + SLOW_FOR_S
+            self.send(name)  # new orders make a worker answer its last ones at once
+
+    def tick(self) -> None:
+        now = time.monotonic()
+        stalled_s = max(0.0, now - self._ticked_at - 0.3)  # for so long, the silence was ours
+        self._ticked_at = now
+        for line in self.lines.values():
+            if not line.calls:
+                self._pump(line)
+            elif stalled_s:
+                line.due_at += stalled_s + 0.2
+            elif now > line.due_at and (line.answering or not line.tried):
+                line.answering, line.tried = False, True
+                self._judge(line)
+
+    def _pump(self, line: Line) -> None:
+        now = time.monotonic()
+        if len(line.calls) >= MOST_CALLS or (line.calls and not line.stale) or now < line.retry_at:
+            return
+        if line.member.protocol != PROTOCOL:
+            line.tried = True
+            return
+        hold_s = self._hold_s if line.answering else 0.0
+        line.due_at = min(line.due_at, now + GRACE_S) if line.calls else now + hold_s + GRACE_S
+        line.stale = False
+        line.sequence += 1
+        briefs = {tenant: tenant.orders_for(line.member.name) for tenant in line.tenants.values()}
+        orders = Orders(self._session, line.sequence, hold_s, tuple(each for each, _ in briefs.values()))
+        numbers = {tenant: number for tenant, (_, number) in briefs.items()}
+        line.calls.add(asyncio.create_task(self._exchange(line, orders, numbers)))
+
+    async def _exchange(self, line: Line, orders: Orders, briefs: dict[Tenant, int]) -> None:
+        try:
+            async with asyncio.timeout(CALL_S):
+                report = _decode_report(await self._links.call(line.member.actor, "sync", _encode(orders)))
+        except (Unavailable, TimeoutError, msgspec.DecodeError) as error:
+            log.debug("%s did not answer: %r", line.member.name, error)
+            line.failures += 1
+            line.answering, line.retry_at = (
+                False,
+                time.monotonic() + min(2.0, 0.1 * 2 ** min(line.failures, 5)),
+            )
+            self._judge(line)
+        else:
+            self._hear(line, report, briefs)
+            line.due_at = time.monotonic() + self._hold_s + GRACE_S
+        finally:
+            line.tried = True
+            line.calls.discard(asyncio.current_task())  # type: ignore[arg-type]
+        # After the jobs have weighed the report, so that one call carries all that follows from it.
+        asyncio.get_running_loop().call_soon(self._pump_if_current, line)
+
+    def _pump_if_current(self, line: Line) -> None:
+        if self.lines.get(line.member.name) is line:
+            self._pump(line)
+
+    def _hear(self, line: Line, report: Report, briefs: dict[Tenant, int]) -> None:
+        name = line.member.name
+        line.answering, line.failures, line.leaving = True, 0, report.draining
+        line.backlog_s = report.backlog_s
+        if report.cached is not None:
+            line.cached = frozenset(report.cached)
+        for tenant, number in briefs.items():
+            tenant.briefed(name, number)
+        for job in report.unbriefed:
+            if job in line.tenants:
+                line.tenants[job].briefed(name, -1)
+                line.stale = True
+        self._judge(line)
+        for outcome in report.outcomes:
+            if outcome.job in line.tenants:
+                line.tenants[outcome.job].reported(name, outcome)
+
+    def _judge(self, line: Line) -> None:
+        member = line.member
+        banned = member.quarantined is not None or self._banned.get(member.name, 0) > time.monotonic()
+        live = line.answering and not (banned or member.draining or line.leaving)
+        if live != line.live:
+            line.live = live
+            log.info("%s is %s", member.name, "live" if live else "not live")
+            for tenant in list(line.tenants.values()):
+                tenant.worker_changed(member.name, up=live, for_good=banned)
+
+    def _hang_up(self, line: Line) -> None:
+        """This run of the worker is over, and all that it held has gone with it."""
+        for call in line.calls:
+            call.cancel()
+        self._links.forget(line.member.actor)
+        for tenant in list(line.tenants.values()):
+            tenant.worker_changed(line.member.name, up=False, for_good=True)

@@ -1,0 +1,156 @@
+"""What a plan will cost. The constants are measured; journal/cost-model.md says how."""
+
+import math
+import statistics
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from kinmul.genotypes.chunks import row_bytes
+from kinmul.kernel import residue_type
+from kinmul.scheduling.plan import Cohort, Plan
+from kinmul.scheduling.pool import WorkerView
+
+# In raw multiply-adds, so that they scale with the worker's kernel.
+UNPACK = 60.0  # a genotype of a raw share
+ENCODE = 100.0  # a genotype that goes into a coded share
+SKETCH = 100.0  # a genotype of a band that is checked
+COMBINE = 2.0  # a term of an interpolation
+# In seconds of one core.
+ENTRY_S = 25e-9  # to place, compress, store, read back and test an entry
+CHUNK_S = 0.012  # whatever its size
+MESSAGE_S = 0.0003
+TASK_S = 0.002
+BYTE_S = 2e-9  # between workers
+# In seconds of waiting.
+SEAT_S = 0.0006  # the coordinator briefs workers one after another
+JOB_S = 0.06
+LINK_BYTES_S = 300e6
+
+
+@dataclass(frozen=True)
+class Forecast:
+    seconds: float  # on workers that have nothing else to do
+    cpu_s: float
+    bytes_moved: int
+    table_bytes: int  # before compression
+    multiply_adds: int
+
+
+@dataclass(frozen=True)
+class Capacity:
+    """A pool as the planner sees it: so many typical workers."""
+
+    workers: int
+    machines: int
+    cores: float
+    slots: int
+    core_rate: float
+    memory_bytes: int
+    holding: dict[str, int]  # workers that have each cohort
+
+    @classmethod
+    def of(cls, pool: Sequence[WorkerView], cohorts: Sequence[Cohort]) -> "Capacity":
+        return cls(
+            workers=len(pool),
+            machines=len({worker.machine for worker in pool}),
+            cores=sum(worker.cores for worker in pool),
+            slots=statistics.median_low(worker.slots for worker in pool),
+            core_rate=statistics.median(worker.rate / worker.cores for worker in pool),
+            memory_bytes=min(worker.memory_bytes for worker in pool),
+            holding={each.digest: sum(each.digest in worker.cached for worker in pool) for each in cohorts},
+        )
+
+    def cores_for(self, workers: int) -> float:
+        """Workers that share a core have all of it while their neighbours idle."""
+        return min(workers * self.slots, self.cores)
+
+
+def unit_price(left_raw: bool, right_raw: bool, prime: int) -> float:
+    """One multiply-add of shares, in raw ones."""
+    return 1.0 if left_raw and right_raw else 2.0
+
+
+def price(plan: Plan, point: int) -> float:
+    """The raw multiply-adds that a point pays for each entry and marker of its pieces."""
+    raw = plan.code.raw_sides(point)
+    tile = [grain * bands for grain, bands in zip(plan.grain, plan.stripe_bands, strict=True)]
+    left = (UNPACK if raw[0] else ENCODE * plan.p) / tile[1]
+    right = (UNPACK if raw[1] else ENCODE * plan.q) / tile[0]
+    return sum(unit_price(*raw, prime) + left + right for _, prime in plan.layers)
+
+
+def chunk_count(plan: Plan) -> int:
+    down, across = plan.grid
+    return down * (down + 1) // 2 if plan.symmetric else down * across
+
+
+def piece_bytes(plan: Plan) -> int:
+    return math.prod(plan.grain) * sum(residue_type(prime).itemsize for _, prime in plan.layers)
+
+
+def chore_seconds(plan: Plan, core_rate: float) -> float:
+    """To decode and check one chunk."""
+    entries = math.prod(plan.chunk_shape)
+    both_raw = all(plan.code.raw_sides(0))
+    terms = (plan.workers - plan.needed) * (plan.needed > 1) if both_raw else plan.needed
+    gather = plan.needed * (MESSAGE_S + piece_bytes(plan) * BYTE_S)
+    decode = gather + entries * len(plan.layers) * terms * COMBINE / core_rate
+    sketch = len(plan.products) * sum(plan.chunk_shape) * plan.markers * SKETCH / core_rate
+    decodes = 1 if plan.reducer.kind == "table" else 2
+    return decodes * decode + sketch + entries * ENTRY_S + CHUNK_S
+
+
+def fetch_bytes(plan: Plan) -> dict[str, float]:
+    """Of each cohort, what a typical worker of this plan must hold."""
+    raw = plan.code.raw_sides(0)
+    spares = 1 - plan.needed / plan.workers
+    needs: dict[str, float] = {}
+    for cohort, blocks, is_raw, bands in zip((plan.a, plan.b), (plan.p, plan.q), raw, plan.grid, strict=True):
+        part = min(1, 2 / blocks + spares) if is_raw else 1.0
+        if plan.needed == 1:
+            part = min(1, chunk_count(plan) / plan.workers / bands)
+        needs[cohort.digest] = max(
+            needs.get(cohort.digest, 0), part * cohort.samples * row_bytes(plan.markers)
+        )
+    return needs
+
+
+def fetch_seconds(plan: Plan) -> dict[str, float]:
+    return {digest: size / LINK_BYTES_S for digest, size in fetch_bytes(plan).items()}
+
+
+def first_guesses(plan: Plan, workers: Sequence[WorkerView]) -> tuple[float, float]:
+    """Generous seconds for a piece at a price of one, and for a step of a chunk, until some are timed."""
+    slot_rate = statistics.median(worker.rate / worker.slots for worker in workers)
+    cold_s = 0.2 / math.prod(plan.stripe_bands) / price(plan, 0)
+    return 1.5 * math.prod(plan.grain) * plan.markers / slot_rate + cold_s, chore_seconds(plan, slot_rate)
+
+
+def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
+    return predict(plan, Capacity.of([worker for worker in pool if worker.live] or pool, (plan.a, plan.b)))
+
+
+def predict(plan: Plan, capacity: Capacity) -> Forecast:
+    workers, needed, chunks = plan.workers, plan.needed, chunk_count(plan)
+    cores = capacity.cores_for(workers)
+    slots = workers * capacity.slots
+    piece_s = math.prod(plan.grain) * plan.markers / capacity.core_rate
+    first, last = price(plan, 0), price(plan, workers - 1)
+    mean_price = workers / (needed / first + (workers - needed) / last)  # each works at its own speed
+    stripes = max(1, chunks / math.prod(plan.stripe_bands))
+    task_s = piece_s * chunks / stripes * first + TASK_S
+
+    useful_s = chunks * needed * piece_s * mean_price + stripes * needed * TASK_S
+    surplus_s = 0 if plan.scheme == "uncoded" else (workers - needed) * min(stripes, capacity.slots) * task_s
+    chore_s = chore_seconds(plan, capacity.core_rate)
+    cold = {digest: max(0, 1 - held / workers) for digest, held in capacity.holding.items()}
+    fetched = sum(size * cold[digest] for digest, size in fetch_bytes(plan).items())
+    cpu_s = useful_s + surplus_s + chunks * chore_s + workers * (fetched * BYTE_S + TASK_S)
+
+    crowding = max(1, min(slots, stripes * workers) / cores)
+    busy_s = max(cpu_s / cores + task_s * crowding / 2, task_s * crowding)
+    seconds = JOB_S + workers * SEAT_S + max(busy_s, fetched / LINK_BYTES_S + task_s) + chore_s
+    entries = chunks * math.prod(plan.chunk_shape)
+    moved = workers * fetched + chunks * needed * piece_bytes(plan) + 3 * entries
+    work = entries * plan.markers * len(plan.products)
+    return Forecast(seconds, cpu_s, int(moved), 4 * plan.a.samples * plan.b.samples, work)

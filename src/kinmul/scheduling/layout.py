@@ -1,0 +1,106 @@
+"""Cutting a table into chunks and stripes, once its code is chosen."""
+
+import math
+from collections.abc import Iterator
+
+import msgspec
+
+from kinmul.coding.check import TRIALS
+from kinmul.genotypes.chunks import chunk_rows, row_bytes
+from kinmul.scheduling import costs
+from kinmul.scheduling.costs import Capacity
+from kinmul.scheduling.memory import Budget
+from kinmul.scheduling.plan import Plan
+
+SIDES = (4096, 2048, 1024, 512, 256, 64, 16, 1)  # of a chunk, in entries
+SIDES_TRIED = 3
+LONGEST_TASK_S = 0.6  # a small job waits for one task of a large one
+SHORTEST_TASK_S = 0.08
+ROUNDS = 12  # tasks for each slot, so that the ragged end is a small part of the job
+
+
+def layouts(draft: Plan, capacity: Capacity) -> Iterator[Plan]:
+    """A few good ways to cut this plan that fit the workers' memory."""
+    budget = Budget(capacity.memory_bytes, capacity.slots)
+    seen: set[tuple[int, int, bool]] = set()
+    for side in SIDES:
+        for symmetric in {draft.symmetric, False}:
+            grain = _grain(draft, side, symmetric)
+            plan = msgspec.structs.replace(draft, grain=grain, symmetric=symmetric)
+            if symmetric and plan.grid[0] == 1:
+                continue
+            if draft.symmetric and not symmetric and math.lcm(plan.p, plan.q) * 4 < side < plan.a.samples / 2:
+                continue  # the triangle is sure to be better
+            if (key := (*grain, symmetric)) not in seen and _chunk_fits(plan, budget):
+                seen.add(key)
+                for bands in _stripe_shapes(plan, capacity, budget):
+                    yield msgspec.structs.replace(plan, stripe_bands=bands)
+        if seen and side <= 512:
+            return
+
+
+def _grain(plan: Plan, side: int, symmetric: bool) -> tuple[int, int]:
+    """Bands of about `side` rows that leave as little padding as may be."""
+    if symmetric:
+        unit = math.lcm(plan.p, plan.q)
+        band = unit * _even_share(plan.a.samples, unit, side)
+        return band // plan.p, band // plan.q
+    # A thin table has long chunks, so that they are not many and tiny.
+    tall = min(4 * side, max(side, side * side // plan.b.samples))
+    wide = min(4 * side, max(side, side * side // plan.a.samples))
+    return _even_share(plan.a.samples, plan.p, tall), _even_share(plan.b.samples, plan.q, wide)
+
+
+def _even_share(samples: int, blocks: int, side: int) -> int:
+    bands = -(-samples // max(side, blocks))
+    return -(-samples // (bands * blocks))
+
+
+def _chunk_fits(plan: Plan, budget: Budget) -> bool:
+    entries = math.prod(plan.chunk_shape)
+    made = 4 * entries * (len(plan.products) + (1 if plan.reducer.kind == "table" else 8))
+    chore = 2 * plan.needed * costs.piece_bytes(plan) + made + 3 * 4 * TRIALS * plan.markers
+    return chore <= budget.one_chore and _product_bytes(plan, 1, 1) <= budget.one_product
+
+
+def _product_bytes(plan: Plan, tall: int, wide: int) -> int:
+    """For a point that reads every block. The chunks at each end of a span are held whole."""
+    rows = tall * plan.chunk_shape[0] + wide * plan.chunk_shape[1] + 4 * chunk_rows(plan.markers)
+    entries = tall * wide * math.prod(plan.grain)
+    return rows * row_bytes(plan.markers) + 16 * entries + tall * wide * costs.piece_bytes(plan)
+
+
+def _stripe_shapes(plan: Plan, capacity: Capacity, budget: Budget) -> set[tuple[int, int]]:
+    """Stripes whose tasks take a good time, as found by growing whichever side saves the most encoding."""
+    raw = plan.code.raw_sides(0)
+    units = sum(costs.unit_price(*raw, prime) for _, prime in plan.layers)
+    piece_s = math.prod(plan.grain) * plan.markers * units / capacity.core_rate
+    slot_s = costs.chunk_count(plan) * plan.needed * piece_s / (plan.workers * capacity.slots)
+    task_s = min(slot_s, max(SHORTEST_TASK_S, min(LONGEST_TASK_S, slot_s / ROUNDS)))
+    # What a band costs to prepare, for the spares too, since they do a part of the work.
+    spare = plan.code.raw_sides(plan.workers - 1)
+    spares = 1 - plan.needed / plan.workers
+    tall_cost, wide_cost = (
+        grain
+        * (costs.UNPACK if is_raw else costs.ENCODE * blocks * (spares if first_raw else 1) + costs.UNPACK)
+        for grain, blocks, is_raw, first_raw in zip(plan.grain, (plan.p, plan.q), spare, raw, strict=True)
+    )
+    shapes = set()
+    for area in (task_s / piece_s, min(3 * task_s, slot_s) / piece_s):
+        while True:
+            tall = _even_bands(
+                plan.grid[0], max(math.sqrt(area * wide_cost / tall_cost), area / plan.grid[1])
+            )
+            wide = _even_bands(plan.grid[1], area / tall)
+            tall = _even_bands(plan.grid[0], area / wide)
+            if _product_bytes(plan, tall, wide) <= budget.one_product:
+                break
+            area *= 0.7
+        shapes.add((tall, wide))
+    return shapes
+
+
+def _even_bands(bands: int, wanted: float) -> int:
+    """About `wanted` bands, such that the last stripe is nearly as large as the rest."""
+    parts = max(1, round(bands / max(1, wanted)))
+    return -(-bands // parts)

@@ -1,0 +1,39 @@
+"""Which of the live workers a job gets."""
+
+import zlib
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from kinmul.scheduling import costs
+from kinmul.scheduling.plan import Plan
+from kinmul.scheduling.pool import WorkerView
+
+SLOW_S = 3.0  # the price put on a worker that was late a moment ago
+BUSY_S = 2.0  # a longer backlog than this belongs to a large job, which others pass
+NEIGHBOUR_S = 5.0  # workers of one machine fail together, so a second one there is worth little as a spare
+
+
+def choose(
+    plan: Plan, pool: Iterable[WorkerView], count: int, job_id: str, crew: Collection[WorkerView] = ()
+) -> list[WorkerView]:
+    """Up to `count` more workers for a job, the best first."""
+    seated = {worker.name for worker in crew}
+    live = [worker for worker in pool if worker.live and worker.name not in seated]
+    shared_load: Counter[str] = Counter()
+    for worker in live:
+        if worker.cores < 1:
+            shared_load[worker.machine] += worker.backlog_s * worker.cores  # type: ignore[assignment]
+    fetch_s = costs.fetch_seconds(plan)
+
+    def delay(worker: WorkerView) -> float:
+        cold = sum(seconds for digest, seconds in fetch_s.items() if digest not in worker.cached)
+        backlog = worker.backlog_s + shared_load[worker.machine]
+        tie = zlib.crc32(f"{job_id}{worker.name}".encode()) / 2**32 / 1000
+        return cold + BUSY_S * backlog / (BUSY_S + backlog) + SLOW_S * worker.slow + tie
+
+    taken = Counter(worker.machine for worker in crew)
+    priced = []
+    for seconds, worker in sorted(((delay(worker), worker) for worker in live), key=lambda pair: pair[0]):
+        priced.append((seconds + NEIGHBOUR_S * taken[worker.machine], worker))
+        taken[worker.machine] += 1
+    return [worker for _, worker in sorted(priced, key=lambda pair: pair[0])[:count]]

@@ -1,0 +1,216 @@
+"""Who multiplies which stripe at which point.
+
+Each stripe needs any pq points. A worker with room takes the first stripe that still lacks some, so spares
+are not idle and do not repeat the others: a worker that a stripe has no need of starts on the next one. Only
+at the end, with nothing new left, do the idle join the open stripes, which then end with their fastest pq.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from kinmul.scheduling import costs
+from kinmul.scheduling.crew import Crew, Pace, Run, Seat
+from kinmul.scheduling.messages import Holders, Multiply
+from kinmul.scheduling.plan import Plan
+
+BAR_S = 5.0  # a worker whose reply could not be fetched leaves that stripe to others for this long
+
+
+@dataclass(slots=True, eq=False)
+class OpenStripe:
+    index: int
+    replies: dict[int, Seat] = field(default_factory=dict)  # by point; only of workers that are up
+    shelved: dict[int, Seat] = field(default_factory=dict)  # of workers that may come back
+    promised: dict[int, Run] = field(default_factory=dict)  # by point; runs that are not late
+    runs: dict[Run, int] = field(default_factory=dict)  # all of them, with their points
+    barred: dict[Seat, float] = field(default_factory=dict)
+
+    @property
+    def covered(self) -> int:
+        return len(self.replies) + len(self.promised)
+
+    def lacks(self, point: int) -> bool:
+        return point not in self.replies and point not in self.promised
+
+    def holders(self) -> Holders:
+        return tuple(sorted((point, seat.index) for point, seat in self.replies.items()))
+
+
+Choice = tuple[OpenStripe, int] | None
+
+
+class Stripes:
+    def __init__(self, plan: Plan, todo: Iterable[int], crew: Crew, unit_s: float) -> None:
+        self._plan = plan
+        self._needed = plan.needed
+        self._crew = crew
+        self._unopened = deque(todo)
+        self._prices = [costs.price(plan, point) for point in range(plan.workers)]
+        self._to_feed: dict[Seat, None] = {}  # a set that keeps its order, so that runs can be replayed
+        self._feed_all = True
+        self.open: dict[int, OpenStripe] = {}
+        self.pace = Pace(unit_s, weight=min(16, max(4, plan.needed)))
+
+    def is_answered(self, index: int) -> bool:
+        return index in self.open and len(self.open[index].replies) >= self._needed
+
+    @property
+    def unanswered(self) -> int:
+        return len(self._unopened) + sum(len(each.replies) < self._needed for each in self.open.values())
+
+    def replied(self, run: Run, now: float) -> None:
+        stripe = self.open[run.task.stripe]
+        point = stripe.runs[run]
+        self.pace.observe(now - (now if run.started is None else run.started), run.size)
+        run.seat.lagging = run.late
+        self._end(run, "done", now)
+        (stripe.replies if run.seat.up else stripe.shelved)[point] = run.seat
+        self._drop_needless(stripe, now)
+
+    def failed(self, run: Run, now: float) -> None:
+        self._end(run, "failed", now)
+        self._feed_all = True
+
+    def lose_reply(self, index: int, point: int, seat: Seat, now: float) -> None:
+        if stripe := self.open.get(index):
+            for held in (stripe.replies, stripe.shelved):
+                if held.get(point) is seat:
+                    del held[point]
+            stripe.barred[seat] = now + BAR_S
+            self._feed_all = True
+
+    def close(self, index: int, now: float) -> None:
+        """All its chunks are checked, so its replies can go."""
+        for run in list(self.open[index].runs):
+            self._end(run, "passed", now)
+        del self.open[index]
+        self._feed_all |= bool(self._unopened)
+
+    def seat_down(self, seat: Seat, now: float, *, for_good: bool) -> None:
+        for stripe in self.open.values():
+            for point in [point for point, holder in stripe.replies.items() if holder is seat]:
+                stripe.shelved[point] = stripe.replies.pop(point)
+            if for_good:
+                stripe.shelved = {point: each for point, each in stripe.shelved.items() if each is not seat}
+        for run in list(seat.products.values()):
+            if for_good:
+                self._end(run, "lost", now)
+        self._give_up_on(seat, list(seat.products.values()), now)
+
+    def seat_up(self, seat: Seat, now: float) -> None:
+        for stripe in self.open.values():
+            for point in [point for point, holder in stripe.shelved.items() if holder is seat]:
+                stripe.replies.setdefault(point, stripe.shelved.pop(point))
+                self._drop_needless(stripe, now)
+        self._feed_all = True
+
+    def tick(self, now: float) -> None:
+        for seat in self._crew.seats:
+            if late := [run for run in seat.products.values() if self._newly_late(run, now)]:
+                self._crew.lag(seat)
+                self._give_up_on(seat, late, now)
+        # Rests and bars end with time alone.
+        self._feed_all |= any(stripe.covered < self._needed for stripe in self.open.values()) or not self.open
+
+    def feed(self, now: float) -> None:
+        """Gives work to all who have room: first what is needed, and only then what may be."""
+        seats = self._crew.seats if self._feed_all else self._to_feed
+        ready = [s for s in seats if s.takes_work(now) and not any(run.late for run in s.products.values())]
+        self._to_feed, self._feed_all = {}, False
+        # One product waits behind those that run, so that its inputs are fetched meanwhile.
+        self._deal(ready, self._own_point, now, waiting=0)
+        self._deal([seat for seat in ready if not seat.lagging], self._own_point, now, waiting=1)
+        self._deal(ready, self._borrowed_point, now, waiting=0)
+        if self._plan.scheme != "uncoded" and not self._unopened:
+            self._deal(ready, self._spare_point, now, waiting=0)
+
+    def _deal(
+        self, seats: list[Seat], choose: Callable[[Seat, float], Choice], now: float, waiting: int
+    ) -> None:
+        while seats := [seat for seat in seats if len(seat.products) < seat.slots + waiting]:
+            seats = [seat for seat in seats if self._assign(seat, choose(seat, now), now)]
+
+    def _assign(self, seat: Seat, choice: Choice, now: float) -> bool:
+        if choice:
+            stripe, point = choice
+            size = len(self._plan.stripes[stripe.index].chunks) * self._prices[point]
+            started = now if len(seat.products) < seat.slots else None
+            run = self._crew.issue(seat, Multiply(self._crew.next_id(), stripe.index, point), size, started)
+            stripe.promised[point], stripe.runs[run] = run, point
+        return bool(choice)
+
+    def _own_point(self, seat: Seat, now: float) -> Choice:
+        if seat.point is None:
+            return None
+        for stripe in self.open.values():
+            if (
+                stripe.covered < self._needed
+                and stripe.lacks(seat.point)
+                and stripe.barred.get(seat, 0) <= now
+            ):
+                return stripe, seat.point
+        if self._unopened and len(self.open) < self._most_open():
+            index = self._unopened.popleft()
+            self.open[index] = OpenStripe(index)
+            self._feed_all = True  # it may be the last, which the idle should join
+            return self.open[index], seat.point
+        return None
+
+    def _borrowed_point(self, seat: Seat, now: float) -> Choice:
+        """Another's point, for a worker that would idle while a stripe waits for lost or slower ones."""
+        for stripe in self.open.values():
+            if stripe.covered < self._needed and stripe.barred.get(seat, 0) <= now:
+                return stripe, min(filter(stripe.lacks, range(self._plan.workers)), key=self._reluctance)
+        return None
+
+    def _reluctance(self, point: int) -> tuple[bool, float]:
+        home = self._crew.home[point]
+        return home is not None and home.up and not home.lagging, self._prices[point]
+
+    def _spare_point(self, seat: Seat, now: float) -> Choice:
+        if (point := seat.point) is None:
+            return None
+        wanting = [
+            stripe
+            for stripe in self.open.values()
+            if len(stripe.replies) < self._needed
+            and stripe.lacks(point)
+            and stripe.barred.get(seat, 0) <= now
+        ]
+        return (min(wanting, key=lambda stripe: stripe.covered), point) if wanting else None
+
+    def _most_open(self) -> int:
+        """Bounds the replies that a worker holds, however far decoding falls behind."""
+        return 3 * math.ceil(len(self._crew.seats) * (self._crew.seats[0].slots + 1) / self._needed) + 8
+
+    def _newly_late(self, run: Run, now: float) -> bool:
+        return not run.late and run.started is not None and now - run.started > self.pace.limit(run.size)
+
+    def _give_up_on(self, seat: Seat, late: list[Run], now: float) -> None:
+        for run in late:
+            run.late = True
+            self._unpromise(run)
+        for run in [run for run in seat.products.values() if run.started is None]:
+            self._end(run, "passed", now)
+        self._feed_all = True
+
+    def _drop_needless(self, stripe: OpenStripe, now: float) -> None:
+        answered = len(stripe.replies) >= self._needed
+        for run in [run for run, point in stripe.runs.items() if answered or point in stripe.replies]:
+            self._end(run, "passed", now)
+
+    def _unpromise(self, run: Run) -> None:
+        stripe = self.open[run.task.stripe]
+        if stripe.promised.get(stripe.runs[run]) is run:
+            del stripe.promised[stripe.runs[run]]
+
+    def _end(self, run: Run, how: str, now: float) -> None:
+        self._unpromise(run)
+        del self.open[run.task.stripe].runs[run]
+        self._crew.retire(run, how, now)
+        self._to_feed[run.seat] = None
+        for following in list(run.seat.products.values())[: run.seat.slots]:
+            if following.started is None:
+                following.started = now

@@ -1,0 +1,31 @@
+"""The rows that a point reads for a stripe, and the rectangles that it multiplies."""
+
+import itertools
+
+from kinmul.scheduling.plan import Plan, Stripe
+
+STEPS = 4  # a stripe on the diagonal is computed as a staircase of up to this many rectangles
+
+
+def band_rows(plan: Plan, side: int, band: int) -> range:
+    """Side 0 is A and side 1 is B. The last band may reach past the cohort's end."""
+    return range(band * plan.chunk_shape[side], (band + 1) * plan.chunk_shape[side])
+
+
+def block_rows(plan: Plan, side: int, bands: range, block: int) -> list[range]:
+    """One block's rows in each of these bands."""
+    grain = plan.grain[side]
+    starts = (band_rows(plan, side, band).start + block * grain for band in bands)
+    return [range(start, start + grain) for start in starts]
+
+
+def rectangles(plan: Plan, stripe: Stripe) -> list[tuple[range, range]]:
+    """Bands of A by bands of B, which together cover the stripe's chunks once."""
+    if len(stripe.chunks) == len(stripe.rows) * len(stripe.columns):
+        return [(stripe.rows, stripe.columns)]
+    first, last = max(stripe.columns.start, stripe.rows.start), stripe.columns.stop
+    edges = sorted({first + (last - first) * step // STEPS for step in range(STEPS + 1)})
+    return [
+        (range(stripe.rows.start, min(stripe.rows.stop, right)), range(left, right))
+        for left, right in itertools.pairwise(edges)
+    ]

@@ -1,0 +1,89 @@
+"""Chunks kept under their digests, in memory and on disk, each within a bound."""
+
+import contextlib
+import os
+import threading
+from collections import OrderedDict
+from collections.abc import Callable, Hashable
+from pathlib import Path
+from typing import Generic, TypeVar
+
+from kinmul.genotypes.chunks import digest as digest_of
+
+K = TypeVar("K", bound=Hashable)
+V = TypeVar("V")
+
+
+class Recent(Generic[K, V]):
+    """The most recently used values that fit in so many bytes. Safe to share between threads."""
+
+    def __init__(self, limit: int, evicted: Callable[[K], object] = lambda key: None) -> None:
+        self._limit = limit
+        self._evicted = evicted
+        self._entries: OrderedDict[K, tuple[V, int]] = OrderedDict()
+        self._size = 0
+        self._lock = threading.RLock()
+
+    def get(self, key: K) -> V | None:
+        with self._lock:
+            if key not in self._entries:
+                return None
+            self._entries.move_to_end(key)
+            return self._entries[key][0]
+
+    def put(self, key: K, value: V, size: int) -> None:
+        with self._lock:
+            self.discard(key)
+            self._entries[key] = value, size
+            self._size += size
+            while self._size > self._limit:
+                oldest = next(iter(self._entries))
+                self.discard(oldest)
+                self._evicted(oldest)
+
+    def discard(self, key: K) -> None:
+        with self._lock:
+            if key in self._entries:
+                self._size -= self._entries.pop(key)[1]
+
+    def keys(self) -> list[K]:
+        with self._lock:
+            return list(self._entries)
+
+
+class DiskCache:
+    """Nothing here is synced or trusted: a file is hashed whenever it is read, and a bad one is a miss."""
+
+    def __init__(self, directory: Path, limit: int) -> None:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._directory = directory
+        self._files: Recent[str, bool] = Recent(limit, self._remove)
+        for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
+            self._files.put(entry.name, True, entry.stat().st_size)
+
+    def has(self, digest: str) -> bool:
+        return bool(self._files.get(digest))
+
+    def read(self, digest: str) -> bytes | None:
+        if not self.has(digest):
+            return None
+        with contextlib.suppress(OSError):
+            data = (self._directory / digest).read_bytes()
+            if digest_of(data) == digest:
+                return data
+        self._files.discard(digest)
+        self._remove(digest)
+        return None
+
+    def write(self, digest: str, data: bytes | bytearray) -> None:
+        """A full disk only means that the chunk will be fetched again."""
+        try:
+            (self._directory / digest).write_bytes(data)
+        except OSError:
+            self._remove(digest)
+        else:
+            self._files.put(digest, True, len(data))
+
+    def _remove(self, digest: str) -> None:
+        with contextlib.suppress(OSError):
+            (self._directory / digest).unlink()

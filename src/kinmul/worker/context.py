@@ -1,0 +1,60 @@
+"""What a task has to work with: the worker's equipment, and the job that it belongs to."""
+
+import asyncio
+from dataclasses import dataclass
+
+from kinmul.coding.check import Sketch
+from kinmul.kernel import Lens
+from kinmul.mesh.lanes import Lanes
+from kinmul.scheduling.messages import Address, Brief
+from kinmul.scheduling.plan import Plan
+from kinmul.scheduling.replies import Tag
+from kinmul.scheduling.spreading import Trees
+from kinmul.store.client import Store
+from kinmul.worker.cache import Recent
+from kinmul.worker.drills import Drill
+from kinmul.worker.held import Held
+from kinmul.worker.inputs import Input, Inputs
+from kinmul.worker.turns import Gate, Threads
+
+SketchKey = tuple[str, int, int, int, Lens]  # job, epoch, side, band
+
+
+@dataclass(frozen=True)
+class Equipment:
+    name: str
+    store: Store
+    lanes: Lanes
+    inputs: Inputs
+    held: Held
+    sketches: Recent[SketchKey, Sketch]
+    drill: Drill
+    # Chores have threads of their own, so that a stripe's end never waits for another's product.
+    product_gate: Gate
+    product_threads: Threads
+    chore_gate: Gate
+    chore_threads: Threads
+
+
+class JobContext:
+    def __init__(self, job: str, epoch: int, brief: Brief, equipment: Equipment) -> None:
+        self.job = job
+        self.epoch = epoch
+        self.plan: Plan = brief.plan
+        self.equipment = equipment
+        self.roster: tuple[Address, ...] = brief.roster
+        # Latecomers fetch as leaves of the first crew's trees, which therefore never change.
+        founders = list(brief.roster[: self.plan.workers])
+        founders += [each for each in brief.roster[self.plan.workers :] if each.name == equipment.name]
+        self._trees = Trees(founders, equipment.name)
+        self._sides: list[Input] = []
+
+    async def sides(self) -> list[Input]:
+        """A and B."""
+        if not self._sides:
+            cohorts = self.plan.a, self.plan.b
+            self._sides = await asyncio.gather(*(self.equipment.inputs.open(c, self._trees) for c in cohorts))
+        return self._sides
+
+    def tag(self, stripe: int, chunk: int, point: int) -> Tag:
+        return Tag(self.job, self.plan.digest, self.epoch, stripe, chunk, point)

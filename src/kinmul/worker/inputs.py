@@ -1,0 +1,154 @@
+"""Getting packed rows: from memory, the disk, other workers along a tree, and last the store."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from kinmul.errors import KinmulError
+from kinmul.genotypes import chunks
+from kinmul.kernel import Packed, Rows
+from kinmul.mesh.lanes import Lanes, Silent
+from kinmul.scheduling.plan import Cohort
+from kinmul.scheduling.spreading import Route, Trees, onward
+from kinmul.store import keys
+from kinmul.store.client import Store
+from kinmul.worker import requests
+from kinmul.worker.cache import DiskCache, Recent
+from kinmul.worker.turns import Effort, Gate, Threads
+
+Chunk = bytes | bytearray
+
+TRANSFERS = 6
+SILENCE_S = 0.7
+COMING_S = 0.25  # a worker that is still fetching says so this often, lest it be taken for frozen
+PATIENCE_S = 6.0  # with one that goes on saying so
+
+
+@dataclass(frozen=True)
+class Input:
+    """A cohort as one job reads it."""
+
+    cohort: Cohort
+    digests: Sequence[str]
+    trees: Trees
+
+    def chunks_of(self, spans: Iterable[range]) -> list[int]:
+        step, samples = chunks.chunk_rows(self.cohort.markers), self.cohort.samples
+        real = (span for span in spans if span.start < samples)
+        found = {i for span in real for i in range(span.start // step, -(-min(span.stop, samples) // step))}
+        return sorted(found)
+
+    def rows(self, spans: Iterable[range], loaded: dict[int, Packed]) -> Rows:
+        """These spans of rows one below the other, with zeros for those past the cohort's end."""
+        step = chunks.chunk_rows(self.cohort.markers)
+        parts: list[Packed | int] = []
+        for span in spans:
+            for index in self.chunks_of([span]):
+                parts.append(loaded[index][max(0, span.start - index * step) : span.stop - index * step])
+            if span.stop > self.cohort.samples:
+                parts.append(span.stop - max(span.start, self.cohort.samples))
+        return parts
+
+
+class Inputs:
+    def __init__(self, disk: DiskCache, memory_bytes: int, lanes: Lanes, store: Store) -> None:
+        self._disk = disk
+        self._memory: Recent[str, Chunk] = Recent(memory_bytes)
+        self._lanes = lanes
+        self._store = store
+        self._threads = Threads(3, niceness=0)
+        self._transfers = Gate(TRANSFERS)
+        self._arriving: dict[str, asyncio.Task[Chunk]] = {}
+
+    async def open(self, cohort: Cohort, trees: Trees) -> Input:
+        index = await self._get(cohort.id, cohort.digest, trees)
+        return Input(cohort, chunks.read_index(index), trees)
+
+    async def prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
+        """Brings chunks to this machine without holding them in memory."""
+        absent = [source.digests[index] for index in indices if not self._has(source.digests[index])]
+        random.shuffle(absent)  # or everybody would be at the same few trees' roots at once
+
+        async def bring() -> None:
+            while absent:
+                async with self._transfers.turn(effort.rank):
+                    if absent and not self._has(digest := absent.pop()):
+                        await self._get(source.cohort.id, digest, source.trees)
+
+        await asyncio.gather(*(bring() for _ in range(min(TRANSFERS, len(absent)))))
+
+    async def load(self, source: Input, indices: Sequence[int], effort: Effort) -> dict[int, Packed]:
+        digests = [source.digests[index] for index in indices]
+        found = [self._memory.get(digest) for digest in digests]
+        if any(data is None for data in found):
+            found = await self._threads.run(effort, lambda: [self._read(digest) for digest in digests])
+        width = chunks.row_bytes(source.cohort.markers)
+        loaded = {}
+        for index, digest, data in zip(indices, digests, found, strict=True):
+            data = data or await self._get(source.cohort.id, digest, source.trees)
+            loaded[index] = np.frombuffer(data, np.uint8).reshape(-1, width)
+        return loaded
+
+    async def keep(self, digest: str, data: Chunk) -> None:
+        self._memory.put(digest, data, len(data))
+        await asyncio.to_thread(self._disk.write, digest, data)
+
+    async def answer(self, want: requests.WantChunk) -> Chunk:
+        if data := self._memory.get(want.digest):
+            return data
+        arrival = self._arrival(want.cohort, want.digest, want.route)
+        await asyncio.wait([arrival], timeout=COMING_S)
+        if not arrival.done():
+            return requests.COMING
+        return requests.FAILED if arrival.exception() else arrival.result()
+
+    def _has(self, digest: str) -> bool:
+        return self._disk.has(digest) or self._memory.get(digest) is not None
+
+    def _read(self, digest: str) -> Chunk | None:
+        data = self._memory.get(digest)
+        if data is None and (data := self._disk.read(digest)):
+            self._memory.put(digest, data, len(data))
+        return data
+
+    async def _get(self, cohort: str, digest: str, trees: Trees) -> Chunk:
+        # Shielded, since other tasks and other workers may be waiting for the same chunk.
+        return self._memory.get(digest) or await asyncio.shield(
+            self._arrival(cohort, digest, trees.route(digest))
+        )
+
+    def _arrival(self, cohort: str, digest: str, route: Route) -> asyncio.Task[Chunk]:
+        if digest not in self._arriving:
+            task = self._arriving[digest] = asyncio.create_task(self._obtain(cohort, digest, route))
+            task.add_done_callback(lambda _: self._arrived(digest))
+        return self._arriving[digest]
+
+    def _arrived(self, digest: str) -> None:
+        with contextlib.suppress(KinmulError, asyncio.CancelledError):  # whoever still waits hears of it
+            self._arriving.pop(digest).result()
+
+    async def _obtain(self, cohort: str, digest: str, route: Route) -> Chunk:
+        if self._disk.has(digest) and (cached := await asyncio.to_thread(self._read, digest)):
+            return cached
+        data = await self._from_peers(cohort, digest, route)
+        data = data or await self._store.get_checked(keys.cohort_chunk(cohort, digest), digest)
+        await self.keep(digest, data)
+        return data
+
+    async def _from_peers(self, cohort: str, digest: str, route: Route) -> Chunk | None:
+        for place, peer in route:
+            request = requests.encode(requests.WantChunk(cohort, digest, onward(route, place)))
+            deadline = time.monotonic() + PATIENCE_S
+            with contextlib.suppress(Silent):
+                while not self._lanes.is_quiet((peer.host, peer.port)) and time.monotonic() < deadline:
+                    data = await self._lanes.ask((peer.host, peer.port), request, SILENCE_S)
+                    if data != requests.COMING:
+                        if chunks.digest(data) == digest:
+                            return data
+                        break
+        return None

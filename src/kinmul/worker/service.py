@@ -1,0 +1,188 @@
+"""A worker: it takes orders from coordinators and answers other workers."""
+
+import asyncio
+import contextlib
+import os
+import resource
+import time
+from collections.abc import Awaitable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from kinmul import kernel, tls
+from kinmul.config import Config, Node
+from kinmul.mesh import lanes
+from kinmul.scheduling.memory import Budget
+from kinmul.scheduling.messages import PROTOCOL, Brief, Confirm, JobOrders, Orders, Report
+from kinmul.scheduling.pool import slots_for
+from kinmul.store.client import Store
+from kinmul.worker import confirming, gathering, requests
+from kinmul.worker.cache import DiskCache, Recent
+from kinmul.worker.context import Equipment, JobContext
+from kinmul.worker.drills import Drill
+from kinmul.worker.held import Held
+from kinmul.worker.inputs import Inputs
+from kinmul.worker.jobs import JobTasks
+from kinmul.worker.turns import Gate, Threads
+
+ORPHAN_S = 30.0  # a coordinator that has been silent this long has lost its leases
+DRAIN_S = 5.0
+STORE_DEADLINE_S = 20.0
+COHORTS_REPORTED = 64
+
+_decode_orders = msgspec.msgpack.Decoder(Orders).decode
+
+
+@dataclass
+class Caller:
+    """A coordinator, as this worker knows it."""
+
+    sequence: int = -1
+    called_at: float = 0
+    cached: tuple[str, ...] = ()  # what it was last told
+    news: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Worker:
+    def __init__(self, config: Config, node: Node, directory: Path) -> None:
+        self._config = config
+        self._node = node
+        self._directory = directory
+        self._cores = config.worker.cores or len(os.sched_getaffinity(0))
+        self._jobs: dict[str, JobTasks] = {}
+        self._callers: dict[str, Caller] = {}
+        self._cohorts: Recent[str, bool] = Recent(config.worker.cache_bytes)
+        self._called_at = time.monotonic()
+        self._draining = False
+
+    async def start(self) -> None:
+        kernel.prove()
+        self._rate = kernel.rate() * self._cores
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # two lanes for each peer
+        self._equipment = _equip(self._config, self._node, self._directory, slots_for(self._cores))
+        endpoint, key = (self._node.host, self._node.port), self._config.secrets.lane_key.encode()
+        self._server = await lanes.serve(endpoint, key, tls.server_context(self._config), self._answer)
+        self._sweeper = asyncio.create_task(self._drop_orphans())
+
+    def member_facts(self) -> dict[str, Any]:
+        return {
+            "rate": self._rate,
+            "memory_bytes": self._config.worker.memory_bytes,
+            "cores": self._cores,
+            "kernel": kernel.name(),
+            "protocol": PROTOCOL,
+        }
+
+    def silent_for(self) -> float:
+        return time.monotonic() - self._called_at
+
+    async def drain(self) -> None:
+        """Tells the coordinators to go round this worker, and serves its replies a little longer."""
+        self._draining = True
+        for caller in self._callers.values():
+            caller.news.set()
+        deadline = time.monotonic() + DRAIN_S
+        while any(job.busy for job in self._jobs.values()) and time.monotonic() < deadline:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(0.5 if self._jobs else 0)
+
+    async def handle(self, method: str, payload: bytes) -> bytes:
+        self._called_at = time.monotonic()
+        if method == "sync":
+            return requests.encode(await self._sync(_decode_orders(payload)))
+        if method == "confirm":
+            request = msgspec.msgpack.decode(payload, type=Confirm)
+            return requests.encode(await confirming.confirm(self._equipment, request))
+        raise ValueError(f"a worker has no method {method!r}")
+
+    async def _sync(self, orders: Orders) -> Report:
+        """Returns when there is an outcome to report, when newer orders come, or after `hold_s`."""
+        caller = self._callers.setdefault(orders.coordinator, Caller())
+        if orders.sequence <= caller.sequence:
+            return Report(draining=self._draining)
+        caller.sequence, caller.called_at = orders.sequence, time.monotonic()
+        caller.news.set()
+        news = caller.news = asyncio.Event()
+        unbriefed = tuple(each.job for each in orders.jobs if not self._obey(orders.coordinator, each))
+        for job in self._jobs_of(orders.coordinator).keys() - {each.job for each in orders.jobs}:
+            self._jobs.pop(job).drop()
+        if not unbriefed and not any(job.outcomes for job in self._jobs_of(orders.coordinator).values()):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(orders.hold_s):
+                    await news.wait()
+        outcomes = tuple(
+            o for job in self._jobs_of(orders.coordinator).values() for o in job.outcomes.values()
+        )
+        backlog_s = sum(
+            job.remaining_s for job in self._jobs.values() if job.coordinator != orders.coordinator
+        )
+        return Report(outcomes, unbriefed, backlog_s, self._cached_news(caller), self._draining)
+
+    def _obey(self, coordinator: str, orders: JobOrders) -> bool:
+        """False if this job's brief is needed first."""
+        job = self._jobs.get(orders.job)
+        if job and job.context.epoch > orders.epoch:
+            return True  # from an owner that has been replaced
+        if job and job.context.epoch < orders.epoch:
+            self._jobs.pop(orders.job).drop()
+            job = None
+        brief = msgspec.msgpack.decode(orders.brief, type=Brief) if orders.brief else None
+        if job is None:
+            if brief is None:
+                return False
+            context = JobContext(orders.job, orders.epoch, brief, self._equipment)
+            job = JobTasks(context, coordinator, lambda: self._callers[coordinator].news.set())
+            self._jobs[orders.job] = job
+            for cohort in (brief.plan.a, brief.plan.b):
+                self._cohorts.put(cohort.digest, True, cohort.samples * cohort.markers // 4)
+        elif brief:
+            job.context.roster = brief.roster
+        job.obey(orders)
+        return True
+
+    def _jobs_of(self, coordinator: str) -> dict[str, JobTasks]:
+        return {name: job for name, job in self._jobs.items() if job.coordinator == coordinator}
+
+    def _cached_news(self, caller: Caller) -> tuple[str, ...] | None:
+        cached = tuple(sorted(self._cohorts.keys()[-COHORTS_REPORTED:]))
+        news, caller.cached = (None if cached == caller.cached else cached), cached
+        return news
+
+    def _answer(self, frame: bytearray) -> bytes | Awaitable[bytes | bytearray]:
+        want = requests.decode_request(frame)
+        if isinstance(want, requests.WantPiece):
+            return requests.encode(gathering.own_answer(self._equipment, want.tag))
+        return self._equipment.inputs.answer(want)
+
+    async def _drop_orphans(self) -> None:
+        while True:
+            await asyncio.sleep(ORPHAN_S / 3)
+            for name, caller in list(self._callers.items()):
+                if time.monotonic() - caller.called_at > ORPHAN_S:
+                    for job in self._jobs_of(name):
+                        self._jobs.pop(job).drop()
+                    del self._callers[name]
+
+
+def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment:
+    budget = Budget(config.worker.memory_bytes, slots)
+    store = Store(config, deadline_s=STORE_DEADLINE_S)
+    links = lanes.Lanes(config.secrets.lane_key.encode(), tls.client_context(config))
+    disk = DiskCache(directory / "cache", config.worker.cache_bytes)
+    return Equipment(
+        name=node.name,
+        store=store,
+        lanes=links,
+        inputs=Inputs(disk, budget.recent_inputs, links, store),
+        held=Held(budget.replies),
+        sketches=Recent(budget.sketches),
+        drill=Drill(),
+        product_gate=Gate(slots),
+        product_threads=Threads(slots, niceness=10),
+        chore_gate=Gate(budget.chores),
+        chore_threads=Threads(budget.chores, niceness=3),
+    )

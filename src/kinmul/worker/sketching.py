@@ -1,0 +1,79 @@
+"""Reading the original inputs for a check, a few chunks at a time."""
+
+from collections.abc import AsyncIterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul import kernel
+from kinmul.coding import check
+from kinmul.coding.check import Sketch
+from kinmul.genotypes.chunks import chunk_rows
+from kinmul.kernel import Lens, Rows
+from kinmul.scheduling import tiling
+from kinmul.worker.context import JobContext
+from kinmul.worker.turns import Effort
+
+CHUNKS_AT_ONCE = 8
+
+
+async def prefetch_bands(context: JobContext, chunk: int, effort: Effort) -> None:
+    for side, (source, band) in enumerate(
+        zip(await context.sides(), context.plan.bands_of(chunk), strict=True)
+    ):
+        indices = source.chunks_of([tiling.band_rows(context.plan, side, band)])
+        await context.equipment.inputs.prefetch(source, indices, effort)
+
+
+async def band_sketch(context: JobContext, side: int, band: int, lens: Lens, effort: Effort) -> Sketch:
+    """Its weights are secret, so they are as fresh for a band's second chunk as for its first."""
+    key = context.job, context.epoch, side, band, lens
+    if (known := context.equipment.sketches.get(key)) is None:
+        span = tiling.band_rows(context.plan, side, band)
+        known = await sketch(context, side, span, lens, check.fresh_weights(len(span)), effort)
+        context.equipment.sketches.put(key, known, known.sums.nbytes)
+    return known
+
+
+def forget_sketches(context: JobContext) -> None:
+    """A failed check says something about the weights, and may have been their fault."""
+    for key in context.equipment.sketches.keys():  # noqa: SIM118 (not a dict)
+        if key[0] == context.job:
+            context.equipment.sketches.discard(key)
+
+
+async def sketch(
+    context: JobContext, side: int, span: range, lens: Lens, weights: NDArray[np.uint8], effort: Effort
+) -> Sketch:
+    sums = np.zeros((check.TRIALS, context.plan.markers), np.int32)  # a band is far under 2³¹ / 510 rows
+    async for part, rows in _read(context, side, span, effort):
+        some = np.ascontiguousarray(weights[:, part.start - span.start : part.stop - span.start])
+
+        def add(rows: Rows = rows, some: NDArray[np.uint8] = some) -> None:
+            np.add(sums, kernel.sketch(rows, lens, some, context.plan.markers), out=sums)
+
+        await context.equipment.chore_threads.run(effort, add)
+    return Sketch(weights, sums)
+
+
+async def code_counts(context: JobContext, side: int, band: int, effort: Effort) -> NDArray[np.int64]:
+    """How often each code stands in each of a band's real rows."""
+    counts: list[NDArray[np.int64]] = []
+    async for _, rows in _read(context, side, tiling.band_rows(context.plan, side, band), effort):
+
+        def count(rows: Rows = rows) -> None:
+            counts.extend(kernel.count_codes(part) for part in rows if not isinstance(part, int))
+
+        await context.equipment.chore_threads.run(effort, count)
+    return np.concatenate(counts)
+
+
+async def _read(
+    context: JobContext, side: int, span: range, effort: Effort
+) -> AsyncIterator[tuple[range, Rows]]:
+    source = (await context.sides())[side]
+    step = CHUNKS_AT_ONCE * chunk_rows(context.plan.markers)
+    for start in range(span.start, min(span.stop, source.cohort.samples), step):
+        part = range(start, min(start + step, span.stop))
+        loaded = await context.equipment.inputs.load(source, source.chunks_of([part]), effort)
+        yield part, source.rows([part], loaded)
