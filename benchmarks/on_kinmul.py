@@ -31,20 +31,20 @@ class Kinmul:
     def __init__(self, url: str, token: str, local: Sequence[Node], checkers: Executor) -> None:
         self.nodes = local
         self.token, self.administrator = token, _client(url, token)
-        self._url, self._checkers = url, checkers
+        self.url, self._checkers = url, checkers
         self._tokens: dict[str, str] = {}
 
     def enrol(self, user: str) -> None:
         self._tokens[user] = self.administrator.add_user(user)
 
     def upload(self, user: str, cohort: Cohort) -> Uploaded:
-        return Uploaded(cohort, _client(self._url, self._tokens[user]).upload(cohort, shared=True))
+        return Uploaded(cohort, _client(self.url, self._tokens[user]).upload(cohort, shared=True))
 
     def multiply(
         self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]
     ) -> Answer:
         token = self._tokens[user]
-        job = _client(self._url, token).submit(a.handle, b.handle, **options)
+        job = _client(self.url, token).submit(a.handle, b.handle, **options)
         try:
             table = job.result(timeout=timeout_s)
         except TimeoutError:
@@ -65,7 +65,7 @@ class Kinmul:
 
     def wrong_in(self, token: str, job_id: str, a: Cohort, b: Cohort, wanted: Sequence[Block]) -> int:
         """Reads and compares in other processes, of low priority, so that no job's clock waits for it."""
-        return sum(self._checkers.map(partial(_check, self._url, token, job_id, a, b), wanted))
+        return sum(self._checkers.map(partial(_check, self.url, token, job_id, a, b), wanted))
 
     def discard(self, thing: Answer | Uploaded) -> None:
         (thing.handle[0] if isinstance(thing, Answer) else thing.handle).delete()

@@ -64,6 +64,9 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
             parser.error(f"there is no contender {name!r}")
     if parsed.impair and (parsed.url or parsed.dask_scheduler):
         parser.error("a cluster elsewhere gets its faults from benchmarks.impair")
+    # Local workers share one disk, so each caches little more than the four cohorts of one timing.
+    packed = 2 * (parsed.rows + parsed.columns) * parsed.markers // 4
+    parsed.set.insert(0, f"worker.cache_bytes={max(1 << 28, packed * 5 // 4)}")
     return parsed
 
 

@@ -49,13 +49,14 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     add("--cores", type=float, help="of its workers, for the pool's utilisation")
     add("--shard", type=options.part, default=(0, 1), metavar="I/N", help="this is driver I of N, from 0")
     add("--start-at", type=float, help="Unix time of the first job, after the stock is uploaded")
-    add("--name", default=f"run{secrets.token_hex(4)}", help="new for each run, the same for its drivers")
+    add("--name", help="new for each run, the same for its drivers")
     parsed = parser.parse_args(argv)
     attached = parsed.dask_scheduler if parsed.system == "dask" else parsed.url
     if attached and (parsed.impair or parsed.freeze):
         parser.error("a cluster elsewhere gets its faults from benchmarks.impair; name the run with --label")
-    if parsed.shard[1] > 1 and not (attached and parsed.start_at):
-        parser.error("drivers share one cluster, one --name and one --start-at")
+    if parsed.shard[1] > 1 and not (attached and parsed.name and parsed.start_at):
+        parser.error("give every driver the same cluster, --name and --start-at")
+    parsed.name = parsed.name or f"run{secrets.token_hex(4)}"
     return parsed
 
 
