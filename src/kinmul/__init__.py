@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from kinmul.client.job import Job
     from kinmul.client.pairs import Pairs
     from kinmul.client.table import Table
+    from kinmul.client.verification import verify
 
 __version__ = "0.1.0"
 __all__ = [
@@ -26,6 +27,7 @@ __all__ = [
     "Unavailable",
     "connect",
     "multiply",
+    "verify",
 ]
 
 # Every node imports this package, and must not pay for the client.
@@ -37,6 +39,7 @@ _HOMES = {
     "Table": "table",
     "connect": "connection",
     "multiply": "connection",
+    "verify": "verification",
 }
 
 

@@ -1,17 +1,19 @@
 """Commands that send cohorts and look after them."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
 from kinmul.cli import options
-from kinmul.cli.display import bar, confirm, print_json, print_rows, remark
+from kinmul.cli.display import bar, confirm, print_json, print_rows, remark, spinner
 from kinmul.client import facts
 from kinmul.client.cohort import Cohort
 from kinmul.client.connection import Client, connect
+from kinmul.client.inputs import open_inputs
 from kinmul.errors import Refused
-from kinmul.genotypes.sources import Missing, Source, open_source
+from kinmul.genotypes.files import is_path
+from kinmul.genotypes.sources import Source, describe, open_source
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
 
@@ -19,33 +21,38 @@ cohorts = typer.Typer(help="List, share and delete cohorts.")
 
 
 def upload(
-    file: Annotated[str, typer.Argument(help="A genotype file.")],
+    files: Annotated[list[str], typer.Argument(help="A genotype file, or one for each chromosome.")],
     name: Annotated[str | None, typer.Option(help="What to call the cohort.")] = None,
     shared: Annotated[bool, typer.Option("--shared", help="Let every user of the service use it.")] = False,
     missing: options.Missing = "refuse",
+    keep: options.Keep = None,
+    extract: options.Extract = None,
+    drop_unusable: options.DropUnusable = False,
+    autosomes: options.Autosomes = False,
     json: options.Json = False,
 ) -> None:
     """Send a cohort, and print its ID. Run it again after an interruption, and it carries on."""
     client = connect()
     client.me()
-    cohort = _send(client, open_source(file, missing=missing), name, shared)
+    with spinner("reading"):
+        source = open_source(files, missing=missing, keep=keep, extract=extract, drop_unusable=drop_unusable, autosomes=autosomes)
+    cohort = _send(client, source, name, shared)
     if json:
         print_json(cohort.info)
     else:
         print(cohort.id)
 
 
-def cohorts_of(client: Client, a: str, b: str | None, *, missing: Missing = "refuse") -> list[Cohort]:
-    """The one or two cohorts that a command's arguments name, uploaded if they are files."""
+def cohorts_of(client: Client, a: str, b: str | None, **reading: Any) -> list[Cohort]:
+    """The one or two cohorts that a command's arguments name. Files go through `open_inputs`, and are sent."""
     client.me()  # a wrong address or token should show before the files are read
-    sides = [_find(client, word, missing) for word in (a, b) if word is not None]
+    named = [word if is_path(word) else _stored(client, word) for word in (a, b) if word is not None]
+    with spinner("reading"):
+        sides = open_inputs(*named, **reading)
     return [side if isinstance(side, Cohort) else _send(client, side) for side in sides]
 
 
-def _find(client: Client, word: str, missing: Missing) -> Cohort | Source:
-    path = Path(word)
-    if "/" in word or path.exists() or any(Path(f"{word}{ending}").exists() for ending in (".bed", ".pgen")):
-        return open_source(word, missing=missing)
+def _stored(client: Client, word: str) -> Cohort:
     try:
         return client.cohort(word)
     except Refused as refusal:
@@ -55,6 +62,8 @@ def _find(client: Client, word: str, missing: Missing) -> Cohort | Source:
 
 
 def _send(client: Client, source: Source, name: str | None = None, shared: bool = False) -> Cohort:
+    if source.report:
+        remark(f"Markers and samples of {source.name}: {describe(source.report)}.")
     with bar(f"upload {Path(source.name).name}") as progress:
         return client.upload(source, name, shared, progress=progress)
 

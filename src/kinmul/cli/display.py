@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 import rich.progress
 import typer
@@ -53,6 +53,10 @@ def bar(doing: str) -> Iterator[Progress]:
         yield lambda done, total: bars.update(
             task, completed=done, total=total, note=f"{done}/{total} chunks"
         )
+
+
+def spinner(doing: str) -> AbstractContextManager:
+    return _console.status(doing)
 
 
 def follow(job: Job) -> None:

@@ -14,6 +14,7 @@ from kinmul.errors import KinmulError, Refused
 # Each is a function or a `typer.Typer` in this folder, under the heading that --help shows it with.
 COMMANDS = {
     "multiply": ("tables:multiply", "From files to results"),
+    "verify": ("tables:verify", "From files to results"),
     "upload": ("cohorts:upload", "Step by step"),
     "submit": ("jobs:submit", "Step by step"),
     "status": ("jobs:status", "Step by step"),

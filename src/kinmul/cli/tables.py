@@ -23,7 +23,12 @@ def multiply(
     out: Annotated[Path | None, _OUT] = None,
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
+    align: options.Align = False,
     missing: options.Missing = "refuse",
+    keep: options.Keep = None,
+    extract: options.Extract = None,
+    drop_unusable: options.DropUnusable = False,
+    autosomes: options.Autosomes = False,
     p: options.P = None,
     q: options.Q = None,
     workers: options.Workers = None,
@@ -36,7 +41,7 @@ def multiply(
     elif not dry_run:
         raise typer.BadParameter("say where the table goes", param_hint="--out")
     client = connect()
-    cohorts = cohorts_of(client, a, b, missing=missing)
+    cohorts = cohorts_of(client, a, b, align=align, missing=missing, keep=keep, extract=extract, drop_unusable=drop_unusable, autosomes=autosomes)
     choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse, "missing": missing}
     if out and not dry_run:
         _download(client.submit(*cohorts, **choices), out, json)
@@ -53,10 +58,35 @@ def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json 
     _download(job, out, json)
 
 
+def verify(
+    table: Annotated[Path, typer.Argument(help="A downloaded .zarr or .npy table.")],
+    a: Annotated[str, typer.Argument(metavar="A", help="The genotype files that it was made from.")],
+    b: options.Second = None,
+    align: options.Align = False,
+    keep: options.Keep = None,
+    extract: options.Extract = None,
+    drop_unusable: options.DropUnusable = False,
+    autosomes: options.Autosomes = False,
+    json: options.Json = False,
+) -> None:
+    """Recheck a downloaded table against your own files. It needs no service."""
+    from kinmul.client import verification  # Zarr takes a while to import
+
+    with bar(f"verify {table.name}") as progress:
+        verified = verification.verify(table, a, b, progress=progress, align=align, keep=keep, extract=extract, drop_unusable=drop_unusable, autosomes=autosomes)
+    hashes = "The files' hashes are those of its provenance."
+    confirm(
+        f"{table} is the exact product: a wrong table passes with probability under 2^{verified.error_bound_log2}. "
+        + (hashes if verified.provenance_compared else "It has no provenance to compare."),
+        verified,
+        json,
+    )
+
+
 def _download(job: Job, out: Path, json: bool) -> None:
     follow(job)
     table = job.result()
     with bar(f"fetch {out.name}") as progress:
-        export.save(table, out, progress)
+        table.save(out, progress)
     answer = {**job.info.model_dump(), "out": out}
     confirm(f"Wrote {out}: {facts.extent(table.shape)}, exact and checked.", answer, json)

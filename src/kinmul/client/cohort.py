@@ -1,6 +1,7 @@
 """A cohort that the service holds."""
 
 from kinmul import wire
+from kinmul.client import facts
 from kinmul.client.service import Service, ask
 
 
@@ -12,6 +13,9 @@ class Cohort:
     def __repr__(self) -> str:
         called = f" {self.name!r}" if self.name else ""
         return f"<kinmul.Cohort {self.id}{called}: {self.shape[0]:,} samples x {self.shape[1]:,} markers>"
+
+    def _repr_html_(self) -> str:
+        return facts.html(facts.of_cohort(self.info))
 
     @property
     def id(self) -> str:

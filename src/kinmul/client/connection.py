@@ -7,6 +7,7 @@ from urllib.parse import quote
 
 from kinmul import wire
 from kinmul.client.cohort import Cohort
+from kinmul.client.inputs import open_inputs
 from kinmul.client.job import Job
 from kinmul.client.service import PATIENCE_S, RefusedOnRepeat, Service, ask
 from kinmul.client.table import Table
@@ -180,12 +181,16 @@ def connect(
 
 
 def multiply(a: Any, b: Any = None, *, client: Client | None = None, **options: Any) -> Table:
-    """A·Bᵀ, or A·Aᵀ, of arrays, paths or cohorts. `options` are those of `Client.submit`."""
+    """A·Bᵀ, or A·Aᵀ, of arrays, paths or cohorts.
+
+    `options` are those of `Client.submit`, those of `Client.upload` for reading files, and `align=True`.
+    """
     client = client or connect()
-    sides = [a] if b is None or b is a else [a, b]
-    opened = [side if isinstance(side, Cohort) else open_source(side) for side in sides]
-    cohorts = [side if isinstance(side, Cohort) else client.upload(side) for side in opened]
-    return client.submit(*cohorts, **options).result()
+    choices = {name: value for name, value in options.items() if name in wire.Submission.model_fields}
+    reading = {name: value for name, value in options.items() if name not in choices or name == "missing"}
+    sides = open_inputs(a, b, **reading)
+    cohorts = [side if isinstance(side, Cohort) else client.upload(side) for side in sides]
+    return client.submit(*cohorts, **choices).result()
 
 
 def _submission(a: Named, b: Named | None, **fields: Any) -> wire.Submission:

@@ -19,9 +19,7 @@ from kinmul.genotypes.tables import compress_chunk, expand_chunk
 ZARR_METADATA = "zarr.json"
 
 
-def save(table: Table, path: str | os.PathLike, progress: Progress | None = None) -> None:
-    """Writes a chunk at a time. Nothing bears the name `path` until all of it is on the disk."""
-    path = Path(path)
+def save(table: Table, path: Path, progress: Progress | None) -> None:
     check_destination(path)
     (_save_npy if path.suffix == ".npy" else _save_zarr)(table, path, progress)
 

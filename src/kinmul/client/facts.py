@@ -4,6 +4,8 @@ from collections.abc import Mapping
 from datetime import datetime
 from html import escape
 
+from numpy.typing import NDArray
+
 from kinmul import wire
 
 
@@ -78,6 +80,22 @@ def of_cohort(cohort: wire.CohortInfo) -> dict[str, str]:
         "shared": "with everyone" if cohort.shared else "no",
         "uploaded": moment(cohort.created_at),
     }
+
+
+def of_result(manifest: wire.Manifest, shape: tuple[int, int]) -> dict[str, str]:
+    facts = {manifest.reducer: f"{extent(shape)} samples over {manifest.markers:,} markers", "job": manifest.job}
+    return facts if manifest.minimum is None else facts | {"pairs kept": f"from {manifest.minimum:g} up"}
+
+
+def corner_html(entries: NDArray, rows: list[str] | None, columns: list[str] | None) -> str:
+    """A table's first entries, with their samples' IDs or else their numbers."""
+
+    def heading(samples: list[str] | None, number: int) -> str:
+        return f"<th>{escape(samples[number]) if samples else number}</th>"
+
+    lines = ["<th></th>" + "".join(heading(columns, number) for number in range(entries.shape[1]))]
+    lines += [heading(rows, at) + "".join(f"<td>{value}</td>" for value in row) for at, row in enumerate(entries)]
+    return "<table>" + "".join(f"<tr>{line}</tr>" for line in lines) + "</table>"
 
 
 def html(facts: Mapping[str, str]) -> str:

@@ -3,14 +3,16 @@
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from kinmul import wire
+from kinmul.client import facts
 from kinmul.client.pairs import Pairs
 from kinmul.client.service import Service
 from kinmul.client.stored import fetch_manifest
 from kinmul.client.table import Table
-from kinmul.errors import JobFailed, Unavailable
+from kinmul.errors import JobFailed, KinmulError, Unavailable
 
 # A long poll is kept short: until it is over, a frozen coordinator cannot be told from a patient one.
 POLL_S = 2.0
@@ -28,6 +30,12 @@ class Job:
     def __repr__(self) -> str:
         info = self.info
         return f"<kinmul.Job {info.id}: {info.state}, {info.stripes_done} of {info.stripes} stripes>"
+
+    def _repr_html_(self) -> str:
+        with suppress(KinmulError):  # showing a job must not hang or fail: it is then shown as last heard
+            self._ask(patience_s=2 * LAST_LOOK_S)
+        bar = f'<progress value="{self.info.stripes_done}" max="{self.info.stripes}"></progress>'
+        return bar + facts.html(facts.of_job(self.info))
 
     @property
     def id(self) -> str:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.client import facts
 from kinmul.client.stored import Stored
 from kinmul.client.transfer import Progress
 from kinmul.genotypes.tables import PAIR, expand_pairs
@@ -20,6 +21,9 @@ class Pairs(Stored):
 
     def __repr__(self) -> str:
         return f"<kinmul.Pairs of job {self.manifest.job}: {self.shape[0]:,} x {self.shape[1]:,} samples>"
+
+    def _repr_html_(self) -> str:
+        return facts.html(facts.of_result(self.manifest, self.shape))
 
     def chunks(self, progress: Progress | None = None) -> Iterator[NDArray]:
         return self.each_chunk(sorted(self.manifest.chunks), self._expand, progress)

@@ -1,20 +1,27 @@
 """A finished product, read lazily and indexed like a numpy array."""
 
+import os
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import product
-from typing import Any, TypeVar
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from kinmul import wire
+from kinmul.client import facts
 from kinmul.client.indexing import by_band, split_index
 from kinmul.client.service import Service
 from kinmul.client.stored import Stored
 from kinmul.client.transfer import Progress
 from kinmul.genotypes.tables import expand_chunk
+
+if TYPE_CHECKING:
+    import xarray
+    import zarr
 
 R = TypeVar("R")
 
@@ -22,6 +29,7 @@ Entries = NDArray[np.int32]
 Bands = tuple[int, int]  # of rows and of columns, as the reader sees the table
 
 ENTRY = np.dtype([("row", "<i4"), ("column", "<i4"), ("value", "<i4")])
+CORNER = 6  # rows and columns that a notebook shows
 KEPT_BYTES = 256 << 20
 
 
@@ -42,6 +50,10 @@ class Table(Stored):
 
     def __repr__(self) -> str:
         return f"<kinmul.Table of job {self.manifest.job}: {self.shape[0]:,} x {self.shape[1]:,} int32>"
+
+    def _repr_html_(self) -> str:
+        corner = self[:CORNER, :CORNER]
+        return facts.html(facts.of_result(self.manifest, self.shape)) + facts.corner_html(corner, self.row_samples, self.column_samples)
 
     def __len__(self) -> int:
         return self.shape[0]
@@ -99,6 +111,24 @@ class Table(Stored):
 
         found = np.concatenate(list(self.each_block(select, progress)))
         return found[np.lexsort((found["column"], found["row"]))]
+
+    def save(self, path: str | os.PathLike, progress: Progress | None = None) -> None:
+        """Downloads it as .zarr or .npy. Nothing bears that name until all of it is on the disk."""
+        from kinmul.client.export import save
+
+        save(self, Path(path), progress)
+
+    def to_zarr(self) -> "zarr.Array":
+        """A lazy view, which checks hashes too."""
+        from kinmul.client.zarr_store import open_zarr
+
+        return open_zarr(self)
+
+    def to_xarray(self, chunks: Any = None) -> "xarray.DataArray":
+        """A lazy view whose `row` and `column` are sample IDs. With `chunks={}` it is a Dask array."""
+        from kinmul.client.zarr_store import open_xarray
+
+        return open_xarray(self, chunks)
 
     def _grid(self, rows: NDArray, columns: NDArray) -> Entries:
         out = np.empty((len(rows), len(columns)), np.int32)
