@@ -35,7 +35,14 @@ def upload(
     client = connect()
     client.me()
     with spinner("reading"):
-        source = open_source(files, missing=missing, keep=keep, extract=extract, drop_unusable=drop_unusable, autosomes=autosomes)
+        source = open_source(
+            files,
+            missing=missing,
+            keep=keep,
+            extract=extract,
+            drop_unusable=drop_unusable,
+            autosomes=autosomes,
+        )
     cohort = _send(client, source, name, shared)
     if json:
         print_json(cohort.info)
@@ -44,7 +51,7 @@ def upload(
 
 
 def cohorts_of(client: Client, a: str, b: str | None, **reading: Any) -> list[Cohort]:
-    """The one or two cohorts that a command's arguments name. Files go through `open_inputs`, and are sent."""
+    """The one or two cohorts that a command names. Files go through `open_inputs`, and are uploaded."""
     client.me()  # a wrong address or token should show before the files are read
     named = [word if is_path(word) else _stored(client, word) for word in (a, b) if word is not None]
     with spinner("reading"):

@@ -10,7 +10,9 @@ _CODE = "Choosing the code yourself"
 
 Json = Annotated[bool, Option("--json", help="Write the answer as JSON.")]
 JobId = Annotated[str, Argument(metavar="JOB", help="A job's ID.")]
-First = Annotated[str, Argument(metavar="A", help="Genotype files (one, or 'chr*.bed'), or the name or ID of a cohort.")]
+First = Annotated[
+    str, Argument(metavar="A", help="Genotype files (one, or 'chr*.bed'), or the name or ID of a cohort.")
+]
 Second = Annotated[str | None, Argument(metavar="B", help="Likewise. Without it, A with itself.")]
 DryRun = Annotated[bool, Option("--dry-run", help="Show the plan and its forecast, and compute nothing.")]
 Key = Annotated[str | None, Option(help="The same key gives the same job, so a script may be run again.")]
@@ -26,7 +28,9 @@ Align = Annotated[
 ]
 DropUnusable = Annotated[
     bool,
-    Option("--drop-unusable", help="Leave out multi-allelic and fractional markers.", rich_help_panel=_READING),
+    Option(
+        "--drop-unusable", help="Leave out multi-allelic and fractional markers.", rich_help_panel=_READING
+    ),
 ]
 Autosomes = Annotated[bool, Option("--autosomes", help="Leave out X, Y and MT.", rich_help_panel=_READING)]
 Missing = Annotated[

@@ -41,7 +41,17 @@ def multiply(
     elif not dry_run:
         raise typer.BadParameter("say where the table goes", param_hint="--out")
     client = connect()
-    cohorts = cohorts_of(client, a, b, align=align, missing=missing, keep=keep, extract=extract, drop_unusable=drop_unusable, autosomes=autosomes)
+    cohorts = cohorts_of(
+        client,
+        a,
+        b,
+        align=align,
+        missing=missing,
+        keep=keep,
+        extract=extract,
+        drop_unusable=drop_unusable,
+        autosomes=autosomes,
+    )
     choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse, "missing": missing}
     if out and not dry_run:
         _download(client.submit(*cohorts, **choices), out, json)
@@ -73,14 +83,20 @@ def verify(
     from kinmul.client import verification  # Zarr takes a while to import
 
     with bar(f"verify {table.name}") as progress:
-        verified = verification.verify(table, a, b, progress=progress, align=align, keep=keep, extract=extract, drop_unusable=drop_unusable, autosomes=autosomes)
-    hashes = "The files' hashes are those of its provenance."
-    confirm(
-        f"{table} is the exact product: a wrong table passes with probability under 2^{verified.error_bound_log2}. "
-        + (hashes if verified.provenance_compared else "It has no provenance to compare."),
-        verified,
-        json,
-    )
+        verified = verification.verify(
+            table,
+            a,
+            b,
+            progress=progress,
+            align=align,
+            keep=keep,
+            extract=extract,
+            drop_unusable=drop_unusable,
+            autosomes=autosomes,
+        )
+    odds = f"a wrong table would pass with a probability under 2^{verified.error_bound_log2}"
+    hashes = "The files' hashes match its provenance" if verified.provenance_compared else "It has no provenance"
+    confirm(f"{table} is the exact product: {odds}. {hashes}.", verified, json)
 
 
 def _download(job: Job, out: Path, json: bool) -> None:

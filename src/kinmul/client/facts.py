@@ -83,7 +83,10 @@ def of_cohort(cohort: wire.CohortInfo) -> dict[str, str]:
 
 
 def of_result(manifest: wire.Manifest, shape: tuple[int, int]) -> dict[str, str]:
-    facts = {manifest.reducer: f"{extent(shape)} samples over {manifest.markers:,} markers", "job": manifest.job}
+    facts = {
+        manifest.reducer: f"{extent(shape)} samples over {manifest.markers:,} markers",
+        "job": manifest.job,
+    }
     return facts if manifest.minimum is None else facts | {"pairs kept": f"from {manifest.minimum:g} up"}
 
 
@@ -94,7 +97,9 @@ def corner_html(entries: NDArray, rows: list[str] | None, columns: list[str] | N
         return f"<th>{escape(samples[number]) if samples else number}</th>"
 
     lines = ["<th></th>" + "".join(heading(columns, number) for number in range(entries.shape[1]))]
-    lines += [heading(rows, at) + "".join(f"<td>{value}</td>" for value in row) for at, row in enumerate(entries)]
+    lines += [
+        heading(rows, at) + "".join(f"<td>{value}</td>" for value in row) for at, row in enumerate(entries)
+    ]
     return "<table>" + "".join(f"<tr>{line}</tr>" for line in lines) + "</table>"
 
 

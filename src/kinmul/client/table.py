@@ -53,7 +53,9 @@ class Table(Stored):
 
     def _repr_html_(self) -> str:
         corner = self[:CORNER, :CORNER]
-        return facts.html(facts.of_result(self.manifest, self.shape)) + facts.corner_html(corner, self.row_samples, self.column_samples)
+        return facts.html(facts.of_result(self.manifest, self.shape)) + facts.corner_html(
+            corner, self.row_samples, self.column_samples
+        )
 
     def __len__(self) -> int:
         return self.shape[0]

@@ -62,8 +62,12 @@ def verify(
         _compare(saved.attributes, 0, a, a_digest)
         _compare(saved.attributes, 1, b, b_digest)
     if _observe(saved, left, right, progress) != check.expected(left, right):
-        raise Corrupt(f"{path} is not the product of {a.name} and {b.name}: some entry is wrong; fetch it again")
-    return Verified((a.samples, b.samples), (a_digest, b_digest), bool(saved.attributes), check.ERROR_BOUND_LOG2)
+        raise Corrupt(
+            f"{path} is not the product of {a.name} and {b.name}: some entry is wrong; fetch it again"
+        )
+    return Verified(
+        (a.samples, b.samples), (a_digest, b_digest), bool(saved.attributes), check.ERROR_BOUND_LOG2
+    )
 
 
 def _sketch(source: Source) -> tuple[check.Sketch, str]:
@@ -78,7 +82,9 @@ def _sketch(source: Source) -> tuple[check.Sketch, str]:
     for some, digest in in_parallel(part, list(source.spans())):
         sums += some
         digests.append(digest)
-    return check.Sketch(weights, sums), chunks.digest(chunks.write_index(source.samples, source.markers, digests))
+    return check.Sketch(weights, sums), chunks.digest(
+        chunks.write_index(source.samples, source.markers, digests)
+    )
 
 
 def _compare(attributes: dict[str, Any], side: int, source: Source, digest: str) -> None:
@@ -131,7 +137,9 @@ def _open_npy(path: Path) -> _Saved:
         array.dtype,
         (max(1, BLOCK_ENTRIES // max(1, array.shape[1])), array.shape[1]),
         # A map for each block, so that the pages read do not add up in this process.
-        lambda rows, columns: np.memmap(path, array.dtype, "r", array.offset, array.shape, order)[rows, columns],
+        lambda rows, columns: np.memmap(path, array.dtype, "r", array.offset, array.shape, order)[
+            rows, columns
+        ],
         json.loads(notes.read_text()) if notes.exists() else {},
     )
 
@@ -140,5 +148,9 @@ def _open_zarr(path: Path) -> _Saved:
     array = zarr.open_array(path, mode="r")
     height, width = array.chunks
     return _Saved(
-        array.shape, array.dtype, (height, width), lambda rows, columns: array[rows, columns], dict(array.attrs)
+        array.shape,
+        array.dtype,
+        (height, width),
+        lambda rows, columns: array[rows, columns],
+        dict(array.attrs),
     )

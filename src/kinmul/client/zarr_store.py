@@ -21,7 +21,7 @@ _CHUNK_KEY = re.compile(rf"{ARRAY}/c/(\d+)/(\d+)")
 
 
 class TableStore(Store):
-    """A group with one array. A chunk that is missing or spoilt raises `Corrupt`, where Zarr would fill it."""
+    """A group with one array. A missing or spoilt chunk raises `Corrupt`, where Zarr would fill it in."""
 
     supports_writes = supports_deletes = False
     supports_listing = True

@@ -1,0 +1,56 @@
+"""Inputs, expected answers and sabotage for the tests of the client and the command line."""
+
+import asyncio
+import os
+import subprocess
+from pathlib import Path
+
+import bed_reader
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.store.client import Store
+from tests.cluster import KINMUL, Cluster
+
+MISSING = -127
+
+
+def genotypes(samples: int, markers: int, seed: int) -> NDArray[np.int8]:
+    return np.random.default_rng(seed).integers(0, 3, (samples, markers), np.int8)
+
+
+def exact(a: NDArray, b: NDArray) -> NDArray[np.int64]:
+    return (a.astype(float) @ b.astype(float).T).astype(np.int64)
+
+
+def write_bed(path: Path, calls: NDArray, **properties: list) -> Path:
+    """Written by another's library. Samples are called after the file, and all markers are A/G."""
+    samples, markers = calls.shape
+    defaults = {
+        "iid": [f"{path.stem}{number}" for number in range(samples)],
+        "sid": [f"rs{number}" for number in range(markers)],
+        "chromosome": ["1"] * markers,
+        "bp_position": [100 * (number + 1) for number in range(markers)],
+        "allele_1": ["A"] * markers,
+        "allele_2": ["G"] * markers,
+    }
+    bed_reader.to_bed(path, np.ascontiguousarray(calls), properties=defaults | properties)
+    return path
+
+
+def overwrite(cluster: Cluster, key: str, data: bytes) -> None:
+    """Changes every copy in the store, behind the service's back."""
+    asyncio.run(Store(cluster.config).put(key, data))
+
+
+def erase(cluster: Cluster, prefix: str) -> None:
+    asyncio.run(Store(cluster.config).delete_prefix(prefix))
+
+
+def run(env: dict[str, str], *arguments: object, status: int = 0) -> subprocess.CompletedProcess[str]:
+    """The `kinmul` command, which must exit with `status` and never with a traceback."""
+    command = [*KINMUL, *map(str, arguments)]
+    done = subprocess.run(command, env=os.environ | env, capture_output=True, text=True, timeout=300)
+    assert done.returncode == status, done.stderr
+    assert "Traceback" not in done.stderr
+    return done

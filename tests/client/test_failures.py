@@ -1,0 +1,231 @@
+"""The client while coordinators freeze, die, or act and then lose their answer."""
+
+import asyncio
+import json
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import numpy as np
+import pytest
+
+import kinmul
+from kinmul.client.transfer import Transfer
+from kinmul.genotypes.chunks import chunk_count
+from kinmul.store import keys
+from kinmul.store.client import Store
+from tests.client.relay import relay
+from tests.client.support import erase, exact, genotypes, overwrite
+from tests.cluster import running, wait_until
+
+SMALL = genotypes(50, 40, seed=1)
+TALL = genotypes(60 * 4096, 8, seed=2)
+CHUNKS = chunk_count(*TALL.shape)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with running(workers=3, coordinators=2) as started:
+        yield started
+
+
+@pytest.fixture(autouse=True)
+def own_cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+
+
+@pytest.fixture
+def sent(monkeypatch):
+    """The numbers of the chunks that reach the store."""
+    numbers, put = [], Transfer.put
+
+    def counting(self, chunk, data):
+        put(self, chunk, data)
+        numbers.append(chunk)
+
+    monkeypatch.setattr(Transfer, "put", counting)
+    return numbers
+
+
+def holds(client, cohort, calls):
+    probe = genotypes(5, calls.shape[1], seed=3)
+    return np.array_equal(client.submit(cohort, client.upload(probe)).result(120), exact(calls, probe))
+
+
+def through(cluster, meddle):
+    return relay(cluster.url.split(",")[0], meddle)
+
+
+def losing_once(method, pattern):
+    lost = []
+
+    def meddle(used, path, answer):
+        if lost or used != method or not re.fullmatch(pattern, path):
+            return answer
+        lost.append(path)
+        return None
+
+    return meddle, lost
+
+
+@pytest.mark.parametrize("which", [0, 1])
+def test_a_frozen_coordinator_is_passed_by(cluster, which):
+    client, frozen = cluster.connect(), cluster.role("coordinator")[which]
+    cohort = client.upload(SMALL)
+    frozen.freeze()
+    try:
+        for each in (client, *(cluster.connect() for _ in range(3))):
+            assert holds(each, cohort, SMALL)
+    finally:
+        frozen.thaw()
+
+
+def test_a_call_rides_out_a_restart_of_every_coordinator(cluster):
+    client = cluster.connect()
+    cohort = client.upload(SMALL)
+    for node in cluster.role("coordinator"):
+        node.kill()
+    with pytest.raises(kinmul.Unavailable, match=r"no coordinator answered.*refused"):
+        kinmul.connect(cluster.url, cluster.token, patience=1).jobs()
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(lambda: client.submit(cohort, reuse=False).result(120)[:])
+        for node in cluster.role("coordinator"):
+            node.restart()
+        assert np.array_equal(waiting.result(), exact(SMALL, SMALL))
+    for coordinator in range(2):
+        cluster.wait_for_state("live", coordinator=coordinator)
+
+
+def test_a_timeout_holds_also_when_nobody_answers(cluster):
+    client = cluster.connect()
+    job = client.submit(client.upload(SMALL))
+    for node in cluster.role("coordinator"):
+        node.freeze()
+    try:
+        with pytest.raises(TimeoutError, match="silent"):
+            job.result(timeout=0.5)
+    finally:
+        for node in cluster.role("coordinator"):
+            node.thaw()
+    assert np.array_equal(job.result(120), exact(SMALL, SMALL))
+
+
+def test_a_submission_whose_answer_is_lost_makes_one_job(cluster):
+    meddle, lost = losing_once("POST", "/v1/jobs")
+    with through(cluster, meddle) as url:
+        client = kinmul.connect(url, cluster.connect().add_user("unlucky"))
+        job = client.submit(client.upload(SMALL), reuse=False)
+        assert lost and [each.id for each in client.jobs()] == [job.id]
+
+
+def test_an_upload_whose_answer_is_lost_makes_one_cohort(cluster):
+    meddle, lost = losing_once("POST", ".*/complete")
+    with through(cluster, meddle) as url:
+        client = kinmul.connect(url, cluster.connect().add_user("unluckier"))
+        cohort = client.upload(SMALL)
+        assert lost and [each.id for each in client.cohorts()] == [cohort.id]
+
+
+def test_a_deletion_whose_answer_is_lost_succeeds(cluster):
+    meddle, lost = losing_once("DELETE", ".*")
+    with through(cluster, meddle) as url:
+        client = kinmul.connect(url, cluster.token)
+        cohort = client.upload(SMALL)
+        cohort.delete()
+        assert lost and cohort.id not in [each.id for each in client.cohorts()]
+
+
+def test_a_new_user_whose_token_is_lost_gets_another(cluster):
+    meddle, lost = losing_once("POST", "/v1/users")
+    with through(cluster, meddle) as url:
+        token = kinmul.connect(url, cluster.token).add_user("newcomer")
+    assert lost and cluster.connect(token).me().name == "newcomer"
+
+
+def test_a_lost_refusal_does_not_cost_an_old_user_their_token(cluster):
+    token = cluster.connect().add_user("veteran")
+    meddle, lost = losing_once("POST", "/v1/users")
+    with through(cluster, meddle) as url, pytest.raises(kinmul.Refused):
+        kinmul.connect(url, cluster.token).add_user("veteran")
+    assert lost and cluster.connect(token).me().name == "veteran"
+
+
+def test_expired_urls_are_signed_again(cluster):
+    expired = {}
+
+    def meddle(method, path, answer):
+        """The first URLs of the upload and of the table are real ones whose second has passed."""
+        kind = path.split("/")[2]
+        if not path.endswith("/urls") or kind in expired:
+            return answer
+        verb, key = ("PUT", keys.staged("none", 0)) if kind == "uploads" else ("GET", "tables/none/none")
+        expired[kind] = asyncio.run(Store(cluster.config).sign(verb, [key], 1))
+        wait_until(lambda: httpx.request(verb, expired[kind][0][0]).status_code == 403, "the URL to expire")
+        return json.dumps({"urls": expired[kind] * len(json.loads(answer)["urls"])}).encode()
+
+    with through(cluster, meddle) as url:
+        client = kinmul.connect(url, cluster.token)
+        assert np.array_equal(kinmul.multiply(SMALL, client=client), exact(SMALL, SMALL))
+    assert set(expired) == {"uploads", "jobs"}
+
+
+def interrupt(client, calls):
+    def halfway(done, total):
+        if done == total // 4:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        client.upload(calls, progress=halfway)
+
+
+def test_an_interrupted_upload_carries_on(cluster, sent):
+    client = cluster.connect()
+    interrupt(client, TALL)
+    cohort = client.upload(TALL)
+    assert all(sent.count(number) == 1 for number in range(CHUNKS // 4))
+    assert holds(client, cohort, TALL)
+    assert client.upload(TALL).id != cohort.id  # a finished upload is not taken for an interrupted one
+
+
+def test_an_upload_does_not_keep_chunks_of_a_file_that_has_changed_since(cluster):
+    client, changed = cluster.connect(), TALL.copy()
+    changed[5000] = 2 - changed[5000]
+    interrupt(client, TALL)
+    assert holds(client, client.upload(changed), changed)
+
+
+@pytest.mark.parametrize("fate", ["lost", "spoilt"])
+def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster, fate):
+    uploads = []
+
+    def note(method, path, answer):
+        uploads.extend([json.loads(answer)["id"]] if path == "/v1/uploads" else [])
+        return answer
+
+    def sabotage(done, total):
+        if done == total and fate == "lost":
+            erase(cluster, f"staging/{uploads[0]}/")
+        elif done == total:
+            overwrite(cluster, keys.staged(uploads[0], 3), bytes(2 * 4096))
+
+    with through(cluster, note) as url:
+        client = kinmul.connect(url, cluster.token)
+        assert holds(client, client.upload(TALL, progress=sabotage), TALL)
+
+
+def test_a_job_that_waits_says_why_and_can_be_cancelled(cluster):
+    client = cluster.connect()
+    cohort = client.upload(SMALL)
+    for node in cluster.workers[1:]:
+        node.freeze()
+    try:
+        job = client.submit(cohort, p=1, q=2, workers=3, reuse=False)
+        wait_until(lambda: job.report()["waiting_for"], "the job to say what it waits for")
+        with pytest.raises(TimeoutError, match="waiting for"):
+            job.result(timeout=0.2)
+        job.cancel()
+        with pytest.raises(kinmul.JobFailed, match="cancelled"):
+            client.job(job.id).result()
+    finally:
+        for node in cluster.workers[1:]:
+            node.thaw()

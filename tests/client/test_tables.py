@@ -1,0 +1,171 @@
+import pickle
+from concurrent.futures import ThreadPoolExecutor
+
+import dask.array
+import numpy as np
+import pytest
+import zarr
+
+import kinmul
+from kinmul.genotypes.tables import compress_chunk, expand_chunk
+from kinmul.store import keys
+from tests.client.support import erase, exact, genotypes, overwrite, write_bed
+
+A, B = genotypes(4301, 203, seed=1), genotypes(2507, 203, seed=2)
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with cluster.connect() as client:
+        yield client
+
+
+@pytest.fixture(scope="module")
+def cohorts(client, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cohorts")
+    return [client.upload(write_bed(folder / f"{name}.bed", calls)) for name, calls in (("a", A), ("b", B))]
+
+
+@pytest.fixture(scope="module", params=["plain", "symmetric", "transposed"])
+def product(request, client, cohorts):
+    """A job whose table is stored in one of the three ways, and what it must hold."""
+    a, b = cohorts
+    client.submit(a, b).wait()
+    sides, expected = {
+        "plain": ((a, b), exact(A, B)),
+        "symmetric": ((a, a), exact(A, A)),
+        "transposed": ((b, a), exact(B, A)),
+    }[request.param]
+    job = client.submit(*sides)
+    manifest = job.result().manifest
+    assert (manifest.symmetric, manifest.transposed) == (request.param == "symmetric", request.param == "transposed")
+    assert min(manifest.grid) > 1, "these tests are about tables of several chunks each way"
+    return job, expected
+
+
+def test_every_kind_of_index_reads_what_numpy_would(product):
+    job, expected = product
+    table, (height, width) = job.result(), job.result().chunk_shape
+    rows = np.random.default_rng(0).integers(-2000, 2000, 50)
+    indexes = [
+        np.s_[:], np.s_[...], np.s_[7], np.s_[-1], np.s_[:, -3], np.s_[5, 9], np.s_[-1, -1], np.s_[..., 4],
+        np.s_[height - 2 : height + 2, width - 1 : width + 1], np.s_[10:10], np.s_[2400:99999, 2400:],
+        np.s_[::-7, 3::11], np.s_[rows], np.s_[rows, 100:2000], np.s_[3:9, rows], np.s_[rows, rows[::-1]],
+        np.s_[rows, 5], np.ix_(rows, rows[:9]), np.s_[[], :], np.s_[rows.reshape(5, 10), :3],
+        np.s_[np.arange(len(expected)) % 3 == 0, :4],
+    ]  # fmt: skip
+    for index in indexes:
+        read = table[index]
+        assert (read.shape, read.dtype) == (expected[index].shape, np.int32), index
+        assert np.array_equal(read, expected[index]), index
+    assert np.array_equal(np.asarray(table), expected)
+    for outside in (np.s_[len(expected)], np.s_[0, -9999], np.s_[0, 0, 0], np.s_[1.5], np.s_[None]):
+        with pytest.raises(IndexError):
+            table[outside]
+
+
+def test_entries_above_a_threshold_are_all_found_in_order(product):
+    job, expected = product
+    found, (rows, columns) = job.result().above(265), np.nonzero(expected > 265)
+    assert len(rows) > 100
+    assert found.tolist() == list(zip(rows, columns, expected[rows, columns], strict=True))
+
+
+@pytest.mark.parametrize("name", ["table.npy", "table.zarr"])
+def test_a_saved_table_opens_without_kinmul(product, name, tmp_path):
+    job, expected = product
+    job.result().save(tmp_path / name)
+    job.result().save(tmp_path / name)  # replaces the first
+    saved = np.load(tmp_path / name) if name == "table.npy" else zarr.open(tmp_path / name)[:]
+    assert np.array_equal(saved, expected)
+    assert {path.name for path in tmp_path.iterdir()} - {"table.npy.json"} == {name}
+
+
+def test_xarray_and_dask_read_it_lazily_by_sample_id(product):
+    job, expected = product
+    table = job.result()
+    row, column = table.row_samples[2345], table.column_samples[17]
+    assert table.to_xarray().sel(row=row, column=column) == expected[2345, 17]
+    lazy = table.to_xarray(chunks={})
+    assert isinstance(lazy.data, dask.array.Array)
+    assert np.array_equal(lazy.max("column"), expected.max(axis=1))
+    assert np.array_equal(pickle.loads(pickle.dumps(table.to_zarr()))[-5:], expected[-5:])
+
+
+def test_sample_ids_and_provenance_follow_the_order_of_the_job(client, cohorts):
+    for first, second in (cohorts, cohorts[::-1]):
+        table = client.submit(first, second).result()
+        assert (table.row_samples, table.column_samples) == (first.labels().samples, second.labels().samples)
+        assert [side["digest"] for side in table.provenance["inputs"]] == [first.info.digest, second.info.digest]
+    assert cohorts[0].labels().samples[:2] == ["a0", "a1"]
+
+
+def test_notebooks_show_things_and_run_none_of_their_names(client, cohorts):
+    job = client.submit(*cohorts)
+    assert f"<th>a0</th><td>{exact(A[:1], B[:1]).item()}</td>" in job.result()._repr_html_()
+    assert "done" in job._repr_html_()
+    assert "&lt;script&gt;" in client.upload(A[:3], name="<script>")._repr_html_()
+
+
+def test_one_client_serves_many_threads(client):
+    def multiply(seed):
+        a, b = genotypes(20 + seed, 50, seed), genotypes(31, 50, 100 + seed)
+        return np.array_equal(kinmul.multiply(a, b, client=client), exact(a, b))
+
+    with ThreadPoolExecutor(12) as pool:
+        assert all(pool.map(multiply, range(24)))
+
+
+def spoilt_job(cluster, client, cohorts, how):
+    """A fresh table whose last chunk is gone, or is well formed and wrong."""
+    job = client.submit(*cohorts, reuse=False)
+    table = job.result()
+    number, digest = max(table.manifest.chunks.items())
+    if how == "gone":
+        erase(cluster, f"tables/{job.id}/")
+    else:
+        entries = expand_chunk(table.chunk(number), table.manifest.chunk_shape)
+        overwrite(cluster, keys.table_chunk(job.id, digest), compress_chunk(entries + 1))
+    return job
+
+
+def hold_that_a_spoilt_chunk_is_never_read(job):
+    with pytest.raises(kinmul.Corrupt, match=f"chunk .* of job {job.id}"):
+        job.result()[-1, -1]
+
+
+@pytest.mark.parametrize("how", ["gone", "wrong"])
+def test_a_spoilt_chunk_is_an_error_and_is_recomputed(cluster, client, cohorts, how):
+    job = spoilt_job(cluster, client, cohorts, how)
+    hold_that_a_spoilt_chunk_is_never_read(job)
+    assert job.result(timeout=120)[-1, -1] == exact(A[-1:], B[-1:]).item()
+
+
+def test_without_the_readers_hash_check_that_test_goes_red(cluster, client, cohorts, monkeypatch):
+    job = spoilt_job(cluster, client, cohorts, "wrong")
+    monkeypatch.setattr("kinmul.client.transfer.intact", lambda data, digest: True)
+    with pytest.raises(pytest.fail.Exception, match="DID NOT RAISE"):
+        hold_that_a_spoilt_chunk_is_never_read(job)
+    assert job.result()[-1, -1] != exact(A[-1:], B[-1:]).item()
+
+
+def test_xarray_does_not_fill_in_a_missing_chunk(cluster, client, cohorts):
+    labelled = spoilt_job(cluster, client, cohorts, "gone").result().to_xarray()  # opening reads no chunk
+    with pytest.raises(kinmul.Corrupt):
+        labelled[-1, -1].load()
+
+
+@pytest.mark.parametrize("name", ["table.npy", "table.zarr"])
+def test_a_download_that_fails_leaves_nothing_behind(cluster, client, cohorts, name, tmp_path):
+    with pytest.raises(kinmul.Corrupt):
+        spoilt_job(cluster, client, cohorts, "wrong").result().save(tmp_path / name)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_table_deleted_under_its_reader_is_not_found(client, cohorts):
+    job = client.submit(*cohorts, reuse=False)
+    table = job.result()
+    job.delete()
+    with pytest.raises(kinmul.Refused) as refusal:
+        table[0]
+    assert refusal.value.reason == "not-found"

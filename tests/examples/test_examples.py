@@ -1,0 +1,69 @@
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+import zarr
+
+from tests.client.support import exact, genotypes, write_bed
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+COHORTS = {"hull": genotypes(25, 300, 1), "leeds": genotypes(40, 300, 2), "york": genotypes(70, 300, 3)}
+R_NEEDS = 'for (p in c("httr", "jsonlite", "digest", "Rcpp")) loadNamespace(p)'
+
+
+def run(command, folder, env):
+    path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    env = os.environ | env | {"PATH": path, "XDG_CACHE_HOME": str(folder / "cache")}
+    done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, timeout=350)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def has_r():
+    tools = shutil.which("Rscript") and shutil.which("g++") and Path("/usr/include/blosc.h").exists()
+    return tools and subprocess.run(["Rscript", "-e", R_NEEDS], capture_output=True).returncode == 0
+
+
+@pytest.fixture
+def data(tmp_path):
+    (tmp_path / "data").mkdir()
+    return {name: write_bed(tmp_path / "data" / f"{name}.bed", calls) for name, calls in COHORTS.items()}
+
+
+def test_the_demo_works_and_leaves_nothing_running(tmp_path):
+    shown = run([sys.executable, EXAMPLES / "demo.py"], tmp_path, {"DEMO_UNDER_TEST": str(tmp_path)})
+    assert "entries equal numpy's" in shown
+    environments = (process.info["environ"] or {} for process in psutil.process_iter(["environ"]))
+    assert not any(env.get("DEMO_UNDER_TEST") == str(tmp_path) for env in environments)
+
+
+def test_the_python_example_finds_the_largest_entry(cluster, data, tmp_path):
+    shown = run([sys.executable, EXAMPLES / "related.py", data["york"], data["leeds"]], tmp_path, cluster.env)
+    expected = exact(COHORTS["york"], COHORTS["leeds"])
+    row, column = np.unravel_index(expected.argmax(), expected.shape)
+    assert shown.split() == [f"york{row}", f"leeds{column}", str(expected.max())]
+
+
+def test_the_r_example_reads_a_table_over_http(cluster, data, tmp_path):
+    if not has_r():
+        pytest.skip("needs the Debian packages named at the top of examples/multiply.R")
+    for name, path in data.items():
+        cluster.connect().upload(path, name)
+    for a, b in [("york", "hull"), ("hull", "york"), ("leeds", "leeds")]:  # plain, transposed, symmetric
+        run(["Rscript", EXAMPLES / "multiply.R", a, b, "table.tsv"], tmp_path, cluster.env)
+        cells = np.loadtxt(tmp_path / "table.tsv", str, delimiter="\t")
+        assert (cells[1, 0], cells[0, 1]) == (f"{a}0", f"{b}0")
+        assert np.array_equal(cells[1:, 1:].astype(int), exact(COHORTS[a], COHORTS[b]))
+
+
+@pytest.mark.skipif(not shutil.which("snakemake"), reason="needs Debian's snakemake")
+def test_the_snakemake_example_makes_and_verifies_every_table(cluster, data, tmp_path):
+    run(["snakemake", "--cores", "2", "--snakefile", EXAMPLES / "Snakefile"], tmp_path, cluster.env)
+    assert len(list(tmp_path.glob("tables/*/*.verified.json"))) == 3
+    table = zarr.open(tmp_path / "tables/hull/york.zarr")
+    assert np.array_equal(table[:], exact(COHORTS["hull"], COHORTS["york"]))
