@@ -53,7 +53,9 @@ def test_the_steps_can_be_taken_one_by_one(kinmul):
 
 def test_a_dry_run_shows_the_plan_and_makes_no_job(cluster, kinmul):
     before = len(cluster.connect().jobs())
-    shown = kinmul("multiply", "york.bed", "leeds.bed", "--dry-run", "--no-reuse", "-p", 1, "-q", 3, "--workers", 4)
+    shown = kinmul(
+        "multiply", "york.bed", "leeds.bed", "--dry-run", "--no-reuse", "-p", 1, "-q", 3, "--workers", 4
+    )
     for fact in ("60 x 45", "p = 1, q = 3, on 4 workers", "loss of any 1", "bytes moved", "expected time"):
         assert fact in shown.stdout
     assert json.loads(kinmul("submit", "york.bed", "--dry-run", "--json").stdout)["shape"] == [60, 60]
@@ -125,7 +127,10 @@ def test_ctrl_c_detaches_and_the_job_carries_on(cluster, kinmul, tmp_path):
     screen = tmp_path / "screen"
     cluster.workers[0].freeze()
     try:
-        with screen.open("w") as stderr, subprocess.Popen(command, env=env, stderr=stderr, preexec_fn=hear_sigint) as process:
+        with (
+            screen.open("w") as stderr,
+            subprocess.Popen(command, env=env, stderr=stderr, preexec_fn=hear_sigint) as process,
+        ):
             try:
                 wait_until(lambda: "job " in screen.read_text(), "the job's progress bar")
             finally:
@@ -153,7 +158,11 @@ def test_mistakes_are_explained_and_leave_no_job_or_file(cluster, kinmul, tmp_pa
         (["yrok", "--out", "t.npy"], {}, "no file"),
         (["york.bed", "--out", "t.npy"], {"KINMUL_URL": ""}, "KINMUL_URL"),
         (["york.bed", "--out", "t.npy"], {"KINMUL_TOKEN": ""}, "KINMUL_TOKEN"),
-        (["york.bed", "--out", "t.npy"], {"KINMUL_URL": "http://127.0.0.1:1", "KINMUL_PATIENCE": "1"}, "refused"),
+        (
+            ["york.bed", "--out", "t.npy"],
+            {"KINMUL_URL": "http://127.0.0.1:1", "KINMUL_PATIENCE": "1"},
+            "refused",
+        ),
     ]:
         done = kinmul("multiply", *arguments, status=1, **env)
         assert words in done.stderr and done.stdout == ""
@@ -171,4 +180,13 @@ def test_nodes_do_not_import_the_client_nor_clients_the_server():
     assert not loaded_by("node", "--help") & {"numpy", "zarr", "httpx", "pydantic"}
     everything = loaded_by("--help")
     assert "httpx" in everything
-    assert not everything & {"ray", "psycopg", "obstore", "fastapi", "psutil", "cryptography", "tomli_w", "yaml"}
+    assert not everything & {
+        "ray",
+        "psycopg",
+        "obstore",
+        "fastapi",
+        "psutil",
+        "cryptography",
+        "tomli_w",
+        "yaml",
+    }

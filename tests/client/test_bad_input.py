@@ -111,7 +111,9 @@ def test_an_impossible_code(client, refused):
     refused(lambda: client.submit("york", "york", p=2, q=2, workers=3), "4 workers", "not 3")
     refused(lambda: client.submit("york", "york", p=0, q=2), "p=0")
     refused(lambda: client.submit("york", "york", scheme="psychic"), "psychic", "polynomial")
-    refused(lambda: client.submit("york", "york", p=16, q=16, workers=300), "300", "4", reason="too-few-workers")
+    refused(
+        lambda: client.submit("york", "york", p=16, q=16, workers=300), "300", "4", reason="too-few-workers"
+    )
 
 
 def test_entries_too_large_for_the_table(client, refused):

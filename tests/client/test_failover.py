@@ -7,7 +7,11 @@ import pytest
 from kinmul.client.failover import Declined, Failover, TryAgain
 from kinmul.errors import Refused, Unavailable
 
-URLS = ["http://one:1/?signature=secret", "http://two:2/?signature=secret", "http://three:3/?signature=secret"]
+URLS = [
+    "http://one:1/?signature=secret",
+    "http://two:2/?signature=secret",
+    "http://three:3/?signature=secret",
+]
 
 
 @pytest.fixture

@@ -38,7 +38,10 @@ def product(request, client, cohorts):
     }[request.param]
     job = client.submit(*sides)
     manifest = job.result().manifest
-    assert (manifest.symmetric, manifest.transposed) == (request.param == "symmetric", request.param == "transposed")
+    assert (manifest.symmetric, manifest.transposed) == (
+        request.param == "symmetric",
+        request.param == "transposed",
+    )
     assert min(manifest.grid) > 1, "these tests are about tables of several chunks each way"
     return job, expected
 
@@ -96,7 +99,10 @@ def test_sample_ids_and_provenance_follow_the_order_of_the_job(client, cohorts):
     for first, second in (cohorts, cohorts[::-1]):
         table = client.submit(first, second).result()
         assert (table.row_samples, table.column_samples) == (first.labels().samples, second.labels().samples)
-        assert [side["digest"] for side in table.provenance["inputs"]] == [first.info.digest, second.info.digest]
+        assert [side["digest"] for side in table.provenance["inputs"]] == [
+            first.info.digest,
+            second.info.digest,
+        ]
     assert cohorts[0].labels().samples[:2] == ["a0", "a1"]
 
 

@@ -95,7 +95,9 @@ def verify(
             autosomes=autosomes,
         )
     odds = f"a wrong table would pass with a probability under 2^{verified.error_bound_log2}"
-    hashes = "The files' hashes match its provenance" if verified.provenance_compared else "It has no provenance"
+    hashes = (
+        "The files' hashes match its provenance" if verified.provenance_compared else "It has no provenance"
+    )
     confirm(f"{table} is the exact product: {odds}. {hashes}.", verified, json)
 
 

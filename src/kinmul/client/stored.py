@@ -60,7 +60,7 @@ class Stored:
             except DeclinedByAll as fault:
                 trouble = f"chunk {number} of job {job}'s table {fault}"
             report = wire.CorruptChunk(chunk=number)
-            verdict = self._service.call(wire.Verdict, "POST", f"/jobs/{job}/corrupt", report, work_s=2)
+            verdict = self._service.call(wire.Verdict, "POST", f"/jobs/{job}/corrupt", report, work_s=8)
             if verdict.outcome != "intact":
                 raise Corrupt(f"{trouble}; {verdict.message}")
             # A repair by another version of the compressor gives the same entries under a new digest.

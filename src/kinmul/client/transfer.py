@@ -23,6 +23,7 @@ Progress = Callable[[int, int], None]  # told how many of how many are done
 
 STREAMS = 8
 BATCH = 128  # chunks signed at once
+_BINARY = {"Content-Type": "application/octet-stream"}
 
 # httpx logs every URL, and a signed one opens a chunk to whoever reads the log.
 logging.getLogger("httpx").addFilter(lambda record: "X-Amz-Signature" not in record.getMessage())
@@ -142,7 +143,7 @@ class Transfer:
 
 def _exchange(http: httpx.Client, method: str, url: str, data: bytes | None) -> httpx.Response:
     try:
-        return exchange(http, method, url, content=data)
+        return exchange(http, method, url, content=data, headers=_BINARY if data else None)
     except TryAgain as error:
         # A gateway that notices rot after it has sent the headers can only hang up.
         if method == "GET" and "without sending complete message body" in str(error):
