@@ -41,7 +41,7 @@ cancel, though never their tables:
 from datetime import datetime
 from typing import Annotated, Any, Literal
 
-from pydantic import BaseModel, ConfigDict, FailFast, Field
+from pydantic import BaseModel, ConfigDict, Field
 
 from kinmul.errors import Reason
 
@@ -68,7 +68,7 @@ Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
 Count = Annotated[int, Field(ge=1, lt=2**31)]
 Index = Annotated[int, Field(ge=0, lt=2**31)]
 Blocks = Annotated[int, Field(ge=1, le=65535)]
-Texts = Annotated[list[str], FailFast()]
+Texts = Annotated[list[str], Field(fail_fast=True)]
 
 
 class Asked(BaseModel):
@@ -99,7 +99,7 @@ class Markers(Asked):
 
     names: Texts | None = None
     chromosomes: Texts | None = None
-    positions: Annotated[list[Annotated[int, Field(ge=-(2**62), le=2**62)]], FailFast()] | None = None
+    positions: Annotated[list[Annotated[int, Field(ge=-(2**62), le=2**62)]], Field(fail_fast=True)] | None = None
     counted: Texts | None = None
     other: Texts | None = None
 
