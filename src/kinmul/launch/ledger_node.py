@@ -1,23 +1,36 @@
-"""A ledger node: PostgreSQL."""
+"""A ledger node: PostgreSQL alone, or one of several replicas."""
 
 import signal
-import subprocess
 from pathlib import Path
 
 from kinmul.config import Config, Node
-from kinmul.launch import postgres
+from kinmul.launch import history
+from kinmul.launch.children import Children
+from kinmul.launch.postgres import Server
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
-    directory.mkdir(parents=True, exist_ok=True)
-    data = directory.resolve() / "data"
-    if not data.exists():
-        postgres.create(config, data)
-    (data / "postmaster.pid").unlink(missing_ok=True)
-    settings = postgres.SETTINGS | {"listen_addresses": node.host, "port": node.port}
-    options = [f"--{name}={value}" for name, value in settings.items()]
-    server = subprocess.Popen(postgres.unprivileged(postgres.programs() / "postgres", "-D", data, *options))
-    for number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(number, lambda *_: server.send_signal(signal.SIGINT))
-    if server.wait():
-        raise SystemExit(f"PostgreSQL ended with status {server.returncode}")
+    server = Server(config, node, directory.resolve())
+    server.ready.unlink(missing_ok=True)
+    with Children(directory / "logs") as children:
+        if len(config.nodes_of("ledger")) == 1:
+            _run_alone(server, children)
+        else:
+            from kinmul.launch.replication.replica import Replica
+
+            Replica(server, children).run()
+
+
+def _run_alone(server: Server, children: Children) -> None:
+    if not server.has_data:
+        history.refuse_if_emptied(server.config, server.node, server.directory)
+        server.create()
+    history.record(server.config, server.node, server.directory)
+    server.clear_stale_lock(children)
+    settings = server.settings() | {"listen_addresses": server.node.host, "port": str(server.node.port)}
+    postgres = children.start(
+        "postgres", server.command(settings), stop_signal=signal.SIGINT, death_signal=signal.SIGQUIT
+    )
+    children.wait_for("PostgreSQL to recover", server.accepts_connections, postgres, timeout_s=3600)
+    server.ready.touch()
+    children.watch(postgres)

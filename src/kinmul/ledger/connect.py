@@ -1,13 +1,17 @@
 """Reaching the ledger, and making sure that what it said will outlive it."""
 
+import contextlib
 import hashlib
 import os
+import socket
 import tempfile
+import threading
+from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 from typing import Any
 
-from psycopg import AsyncConnection
+from psycopg import AsyncConnection, Connection
 from psycopg.conninfo import make_conninfo
 from psycopg.errors import Diagnostic
 
@@ -41,7 +45,6 @@ def dsn(config: Config) -> str:
 
 def dsn_of(config: Config, nodes: tuple[Node, ...]) -> str:
     """A connection string that takes the first of `nodes` that is the primary."""
-    tls = {"sslmode": "verify-ca", "sslrootcert": _on_disk(config.tls.authority)} if config.tls else {}
     return make_conninfo(
         host=",".join(node.host for node in nodes),
         port=",".join(str(node.port) for node in nodes),
@@ -51,8 +54,39 @@ def dsn_of(config: Config, nodes: tuple[Node, ...]) -> str:
         target_session_attrs="read-write",
         gssencmode="disable",
         **_DEADLINES,
-        **(tls or {"sslmode": "disable"}),
+        **tls_options(config),
     )
+
+
+def tls_options(config: Config) -> dict[str, str]:
+    """Only the cluster's own nodes hold a certificate from its authority, so names need no checking."""
+    if config.tls is None:
+        return {"sslmode": "disable"}
+    return {"sslmode": "verify-ca", "sslrootcert": _on_disk(config.tls.authority)}
+
+
+@contextlib.contextmanager
+def briefly(conninfo: str, deadline_s: float) -> Iterator[Connection[Any]]:
+    """An autocommit connection that is cut at the deadline, with an `OperationalError`.
+
+    No TCP timeout ends a wait on a frozen server, whose kernel still acknowledges every packet.
+    """
+    with (
+        Connection.connect(conninfo, autocommit=True) as connection,
+        socket.socket(fileno=os.dup(connection.fileno())) as wire,
+    ):
+
+        def cut() -> None:
+            with contextlib.suppress(OSError):
+                wire.shutdown(socket.SHUT_RDWR)
+
+        timer = threading.Timer(deadline_s, cut)
+        timer.daemon = True
+        timer.start()
+        try:
+            yield connection
+        finally:
+            timer.cancel()
 
 
 def is_replicated(config: Config) -> bool:

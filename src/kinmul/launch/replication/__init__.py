@@ -1,0 +1,1 @@
+"""A ledger on several machines: PostgreSQL under Patroni, which elects its primary through etcd."""

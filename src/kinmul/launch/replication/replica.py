@@ -1,0 +1,154 @@
+"""The supervisor of one replica. Whatever it was before, it starts as a standby whose disk is suspect."""
+
+import contextlib
+import logging
+import shutil
+import signal
+import sys
+
+from kinmul.errors import Unavailable
+from kinmul.launch import configure, history, postgres
+from kinmul.launch.children import Child, Children, NodeFailed
+from kinmul.launch.postgres import Server
+from kinmul.launch.replication import credentials, patroni, positions, presence, promotion
+from kinmul.launch.replication.etcd import Etcd
+
+log = logging.getLogger(__name__)
+
+_PATIENCE_S = 900
+_POLL_S = 0.5
+_STALLS = 60  # counted in polls, so that time spent frozen is not held against a standby
+
+
+class Replica:
+    def __init__(self, server: Server, children: Children) -> None:
+        config = server.config
+        if not config.nodes_of("etcd"):
+            raise NodeFailed("several ledger nodes need etcd to choose their primary; add three etcd nodes")
+        self._server, self._children = server, children
+        self._nodes = {node.name: node for node in config.nodes_of("ledger")}
+        self._suspect = server.directory / positions.SUSPECT
+        self._suspect.touch()
+        files = credentials.issue(config, server.node, server.directory)
+        configure.save(config, server.directory / promotion.CONFIG_FILE)
+        self._settings = patroni.configure(server, files)
+        self._etcd = Etcd(config.nodes_of("etcd"), files)
+        self._presence = presence.Presence(server, self._etcd)
+        self._target: tuple[str, int] | None = None  # a primary, and how far its log reached
+        self._replayed = 0
+        self._stalls = 0
+
+    def run(self) -> None:
+        self._children.wait_for(
+            "etcd, and a ledger node that holds data", self._can_start, timeout_s=_PATIENCE_S
+        )
+        while True:
+            self._become_standby()
+            self._presence.lapsed.clear()
+            argv = postgres.unprivileged(sys.executable, "-m", "patroni", self._settings)
+            child = self._children.start("patroni", argv, grace_s=5, death_signal=signal.SIGTERM)
+            stuck = self._tend(child)
+            child.process.kill()
+            self._children.stop(child)
+            self._children.kill_orphans()
+            if stuck:
+                self._suspect.touch()
+                (self._server.data / "global" / "pg_control").unlink(missing_ok=True)
+
+    def _can_start(self) -> bool:
+        """Whether any node holds data. The first makes it, once all say that they have never held any."""
+        server = self._server
+        try:
+            disks = presence.disks(self._etcd)
+            if server.node.name not in disks:
+                return False
+            if server.has_data or any(
+                disks.get(name) == "data" for name in self._nodes.keys() - {server.node.name}
+            ):
+                return True
+            if disks.keys() != self._nodes.keys():
+                return False
+            history.refuse_if_emptied(server.config, server.node, server.directory)
+            if set(disks.values()) != {"new"} or server.node.name != next(iter(self._nodes)):
+                return False
+            for key in ("initialize", "history", "status"):  # of a ledger that was given up
+                self._etcd.delete_prefix(patroni.PREFIX + key)
+        except Unavailable:
+            return False
+        log.info("creating the ledger")
+        server.create()
+        return True
+
+    def _become_standby(self) -> None:
+        """Patroni would recover a crashed primary as a primary. The log that this writes would make an old
+        disk look further ahead than it is, so it is replayed here as a standby, which writes none."""
+        server, children = self._server, self._children
+        if not server.has_data:
+            shutil.rmtree(server.data, ignore_errors=True)
+            return
+        server.clear_stale_lock(children)
+        (server.data / "standby.signal").touch()
+        standing_by = ("shut down", "shut down in recovery", "in archive recovery")
+        if server.state() in standing_by or (server.data / "backup_label").exists():
+            return
+        alone = {"listen_addresses": server.node.host, "port": str(server.node.port), "hot_standby": "off"}
+        argv = server.command(server.settings() | alone | {"primary_conninfo": ""})
+        replay = children.start(
+            "replay", argv, stop_signal=signal.SIGINT, death_signal=signal.SIGQUIT, grace_s=60
+        )
+        children.wait_for(
+            "the log to be replayed",
+            lambda: server.state() in standing_by or not replay.alive,
+            timeout_s=_PATIENCE_S,
+        )
+        if not replay.alive:
+            log.warning("the data will be copied anew if it does not start: %s", replay.last_words())
+        children.stop(replay)
+
+    def _tend(self, child: Child) -> bool:
+        """Returns when PostgreSQL must start again: True if its data is of no more use."""
+        server = self._server
+        self._target = None
+        while True:
+            self._children.pause(_POLL_S)
+            if not child.alive:
+                raise NodeFailed(child.last_words())
+            if not server.has_data:
+                self._suspect.touch()
+                self._target = None
+                self._can_start()
+                continue
+            history.record(server.config, server.node, server.directory)
+            if self._presence.lapsed.is_set():
+                self._presence.lapsed.clear()
+                if not (server.data / "standby.signal").exists():
+                    log.warning("this primary was out of touch, and may have been replaced; standing by")
+                    return False
+            if self._is_stuck():
+                log.warning("this standby cannot follow the primary; copying its data anew")
+                return True
+
+    def _is_stuck(self) -> bool:
+        """Follows our progress behind the primary, and lifts the suspicion once we have caught up."""
+        server = self._server
+        reached = None
+        with contextlib.suppress(Unavailable):
+            leader = patroni.leader(self._etcd)
+            found = positions.progress(server.config, self._nodes[leader], server.node) if leader else None
+            reached = found if patroni.leader(self._etcd) == leader else None
+        if reached is None or leader is None:
+            self._target = None
+            return False
+        written, replayed = reached
+        if self._target is None or self._target[0] != leader:
+            self._target, self._stalls = (leader, written), 0
+        if leader == server.node.name or replayed >= self._target[1]:
+            if self._suspect.exists():
+                log.info("caught up with the primary, %s", leader)
+                self._suspect.unlink()
+                server.ready.touch()
+            self._target, self._stalls = (leader, written), 0
+        else:
+            self._stalls = 0 if replayed > self._replayed else self._stalls + 1
+        self._replayed = replayed
+        return self._stalls > _STALLS

@@ -1,0 +1,182 @@
+"""Real ledger and etcd nodes with nothing above them, and the faults that tests inflict on them."""
+
+import contextlib
+import itertools
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psutil
+import psycopg
+from psycopg.conninfo import make_conninfo
+
+from kinmul.config import Config, Node
+from kinmul.launch import configure
+from kinmul.ledger import connect
+
+T = TypeVar("T")
+
+PATIENCE_S = 150
+
+
+def until(what: str, condition: Callable[[], T], timeout_s: float = PATIENCE_S) -> T:
+    deadline, error = time.monotonic() + timeout_s, None
+    while time.monotonic() < deadline:
+        try:
+            if outcome := condition():
+                return outcome
+        except psycopg.OperationalError as failure:
+            error = failure
+        time.sleep(0.1)
+    raise TimeoutError(f"waited {timeout_s} s for {what}; last error: {error}")
+
+
+def configuration(replicas: int) -> Config:
+    return configure.fresh(configure.local_nodes({"ledger": replicas, "etcd": 3 if replicas > 1 else 0}))
+
+
+class Ledgers:
+    """`confirmed` holds every number whose insertion into the table `facts` was acknowledged."""
+
+    def __init__(self, config: Config, root: Path) -> None:
+        self.config, self.root = config, root
+        self.replicas, self.etcds = config.nodes_of("ledger"), config.nodes_of("etcd")
+        self.processes: dict[Node, subprocess.Popen[bytes]] = {}
+        self.confirmed: set[int] = set()
+        self._numbers = itertools.count(1)
+        configure.save(config, root / "cluster.toml")
+
+    def start(self, *nodes: Node) -> None:
+        for node in nodes:
+            (self.folder(node) / "ready").unlink(missing_ok=True)
+            argv = [sys.executable, "-m", "kinmul", "node", node.role, "--name", node.name]
+            argv += ["--config", str(self.root / "cluster.toml"), "--dir", str(self.folder(node))]
+            with (self.root / f"{node.name}.log").open("ab") as log:
+                self.processes[node] = subprocess.Popen(argv, stdout=log, stderr=log)
+
+    def signal(self, number: signal.Signals, *nodes: Node) -> list[psutil.Process]:
+        """Freezes each tree first, so that no process escapes by forking."""
+        family: list[psutil.Process] = []
+        roots = [psutil.Process(self.processes[n].pid) for n in nodes if self.processes[n].poll() is None]
+        while fresh := {p for root in roots for p in (root, *root.children(recursive=True))} - set(family):
+            family += _send(signal.SIGSTOP, list(fresh))
+        return _send(number, family)
+
+    def kill(self, *nodes: Node) -> None:
+        family = self.signal(signal.SIGKILL, *nodes)
+        for node in nodes:
+            self.processes.pop(node).wait()
+        until("the processes to end", lambda: not any(map(_runs, family)))
+
+    def folder(self, node: Node) -> Path:
+        return self.root / node.name
+
+    def said(self, node: Node, log: str | None = None) -> str:
+        path = self.folder(node) / "logs" / f"{log}.log" if log else self.root / f"{node.name}.log"
+        return path.read_text() if path.exists() else ""
+
+    def snapshot(self, node: Node) -> None:
+        """Copies the node's disk as it would be after a crash at this moment."""
+        self.signal(signal.SIGSTOP, node)
+        shutil.copytree(self.folder(node), self.root / f"old-{node.name}")
+        self.signal(signal.SIGCONT, node)
+
+    def empty(self, *nodes: Node) -> None:
+        for node in nodes:
+            shutil.rmtree(self.folder(node))
+
+    def roll_back(self, node: Node) -> None:
+        self.empty(node)
+        (self.root / f"old-{node.name}").rename(self.folder(node))
+
+    def ask(self, query: str, node: Node | None = None) -> list[Any]:
+        """The first column, from this node or else from the primary."""
+        dsn = connect.dsn(self.config)
+        if node:
+            dsn = make_conninfo(connect.dsn_of(self.config, (node,)), target_session_attrs="any")
+        with connect.briefly(dsn, 5) as link:
+            cursor = link.execute(query)
+            return [row[0] for row in cursor] if cursor.description else [True]
+
+    def roles(self) -> tuple[Node, ...]:
+        """The primary, then the standbys."""
+        (port,) = until("a primary", lambda: self.ask("SELECT inet_server_port()"))
+        return tuple(sorted(self.replicas, key=lambda node: node.port != port))
+
+    def write(self, count: int = 1) -> None:
+        for _ in range(count):
+            until("a commit", self.try_write)
+
+    def try_write(self) -> bool:
+        number = next(self._numbers)
+        self.ask(f"INSERT INTO facts VALUES ({number})")
+        self.confirmed.add(number)
+        return True
+
+    def lost(self) -> set[int]:
+        expected = self.confirmed.copy()
+        return expected - set(until("a primary", lambda: self.ask("SELECT * FROM facts UNION SELECT 0")))
+
+    def await_whole(self) -> None:
+        """Every replica has caught up, and holds all that was confirmed."""
+        for node in self.replicas:
+            until(f"{node.name} to be ready", (self.folder(node) / "ready").exists)
+        until("the table", lambda: self.ask("CREATE TABLE IF NOT EXISTS facts (number int PRIMARY KEY)"))
+        self.write()
+        expected = self.confirmed.copy()
+        for node in self.replicas:
+            until(f"{node.name} to hold it all", lambda node=node: expected <= self._facts(node))
+
+    def _facts(self, node: Node) -> set[int]:
+        with contextlib.suppress(psycopg.errors.UndefinedTable):
+            return set(self.ask("SELECT * FROM facts", node))
+        return set()
+
+    @contextlib.contextmanager
+    def under_load(self) -> Iterator[None]:
+        done = threading.Event()
+
+        def write() -> None:
+            while not done.wait(0.02):
+                with contextlib.suppress(psycopg.OperationalError):
+                    self.try_write()
+
+        writer = threading.Thread(target=write)
+        writer.start()
+        try:
+            yield
+        finally:
+            done.set()
+            writer.join()
+
+
+@contextlib.contextmanager
+def running(config: Config, root: Path) -> Iterator[Ledgers]:
+    ledgers = Ledgers(config, root)
+    try:
+        ledgers.start(*config.nodes)
+        ledgers.await_whole()
+        yield ledgers
+    finally:
+        ledgers.kill(*ledgers.processes)
+        for data in root.glob("*/data"):
+            shutil.rmtree(data)
+
+
+def _send(number: signal.Signals, processes: list[psutil.Process]) -> list[psutil.Process]:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+    return processes
+
+
+def _runs(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
