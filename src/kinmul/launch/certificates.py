@@ -16,9 +16,10 @@ _LIFETIME = datetime.timedelta(days=3650)
 _CLOCK_SKEW = datetime.timedelta(days=1)
 
 
-def new_authority(cluster_id: str, hosts: Iterable[str]) -> Tls:
-    """An authority, and a certificate from it for `hosts`."""
-    key = ec.generate_private_key(ec.SECP256R1())
+def new_authority(cluster_id: str, hosts: Iterable[str], *, seed: bytes | None = None) -> Tls:
+    """An authority, and a certificate from it for `hosts`. Those made from one seed trust each other."""
+    curve = ec.SECP256R1()
+    key = ec.derive_private_key(int.from_bytes(seed[:31]), curve) if seed else ec.generate_private_key(curve)
     name = _name(f"kinmul {cluster_id}")
     authority = (
         _draft(name, name, key)

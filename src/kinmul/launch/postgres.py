@@ -14,6 +14,7 @@ from kinmul.config import Config, Node
 from kinmul.launch import history
 from kinmul.launch.children import Children, NodeFailed
 from kinmul.launch.configure import write_private
+from kinmul.ledger import durability
 from kinmul.ledger.connect import DATABASE, USER
 
 SUPERUSER = "postgres"
@@ -100,9 +101,12 @@ class Server:
             files |= {"ssl_cert_file": tls.certificate, "ssl_key_file": tls.key}
         for name, text in files.items():
             write_private(self.directory / name, text)
-        return (
-            _SETTINGS | {name: str(self.directory / name) for name in files} | ({"ssl": "on"} if tls else {})
-        )
+        return {
+            **_SETTINGS,
+            **{name: str(self.directory / name) for name in files},
+            **({"ssl": "on"} if tls else {}),
+            durability.FILESYSTEM_SETTING: durability.filesystem(self.directory),
+        }
 
     def create(self) -> None:
         """Makes the data folder, whole or not at all."""

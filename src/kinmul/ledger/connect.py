@@ -72,7 +72,7 @@ def briefly(conninfo: str, deadline_s: float) -> Iterator[Connection[Any]]:
     No TCP timeout ends a wait on a frozen server, whose kernel still acknowledges every packet.
     """
     with (
-        Connection.connect(conninfo, autocommit=True) as connection,
+        Connection.connect(conninfo, autocommit=True, connect_timeout=2) as connection,
         socket.socket(fileno=os.dup(connection.fileno())) as wire,
     ):
 
@@ -87,6 +87,7 @@ def briefly(conninfo: str, deadline_s: float) -> Iterator[Connection[Any]]:
             yield connection
         finally:
             timer.cancel()
+            timer.join()
 
 
 def is_replicated(config: Config) -> bool:

@@ -3,21 +3,14 @@
 Every node derives the same authority from the ledger's password, so there is nothing more to hand out.
 """
 
-import datetime
 import hashlib
 import ssl
-from dataclasses import dataclass
-from ipaddress import ip_address
+from dataclasses import astuple, dataclass
 from pathlib import Path
 
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
-
 from kinmul.config import Config, Node
+from kinmul.launch import certificates
 from kinmul.launch.configure import write_private
-
-_VALID = datetime.datetime(2000, 1, 1), datetime.datetime(2200, 1, 1)
 
 
 @dataclass(frozen=True)
@@ -42,35 +35,8 @@ class Credentials:
 
 def issue(config: Config, node: Node, directory: Path) -> Credentials:
     seed = hashlib.sha256(f"replication authority {config.secrets.ledger_password}".encode()).digest()
-    signer = ec.derive_private_key(int.from_bytes(seed[:31]), ec.SECP256R1())
-    issuer = f"kinmul {config.cluster_id} replication"
-    key = ec.generate_private_key(ec.SECP256R1())
-    # etcd's JSON gateway calls its own gRPC port, by loopback.
-    addresses = x509.SubjectAlternativeName([_address(host) for host in {node.host, "127.0.0.1"}])
-    authority = _draft(issuer, issuer, signer).add_extension(x509.BasicConstraints(True, 0), critical=True)
-    certificate = _draft(node.name, issuer, key).add_extension(addresses, critical=False)
-
-    files, pem = Credentials.within(directory), serialization.Encoding.PEM
-    for path, draft in ((files.authority, authority), (files.certificate, certificate)):
-        write_private(Path(path), draft.sign(signer, hashes.SHA256()).public_bytes(pem).decode())
-    secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    write_private(Path(files.key), secret.decode())
+    tls = certificates.new_authority(f"{config.cluster_id} replication", [node.host], seed=seed)
+    files = Credentials.within(directory)
+    for path, text in zip(astuple(files), (tls.authority, tls.certificate, tls.key), strict=True):
+        write_private(Path(path), text)
     return files
-
-
-def _draft(subject: str, issuer: str, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
-    return x509.CertificateBuilder(
-        issuer_name=x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, issuer)]),
-        subject_name=x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, subject)]),
-        public_key=key.public_key(),
-        serial_number=x509.random_serial_number(),
-        not_valid_before=_VALID[0],
-        not_valid_after=_VALID[1],
-    )
-
-
-def _address(host: str) -> x509.GeneralName:
-    try:
-        return x509.IPAddress(ip_address(host))
-    except ValueError:
-        return x509.DNSName(host)

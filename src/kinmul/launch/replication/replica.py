@@ -49,8 +49,7 @@ class Replica:
             child = self._children.start("patroni", argv, grace_s=5, death_signal=signal.SIGTERM)
             stuck = self._tend(child)
             child.process.kill()
-            self._children.stop(child)
-            self._children.kill_orphans()
+            self._children.stop_all()
             if stuck:
                 self._suspect.touch()
                 (self._server.data / "global" / "pg_control").unlink(missing_ok=True)

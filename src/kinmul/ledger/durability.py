@@ -1,0 +1,77 @@
+"""Whether the ledger would keep what it has confirmed, be it the bundled one or an operator's own."""
+
+import contextlib
+import ipaddress
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import psutil
+import psycopg
+
+from kinmul.config import Config
+from kinmul.errors import Unavailable
+from kinmul.ledger.connect import is_replicated
+from kinmul.ledger.visit import visit
+
+# A bundled node puts its file system's type into this setting, since SQL has no way to ask for it.
+FILESYSTEM_SETTING = "kinmul.filesystem"
+
+_AT_RISK = {
+    "fsync": "a power cut can destroy the ledger",
+    "full_page_writes": "a power cut can leave half-written pages",
+    "synchronous_commit": "a crash loses the last accepted jobs",
+}
+
+
+def problems(config: Config) -> list[str]:
+    """One sentence for each way in which confirmed data could be lost; none if all is well."""
+    try:
+        with visit(config) as connection:
+            return [*_of_settings(connection), *_of_disk(connection), *_of_standbys(config, connection)]
+    except Unavailable as error:
+        return [f"the ledger's durability is unknown: {error}"]
+
+
+def filesystem(path: Path) -> str:
+    """The type of the file system that holds `path`."""
+    real = path.resolve()
+    mounts = [mount for mount in psutil.disk_partitions(all=True) if real.is_relative_to(mount.mountpoint)]
+    return max(reversed(mounts), key=lambda mount: len(mount.mountpoint)).fstype if mounts else "unknown"
+
+
+def _of_settings(connection: psycopg.Connection[Any]) -> Iterator[str]:
+    for name, risk in _AT_RISK.items():
+        if _setting(connection, name) == "off":
+            yield f"the ledger is not durable: with {name} = off, {risk}; set it to on"
+
+
+def _of_disk(connection: psycopg.Connection[Any]) -> Iterator[str]:
+    kind, address = _setting(connection, FILESYSTEM_SETTING), connection.info.hostaddr
+    if not kind and (not address or ipaddress.ip_address(address).is_loopback):
+        with contextlib.suppress(psycopg.errors.InsufficientPrivilege, OSError):
+            kind = filesystem(Path(_setting(connection, "data_directory")))
+    if kind in ("tmpfs", "ramfs"):
+        yield f"the ledger is not durable: it lies on {kind}, which a reboot empties; move it to a disk"
+
+
+def _of_standbys(config: Config, connection: psycopg.Connection[Any]) -> Iterator[str]:
+    standbys = connection.execute("SELECT application_name, state FROM pg_stat_replication").fetchall()
+    level = _setting(connection, "synchronous_commit")
+    waits = _setting(connection, "synchronous_standby_names") and level in ("on", "remote_apply")
+    if (standbys or is_replicated(config)) and not waits:
+        yield (
+            "the ledger is not durable: commits do not wait for a standby's disk, so a failover loses the "
+            "last accepted jobs; set synchronous_standby_names, and synchronous_commit = on"
+        )
+    if is_replicated(config):
+        streaming = {name for name, state in standbys if state == "streaming"}
+        for node in config.nodes_of("ledger"):
+            is_primary = (node.host, node.port) == (connection.info.host, connection.info.port)
+            if not is_primary and node.name not in streaming:
+                yield f"{node.name} is not following the ledger's primary, which is a copy short; start it"
+
+
+def _setting(connection: psycopg.Connection[Any], name: str) -> str:
+    row = connection.execute("SELECT current_setting(%s, true)", [name]).fetchone()
+    return str(row[0] or "") if row else ""
