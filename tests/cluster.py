@@ -80,6 +80,7 @@ class Node:
     ports: list[int]
     argv: list[str]
     process: psutil.Process
+    env: Mapping[str, str]
 
     @property
     def pid(self) -> int:
@@ -120,7 +121,7 @@ class Node:
         self.kill()
         with self.output.open("ab") as log:
             self.process = psutil.Popen(
-                self.argv, env={**os.environ, **(env or {})}, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                self.argv, env={**self.env, **(env or {})}, stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
 
 
@@ -136,10 +137,11 @@ class Cluster:
         """Runs `kinmul up` with these options. After `stop` it carries on with what is stored."""
         description, output = self.dir / "cluster.json", self.dir / "up.log"
         description.unlink(missing_ok=True)
+        env = {**os.environ, **(env or {})}
         with output.open("ab") as log:
             up = self.up = psutil.Popen(
                 [*KINMUL, "up", "--dir", str(self.dir), *options],
-                env={**os.environ, **(env or {})},
+                env=env,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -157,6 +159,7 @@ class Cluster:
                 one["ports"],
                 one["argv"],
                 psutil.Process(one["pid"]),
+                env,
             )
             for one in told["nodes"]
         ]

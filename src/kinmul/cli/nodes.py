@@ -96,7 +96,7 @@ def node(
     directory: Annotated[Path, typer.Option("--dir", help="Where this node alone keeps its state.")],
     name: Annotated[str | None, typer.Option(help="Default: the role's node on this machine.")] = None,
     host: Annotated[str | None, typer.Option(help="A worker's address. Default: towards the head.")] = None,
-    port: Annotated[int | None, typer.Option(help="A worker's first port of 5. Default: from 7500.")] = None,
+    port: Annotated[int | None, typer.Option(help="A worker's first port of 10. Default: from 7500.")] = None,
     settings: Settings = None,
 ) -> None:
     """Run one node of a cluster in the foreground."""

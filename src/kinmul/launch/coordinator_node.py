@@ -33,7 +33,7 @@ def _relay(supervisor: Supervisor, head: Head, api: Child) -> None:
     """Runs a relay under `head` until that is replaced or the API has ended."""
     children = supervisor.children
     RELAY_SOCKET.unlink(missing_ok=True)
-    _, raylet = supervisor.join(head, clients=1)
+    _, raylet = supervisor.join(head)
     relay = supervisor.start_part("relay")
     try:
         supervisor.wait_at(head, "the relay", RELAY_SOCKET.exists, raylet, relay, api)

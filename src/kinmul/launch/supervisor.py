@@ -4,6 +4,7 @@ import contextlib
 import logging
 import random
 import shutil
+import signal
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -39,18 +40,24 @@ class Supervisor:
 
     def start_program(self, name: str, argv: list[str], *, grace_s: float = 0) -> Child:
         """Ray's processes hold nothing worth saving, and stopping politely would wait for the head."""
-        return self.children.start(name, argv, env=self._environment, grace_s=grace_s)
+        return self.children.start(
+            name,
+            argv,
+            env=self._environment,
+            grace_s=grace_s,
+            stop_signal=signal.SIGTERM if grace_s else signal.SIGKILL,
+        )
 
     def start_part(self, part: str, *, grace_s: float = 0) -> Child:
         return self.start_program(part, [sys.executable, "-Pm", "kinmul.launch.parts", part], grace_s=grace_s)
 
-    def join(self, head: Head, *, clients: int) -> tuple[Seat, Child]:
+    def join(self, head: Head) -> tuple[Seat, Child]:
         seat = Seat(self.node, self.ip, head.address, head.incarnation, programs.new_id())
         setup.leave_seat(seat)
         for stale in programs.RAYLET_SOCKET, programs.OBJECTS_SOCKET:
             stale.unlink(missing_ok=True)
         log.info("joining %s at %s", head.name, head.address)
-        raylet = self.start_program("raylet", programs.raylet_command(seat, clients=clients))
+        raylet = self.start_program("raylet", programs.raylet_command(seat))
         try:
             self.wait_at(
                 head, "the raylet", lambda: programs.answers(f"{self.ip}:{seat.raylet_port}"), raylet

@@ -70,7 +70,7 @@ class _Keeper:
     def _start(self, head: Head, incarnation: contextlib.ExitStack) -> tuple[Member, socket.socket]:
         supervisor, node = self._supervisor, self._supervisor.node
         incarnation.callback(self._children.stop_all)
-        seat, raylet = supervisor.join(head, clients=2)
+        seat, raylet = supervisor.join(head)
         setup.SUPERVISOR_SOCKET.unlink(missing_ok=True)
         with socket.create_server(str(setup.SUPERVISOR_SOCKET), family=socket.AF_UNIX) as door:  # type: ignore[arg-type]
             placer = supervisor.start_part("place")

@@ -6,6 +6,7 @@ Nothing here imports Ray, so supervisors stay small.
 """
 
 import base64
+import contextlib
 import importlib.util
 import json
 import secrets
@@ -16,7 +17,7 @@ from pathlib import Path
 
 import msgspec
 
-from kinmul.config import MIB, Config, Node
+from kinmul.config import MIB, PORTS, Config, Node
 
 NAMESPACE = "kinmul"
 SESSION = "session"
@@ -70,7 +71,7 @@ _SETTINGS = {
     "gcs_server_rpc_client_thread_num": 2,
 }
 
-# Left at 0, the raylet would wait for its agents to say which they chose.
+# -1 is none. Left at 0, the raylet would wait for its agents to say which they chose.
 _AGENT_PORTS = (
     "metrics_agent_port",
     "metrics_export_port",
@@ -138,8 +139,8 @@ def head_command(ip: str, port: int) -> list[str]:
     )
 
 
-def raylet_command(seat: Seat, *, clients: int) -> list[str]:
-    """A raylet for so many Python processes at once. It and they take the ports after the node's own."""
+def raylet_command(seat: Seat) -> list[str]:
+    """It and its Python processes take the ports after the node's own."""
     run = RUN.absolute()
     return _command(
         "raylet/raylet",
@@ -147,7 +148,7 @@ def raylet_command(seat: Seat, *, clients: int) -> list[str]:
         store_socket_name=OBJECTS_SOCKET,
         node_manager_port=seat.raylet_port,
         object_manager_port=seat.raylet_port + 1,
-        worker_port_list=",".join(str(seat.raylet_port + 2 + index) for index in range(clients)),
+        worker_port_list=",".join(map(str, _process_ports(seat.node))),
         node_id=seat.raylet_id,
         node_name=seat.node.name,
         node_ip_address=seat.ip,
@@ -158,7 +159,7 @@ def raylet_command(seat: Seat, *, clients: int) -> list[str]:
         # The raylet insists on two agents. These do nothing, listen nowhere, and end when its pipe closes.
         dashboard_agent_command="sh -c 'exec cat'",
         runtime_env_agent_command="sh -c 'exec cat'",
-        **dict.fromkeys(_AGENT_PORTS, seat.raylet_port),
+        **dict.fromkeys(_AGENT_PORTS, -1),
         object_store_memory=_OBJECT_STORE_BYTES,
         plasma_directory=run,
         fallback_directory=run,
@@ -181,6 +182,20 @@ def answers(address: str) -> bool:
     except OSError:
         return False
     return True
+
+
+def _process_ports(node: Node) -> list[int]:
+    """For an actor and the driver that places it.
+
+    The raylet will not hand out a port whose old connections still linger, as they do for a minute after a
+    restart. After many restarts in a row the list is empty, which lets the system choose.
+    """
+    usable = []
+    for port in range(node.port + 3, node.port + PORTS[node.role]):
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("", port))
+            usable.append(port)
+    return usable if len(usable) >= 2 else []
 
 
 def _actor_command(seat: Seat) -> list[str]:
