@@ -25,7 +25,7 @@ from kinmul.ledger.members import Member
 
 log = logging.getLogger(__name__)
 
-_DRAIN_S = 5
+_DRAIN_S = 7  # the worker gives itself a little less
 _FAILED_STARTS = 5
 _FRUITLESS_LOOKS = 15  # about two minutes
 
@@ -144,8 +144,6 @@ class _Keeper:
 
     def _leave(self, member: Member, line: socket.socket) -> None:
         log.info("draining")
-        with contextlib.suppress(Unavailable):
-            members.announce_leaving(self._supervisor.config, member)
         with contextlib.suppress(OSError):
             line.settimeout(_DRAIN_S)
             line.sendall(setup.DRAIN)

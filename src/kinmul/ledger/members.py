@@ -40,11 +40,6 @@ def register(config: Config, member: Member, *, restarted: bool) -> None:
         connection.execute(_REGISTER, {**msgspec.structs.asdict(member), "restarted": restarted})
 
 
-def announce_leaving(config: Config, member: Member) -> None:
-    with visit(config) as connection:
-        connection.execute("UPDATE members SET draining = true WHERE actor = %s", [member.actor])
-
-
 def leave(config: Config, member: Member) -> None:
     with visit(config) as connection:
         connection.execute("DELETE FROM members WHERE actor = %s AND quarantined IS NULL", [member.actor])
