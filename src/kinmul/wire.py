@@ -99,7 +99,9 @@ class Markers(Asked):
 
     names: Texts | None = None
     chromosomes: Texts | None = None
-    positions: Annotated[list[Annotated[int, Field(ge=-(2**62), le=2**62)]], Field(fail_fast=True)] | None = None
+    positions: Annotated[list[Annotated[int, Field(ge=-(2**62), le=2**62)]], Field(fail_fast=True)] | None = (
+        None
+    )
     counted: Texts | None = None
     other: Texts | None = None
 

@@ -1,0 +1,61 @@
+"""What a worker holds stays within its bounds, and is never trusted."""
+
+import asyncio
+
+from kinmul.genotypes.chunks import digest
+from kinmul.scheduling.messages import Address
+from kinmul.scheduling.replies import Tag, seal
+from kinmul.scheduling.spreading import Trees
+from kinmul.worker.cache import DiskCache
+from kinmul.worker.held import Held, Reply
+from kinmul.worker.turns import Gate
+
+
+def test_the_disk_cache_keeps_the_latest_within_its_bound_also_after_a_restart(tmp_path):
+    chunks = [bytes([n]) * 100 for n in range(10)]
+    cache = DiskCache(tmp_path, 350)
+    for chunk in chunks:
+        cache.write(digest(chunk), chunk)
+    assert [cache.read(digest(chunk)) for chunk in chunks] == [None] * 7 + chunks[7:]
+    assert len(list(tmp_path.iterdir())) == 3
+    DiskCache(tmp_path, 100)
+    assert len(list(tmp_path.iterdir())) == 1
+
+
+def test_a_damaged_cache_file_is_a_miss(tmp_path):
+    cache = DiskCache(tmp_path, 1000)
+    cache.write(digest(b"chunk"), b"chunk")
+    (tmp_path / digest(b"chunk")).write_bytes(b"chink")
+    assert cache.read(digest(b"chunk")) is None
+
+
+def test_the_least_urgent_replies_make_way():
+    held, tags = Held(250), [Tag(job, "", 1, 0, 0, 0) for job in "abc"]
+    for tag, rank in zip(tags, (1, 9, 5), strict=True):
+        held.add((tag.job, 1, 0, 0), Reply(rank, {0: seal(tag, bytes(100))}))
+    assert [held.piece(tag) is not None for tag in tags] == [True, False, True]
+
+
+async def test_the_lowest_rank_goes_first_and_the_cancelled_leave_no_gap():
+    gate, order = Gate(1), []
+
+    async def take(rank):
+        async with gate.turn(rank):
+            order.append(rank)
+            await asyncio.sleep(0)
+
+    tasks = [asyncio.create_task(take(rank)) for rank in (5, 9, 1, 3)]
+    await asyncio.sleep(0)
+    tasks[2].cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+    await take(0)
+    assert order == [5, 3, 9, 0]
+
+
+def test_only_one_worker_starts_at_the_store_and_none_feeds_many():
+    roster = [Address(f"worker-{n}", "", n) for n in range(300)]
+    routes = [Trees(roster, each.name).route(digest(b"chunk")) for each in roster]
+    parents = [route[0][1] for route in routes if route]
+    assert len(parents) == 299
+    assert max(map(parents.count, parents)) <= 12
+    assert sum(len(route) < 3 for route in routes) == 3
