@@ -114,10 +114,10 @@ def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: in
         with (
             contextlib.suppress(OSError),
             socket.create_connection((node.host, node.port + offset), 10) as raw,
+            context.wrap_socket(raw) if context else raw as line,
         ):
-            with context.wrap_socket(raw) if context else raw as line:
-                line.sendall(HTTP2_PREFACE)
-                return line.recv(9)[3:4] == b"\4"
+            line.sendall(HTTP2_PREFACE)
+            return line.recv(9)[3:4] == b"\4"
         return False
 
     def tls(pem: str | None) -> ssl.SSLContext:

@@ -48,20 +48,20 @@ def share(stores: Stores, name: str, objects: dict[str, bytes]) -> set[str]:
 
 
 async def test_a_confirmed_object_is_already_on_two_nodes(stores: Stores, store: Store) -> None:
-    assert min(await copies(stores, await fill(store, "two", 30))) == 2
+    assert min(await copies(stores, await fill(store, "two", 30))) >= 2
 
 
 @pytest.mark.parametrize("fault", ["killed", "paused"])
 async def test_everything_goes_on_without_any_one_node(stores: Stores, store: Store, fault: str) -> None:
-    objects = await fill(store, "before", 30)
+    objects = await fill(store, fault, 30)
     for name in stores.names:
         with stores.paused(name) if fault == "paused" else contextlib.nullcontext():
             if fault == "killed":
                 stores.kill(name)
             fresh = Store(stores.config, deadline_s=PROMPT_S)
-            objects |= await fill(fresh, name, 30)
+            objects |= await fill(fresh, fault, 30)
             assert await unreadable(fresh, objects) == []
-            assert await fresh.keys("tables/") == sorted(objects)
+            assert await fresh.keys(f"tables/{fault}/") == sorted(objects)
         if fault == "killed":
             stores.start(name)
 

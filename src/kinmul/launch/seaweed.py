@@ -91,13 +91,12 @@ class Seaweed:
         s3 = self._start("s3", self._s3_flags(admission), admission.descriptor)
         return Servers((master, volume, filer, s3), admission)
 
-    def squeeze(self) -> Child:
-        """Compacts every volume with any garbage to speak of. The master by itself waits for a third."""
-        script = "lock; volume.vacuum -garbageThreshold=0.002; unlock"
-        argv = ["sh", "-c", f'echo "{script}" | exec "$@"', "sh", *self._weed("shell")]
-        return self._children.start(
-            "squeeze", [*argv, f"-master={self._address('master')}"], cwd=self._run, grace_s=0
-        )
+    def compact(self, garbage: float) -> Child:
+        """Rewrites the volumes of which at least this share was deleted."""
+        script = f"lock; volume.vacuum -garbageThreshold={garbage}; unlock"
+        shell = [*self._weed("shell"), f"-master={self._address('master')}"]
+        argv = ["sh", "-c", f'echo "{script}" | "$@"', "sh", *shell]
+        return self._children.start("compact", argv, cwd=self._run, stop_signal=signal.SIGKILL)
 
     def _master_flags(self) -> list[str]:
         return [
@@ -106,7 +105,6 @@ class Seaweed:
             "-telemetry=false",
             "-disableHttp",  # its HTTP hands anyone a token for any object
             f"-volumeSizeLimitMB={self._disk.volume_bytes // MIB}",
-            "-vacuumIntervalSeconds=30",
         ]
 
     def _volume_flags(self) -> list[str]:
@@ -138,7 +136,8 @@ class Seaweed:
         """Stopping is always a kill: all that was confirmed is on disk, and recovery stays well trodden."""
         port = self._node.port + OFFSETS[part]
         host = self._node.host if part == "s3" else self._inner
-        argv = [*self._weed(part), f"-ip={host}", f"-port={port}", f"-port.grpc={port + 1}", *flags]
+        address = [f"-ip={host}", f"-ip.bind={host}", f"-port={port}", f"-port.grpc={port + 1}"]
+        argv = [*self._weed(part), *address, *flags]
         return self._children.start(
             part, argv, cwd=self._run, stop_signal=signal.SIGKILL, pass_fds=descriptors
         )
@@ -167,7 +166,7 @@ class Seaweed:
             "inner.pem": inner.certificate + inner.key,
             "security.toml": tomli_w.dumps(_security()),
             "master.toml": tomli_w.dumps(_master()),
-            "filer.toml": tomli_w.dumps({"leveldb2": {"enabled": True, "dir": str(self._disk.names)}}),
+            "filer.toml": tomli_w.dumps({"leveldb": {"enabled": True, "dir": str(self._disk.names)}}),
         }
         if self._config.tls:
             files["public.pem"] = self._config.tls.certificate + self._config.tls.key

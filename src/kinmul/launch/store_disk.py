@@ -53,11 +53,12 @@ class Disk:
 
     def is_full(self) -> bool:
         facts = os.statvfs(self.volumes)
-        return facts.f_bavail * facts.f_frsize < self._reserve or 0 < self._capacity <= self._used()
+        return facts.f_bavail * facts.f_frsize < self._reserve or 0 < self._capacity <= self.used_bytes()
 
-    def _used(self) -> int:
+    def used_bytes(self) -> int:
+        """By objects, deleted ones included. Every write and every deletion changes it."""
         total = 0
-        for path in self.volumes.glob("*.dat"):
+        for path in self.volumes.glob("*_*.dat"):
             with contextlib.suppress(FileNotFoundError):
                 total += path.stat().st_size
         return total

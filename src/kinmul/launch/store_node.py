@@ -18,6 +18,7 @@ from kinmul.launch.seaweed import Seaweed, Servers
 from kinmul.launch.store_disk import Disk
 from kinmul.store import status
 from kinmul.store.gateway import Gateway
+from kinmul.store.keys import NODE
 from kinmul.store.repair import Keeper
 
 log = logging.getLogger(__name__)
@@ -26,7 +27,15 @@ READY = "ready"
 TICK_S = 0.1
 FIRST_WRITE_S = 120
 REPLICA_WAIT_S = 60
-SQUEEZE_EVERY_S = 5
+PROBE_S = 3
+FAILED_PROBES = 3
+# How often volumes are compacted, and from what share of garbage.
+COMPACTION = (30, 0.3)
+COMPACTION_WHEN_FULL = (3, 0.002)
+
+
+class Wedged(Exception):
+    """SeaweedFS runs but takes no writes. Once its disk was full, it stays so until it is restarted."""
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
@@ -41,9 +50,40 @@ def run(config: Config, node: Node, directory: Path) -> None:
         log.warning("%s is not durable: %s", node.name, unsynced)
     with Children(directory / "logs") as children:
         seaweed = Seaweed(config, node, disk, children)
-        servers = seaweed.start()
-        warden = Warden(config, node, disk, servers, unsynced)
-        _supervise(children, seaweed, servers, disk, _in_background(warden.run))
+        while True:
+            servers = seaweed.start()
+            warden = _in_background(Warden(config, node, disk, servers, unsynced).run)
+            try:
+                _supervise(children, servers, Compactor(children, seaweed, disk), warden)
+            except Wedged as error:
+                log.error("restarting SeaweedFS, which takes no writes: %s", error)
+                children.stop(*servers.children)
+                os.close(servers.admission.descriptor)
+
+
+class Compactor:
+    """Gives the space of deleted objects back, sooner than the master's own rounds of a quarter hour."""
+
+    def __init__(self, children: Children, seaweed: Seaweed, disk: Disk) -> None:
+        self._children = children
+        self._seaweed = seaweed
+        self._disk = disk
+        self._running: Child | None = None
+        self._ended = time.monotonic()
+        self._last: tuple[int, float] | None = None
+
+    def tick(self) -> None:
+        if self._running:
+            if not self._running.alive:
+                self._children.stop(self._running)
+                self._running, self._ended = None, time.monotonic()
+            return
+        every_s, garbage = COMPACTION_WHEN_FULL if self._disk.is_full() else COMPACTION
+        if (
+            time.monotonic() > self._ended + every_s
+            and (now := (self._disk.used_bytes(), garbage)) != self._last
+        ):
+            self._running, self._last = self._seaweed.compact(garbage), now
 
 
 class Warden:
@@ -64,8 +104,7 @@ class Warden:
 
     async def run(self) -> None:
         await self._come_up()
-        tasks = [self._watch_room(), self._tell_changes(), self._serve()]
-        await asyncio.gather(*tasks)
+        await asyncio.gather(self._watch_room(), self._tell_changes(), self._probe(), self._serve())
 
     async def _come_up(self) -> None:
         """Until its volumes have reported to the master, a node would call intact objects unreadable."""
@@ -112,6 +151,18 @@ class Warden:
                 self._servers.admit(serving=self._serving, full=full)
             await asyncio.sleep(TICK_S)
 
+    async def _probe(self) -> None:
+        failures = 0
+        while True:
+            await asyncio.sleep(PROBE_S)
+            try:
+                await self._own.put(f"{NODE}probe", b"")
+                failures = 0
+            except Unavailable as error:
+                failures = 0 if self._keeper.full else failures + 1
+                if failures == FAILED_PROBES:
+                    raise Wedged(error) from error
+
     async def _tell_changes(self) -> None:
         told = None
         while True:
@@ -130,21 +181,13 @@ class Warden:
         return status.Status(whole=self._disk.whole, full=self._keeper.full, unsynced=self._unsynced)
 
 
-def _supervise(
-    children: Children, seaweed: Seaweed, servers: Servers, disk: Disk, warden: Future[None]
-) -> None:
-    squeeze: Child | None = None
-    squeezed = 0.0
+def _supervise(children: Children, servers: Servers, compactor: Compactor, warden: Future[None]) -> None:
     while not warden.done():
         children.pause(1)
         for child in servers.children:
             if not child.alive:
                 raise NodeFailed(child.last_words())
-        if squeeze and not squeeze.alive:
-            children.stop(squeeze)
-            squeeze, squeezed = None, time.monotonic()
-        if not squeeze and time.monotonic() > squeezed + SQUEEZE_EVERY_S and disk.is_full():
-            squeeze = seaweed.squeeze()
+        compactor.tick()
     warden.result()
 
 

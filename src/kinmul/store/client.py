@@ -23,10 +23,12 @@ T = TypeVar("T")
 DEADLINE_S = 60
 STAGED_DEADLINE_S = 5
 STRAGGLER_S = 2
+RETRY_S = 0.1
+DELETE_BATCH = 100
 
 
 class Store:
-    """Use it from one event loop. Every call ends within about `deadline_s`, at worst with `Unavailable`."""
+    """Use it from one event loop. Every call ends in bounded time, at worst with `Unavailable`."""
 
     def __init__(self, config: Config, *, deadline_s: float = DEADLINE_S) -> None:
         self._gateways = _gateways(config, "service")
@@ -82,11 +84,23 @@ class Store:
         if not prefix.strip("/"):
             raise ValueError("an empty prefix would delete the whole store")
 
-        async def delete(gateway: Gateway) -> None:
-            async for page in gateway.pages(prefix):
-                await gateway.delete(page)
+        advanced = True
 
-        await self._everywhere(self._deleters, delete)
+        async def delete(gateway: Gateway) -> None:
+            nonlocal advanced
+            async for page in gateway.pages(prefix):
+                for at in range(0, len(page), DELETE_BATCH):
+                    await gateway.delete(page[at : at + DELETE_BATCH])
+                    advanced = True
+            await gateway.delete([prefix.rstrip("/")])  # SeaweedFS goes on listing an empty folder
+
+        while advanced:  # a round may be cut short, or a repair may have put a copy back
+            advanced = False
+            try:
+                await self._everywhere(self._deleters, delete)
+            except Unavailable:
+                if not advanced:
+                    raise
 
     async def sign(self, method: Method, keys: Sequence[str], seconds: float) -> list[list[str]]:
         """For each key a URL on every node, likeliest first. A reader goes on to the next on any failure."""
@@ -105,6 +119,9 @@ class Store:
         expendable = is_staged(key) and len(gateways) > 1
         seconds = min(self._deadline_s, STAGED_DEADLINE_S) if expendable else self._deadline_s
         outcome = await self._gets.gather(gateways, lambda gateway: gateway.get(key, digest), 1, seconds)
+        if len(outcome.refusals) == len(gateways) > COPIES and not expendable:
+            # A repair may have moved it from a node not yet asked to one already asked.
+            outcome = await self._gets.gather(gateways, lambda gateway: gateway.get(key, digest), 1, seconds)
         if outcome.values:
             return next(iter(outcome.values.values()))
         if len(outcome.refusals) == len(gateways) or (expendable and outcome.refusals):
@@ -115,24 +132,28 @@ class Store:
         self, gateways: dict[str, Gateway], attempt: Callable[[Gateway], Awaitable[T]]
     ) -> list[T]:
         """Asks all nodes, but waits only briefly for the last, whose objects all have a copy elsewhere."""
-        tasks = [asyncio.ensure_future(attempt(gateway)) for gateway in gateways.values()]
         values: list[T] = []
-        failure = f"no reply in {self._deadline_s:.0f} s"
-        try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._deadline_s) as timer:
-                    for task in asyncio.as_completed(tasks):
-                        try:
-                            values.append(await task)
-                        except (Unavailable, Missing) as error:
-                            failure = str(error)
-                        if len(values) > len(tasks) - self._copies:
-                            timer.reschedule(asyncio.get_running_loop().time() + STRAGGLER_S)
-        finally:
-            for task in tasks:
-                task.cancel()
+        failure = "no reply"
+
+        async def ask(gateway: Gateway) -> None:
+            nonlocal failure
+            while True:
+                try:
+                    values.append(await attempt(gateway))
+                    if len(values) > len(gateways) - self._copies and not timer.expired():
+                        timer.reschedule(asyncio.get_running_loop().time() + STRAGGLER_S)
+                    return
+                except (Unavailable, Missing) as error:
+                    failure = str(error)
+                await asyncio.sleep(RETRY_S)
+                if values:
+                    return
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._deadline_s) as timer:
+                await asyncio.gather(*map(ask, gateways.values()))
         if not values:
-            raise Unavailable(f"no store node answered ({failure})")
+            raise Unavailable(f"no store node answered in {self._deadline_s:.0f} s ({failure})")
         return values
 
 

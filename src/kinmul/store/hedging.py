@@ -55,10 +55,9 @@ class Hedger:
         order = sorted(gateways, key=lambda gateway: self._shunned_until.get(gateway.name, 0) > began)
         asked: dict[str, float] = {}
         tasks: list[asyncio.Task[None]] = []
-        patience = min(MOST_PATIENCE_S, LEAST_PATIENCE_S + 4 * self._usual_s)
         try:
             while len(outcome.values) < need and len(outcome.values) + len(outcome.refusals) < len(order):
-                now = time.monotonic()
+                now, patience = time.monotonic(), self._patience()
                 if now >= began + seconds:
                     break
                 hopeful = [at for name, at in asked.items() if now < at + patience and _open(outcome, name)]
@@ -74,8 +73,11 @@ class Hedger:
         finally:
             for task in tasks:
                 task.cancel()
-        self._shun(outcome, asked, patience)
+        self._shun(outcome, asked)
         return outcome
+
+    def _patience(self) -> float:
+        return min(MOST_PATIENCE_S, LEAST_PATIENCE_S + 4 * self._usual_s)
 
     async def _insist(
         self,
@@ -100,13 +102,13 @@ class Hedger:
             await asyncio.sleep(backoff)
             backoff = min(MOST_BACKOFF_S, 2 * backoff)
 
-    def _shun(self, outcome: Outcome[T], asked: dict[str, float], patience: float) -> None:
+    def _shun(self, outcome: Outcome[T], asked: dict[str, float]) -> None:
         """A gateway that let this request down is asked last for a while."""
         now = time.monotonic()
         for name, at in asked.items():
             if name in outcome.values or name in outcome.refusals:
                 self._shunned_until.pop(name, None)
-            elif name in outcome.failures or now >= at + patience:
+            elif name in outcome.failures or now >= at + self._patience():
                 self._shunned_until[name] = now + SHUN_S
 
 
