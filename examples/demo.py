@@ -20,6 +20,7 @@ from kinmul.client import facts
 WORKERS, P, Q = 5, 2, 2
 SAMPLES, MARKERS = (2000, 1500), 20_000
 DEADLINE_S = 300
+ENDINGS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
 def main() -> None:
@@ -90,6 +91,14 @@ def paused(pid: int) -> Iterator[None]:
             process.resume()
 
 
+def interrupt(*_: object) -> None:
+    """Unwinds once: a second signal must not cut short the stopping of the cluster."""
+    for number in ENDINGS:
+        signal.signal(number, signal.SIG_IGN)
+    sys.exit("Interrupted.")
+
+
 if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is stopped then too
+    for ending in ENDINGS:
+        signal.signal(ending, interrupt)
     main()
