@@ -74,7 +74,9 @@ def main(argv: Sequence[str] | None = None) -> None:
         cohort_id, seconds, peak = upload(path, service.url, service.token)
         if not arrived_intact(service.administrator, cohort_id, path):
             sys.exit("the stored cohort differs from the file")
-        print(f"{path.stat().st_size / 1e9:.2f} GB in {seconds:.1f} s, with at most {peak / 1e6:.0f} MB resident")
+        print(
+            f"{path.stat().st_size / 1e9:.2f} GB in {seconds:.1f} s, with at most {peak / 1e6:.0f} MB resident"
+        )
 
 
 if __name__ == "__main__":

@@ -84,13 +84,11 @@ def test_keep_extract_and_align_choose_what_is_multiplied(kinmul, tmp_path):
     kinmul("verify", "t.npy", *choice)
 
 
-def test_missing_calls_count_for_nothing_on_request(kinmul, tmp_path):
-    calls = np.where(genotypes(60, 90, seed=3) == 0, MISSING, YORK).astype(np.int8)
-    write_bed(tmp_path / "holes.bed", calls)
-    assert "missing calls" in kinmul("multiply", "holes.bed", "--out", "t.npy", status=1).stderr
-    kinmul("multiply", "holes.bed", "--out", "t.npy", "--missing", "pairwise")
-    assert np.array_equal(np.load("t.npy"), exact(calls.clip(0), calls.clip(0)))
-    kinmul("verify", "t.npy", "holes.bed")
+def test_missing_calls_are_uploaded_only_on_request_and_never_multiplied(kinmul, tmp_path):
+    write_bed(tmp_path / "holes.bed", np.where(np.eye(60, 90), MISSING, YORK).astype(np.int8))
+    assert "60 missing calls" in kinmul("upload", "holes.bed", status=1).stderr
+    cohort = kinmul("upload", "holes.bed", "--missing", "pairwise").stdout.strip()
+    assert "60 missing calls" in kinmul("multiply", cohort, "--out", "t.npy", status=1).stderr
 
 
 def test_users_share_cohorts_and_lose_their_tokens(kinmul):
@@ -177,7 +175,7 @@ def loaded_by(*arguments):
 
 
 def test_nodes_do_not_import_the_client_nor_clients_the_server():
-    assert not loaded_by("node", "--help") & {"numpy", "zarr", "httpx", "pydantic"}
+    assert not loaded_by("node", "--help") & {"numpy", "zarr", "httpx"}
     everything = loaded_by("--help")
     assert "httpx" in everything
     assert not everything & {

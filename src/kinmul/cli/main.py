@@ -1,6 +1,7 @@
 """The `kinmul` command. Only the module of the command being run is imported, so that nodes stay small."""
 
 import json
+import os
 import sys
 from collections.abc import Iterable
 from importlib import import_module
@@ -68,6 +69,8 @@ def _explain(error: Exception) -> None:
 
 
 def main() -> None:
+    # Every command brings its own threads, and BLAS's would spin for a second of CPU on being started.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     named = [word for word in sys.argv[1:2] if word in COMMANDS]
     try:
         _application(named or COMMANDS)()

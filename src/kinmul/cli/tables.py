@@ -24,7 +24,6 @@ def multiply(
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
     align: options.Align = False,
-    missing: options.Missing = "refuse",
     keep: options.Keep = None,
     extract: options.Extract = None,
     drop_unusable: options.DropUnusable = False,
@@ -46,13 +45,12 @@ def multiply(
         a,
         b,
         align=align,
-        missing=missing,
         keep=keep,
         extract=extract,
         drop_unusable=drop_unusable,
         autosomes=autosomes,
     )
-    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse, "missing": missing}
+    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse}
     if out and not dry_run:
         _download(client.submit(*cohorts, **choices), out, json)
     else:

@@ -42,7 +42,7 @@ class _Upload:
             self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
             upload = self._look()
         self._send(upload, range(upload.chunks), set(upload.staged), progress)
-        return self._complete(upload, completion, inherited=set(upload.staged))
+        return self._complete(upload, completion)
 
     def _look(self) -> wire.Upload:
         return self._service.call(wire.Upload, "POST", "/uploads", self._request)
@@ -64,35 +64,30 @@ class _Upload:
         for number, digest in zip(numbers, in_parallel(send, numbers, progress), strict=True):
             self._digests[number] = digest
 
-    def _complete(
-        self, upload: wire.Upload, completion: wire.Completion, inherited: set[int]
-    ) -> wire.CohortInfo:
+    def _complete(self, upload: wire.Upload, completion: wire.Completion) -> wire.CohortInfo:
         """Staged chunks have one copy, so those that were lost with a node of the store are sent again."""
+        path, everything = f"/uploads/{upload.id}/complete", range(upload.chunks)
         work_s = 2 + self._source.samples * chunks.row_bytes(self._source.markers) / CONFIRMED_BYTES_S
         deadline = time.monotonic() + self._service.patience_s + 4 * work_s
+        # If all are there and some are wrong, an earlier run may have sent another version of the file.
+        suspects = [some for some in (upload.staged, everything) if some]
         while True:
+            body = completion.model_copy(update={"digests": self._digests})
             try:
                 return self._service.call(
-                    wire.CohortInfo,
-                    "POST",
-                    f"/uploads/{upload.id}/complete",
-                    completion.model_copy(update={"digests": self._digests}),
-                    work_s=work_s,
-                    patience_s=LOOK_AGAIN_S + 4 * work_s,
+                    wire.CohortInfo, "POST", path, body, work_s=work_s, patience_s=LOOK_AGAIN_S + 4 * work_s
                 )
             except (Refused, Unavailable) as error:
-                refused = isinstance(error, Refused)
-                if time.monotonic() > deadline or (
-                    isinstance(error, Refused) and error.reason != "bad-input"
-                ):
+                refusal = error.reason if isinstance(error, Refused) else None
+                if refusal not in (None, "bad-input") or time.monotonic() > deadline:
                     raise
-                if cohort := (upload := self._look()).cohort:
-                    return cohort
-                again = set(range(upload.chunks)).difference(upload.staged)
-                if refused:  # what an earlier run left may have come from another version of the file
-                    again, inherited = again | inherited, set()
-                    if not again:
+                if (seen := self._look()).cohort:
+                    return seen.cohort
+                again = set(everything).difference(seen.staged)
+                if refusal and not again:
+                    if not suspects:
                         raise
+                    again = set(suspects.pop(0))
                 self._send(upload, sorted(again), set())
 
 

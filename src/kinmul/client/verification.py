@@ -51,7 +51,7 @@ def verify(
     inputs are read a piece at a time.
     """
     saved = _open(Path(path))
-    sources = open_inputs(a, b, **{"missing": "pairwise", **reading})
+    sources = open_inputs(a, b, **reading)
     if not (isinstance(a := sources[0], Source) and isinstance(b := sources[-1], Source)):
         raise Refused("bad-input", "a table is verified against your own files, not against stored cohorts")
     if saved.shape != (a.samples, b.samples) or a.markers != b.markers:

@@ -71,4 +71,5 @@ def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
 
 
 def _same(a: Marker, b: Marker) -> bool:
-    return a.place == b.place and same_alleles(a.alleles, b.alleles)
+    same_name = a.name == b.name or "." in (a.name, b.name)  # VCF writes a dot for no name
+    return same_name and a.place == b.place and same_alleles(a.alleles, b.alleles)

@@ -1,0 +1,57 @@
+"""The client while nodes of a replicated store freeze or lose their copies."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from kinmul.store import keys
+from kinmul.store.gateway import Gateway
+from tests.client.support import exact, genotypes
+from tests.cluster import running
+
+A, B = genotypes(9 * 4096, 16, seed=1), genotypes(300, 16, seed=2)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with running(workers=3, replicated=True) as started:
+        yield started
+
+
+@pytest.fixture(scope="module")
+def job(cluster):
+    client = cluster.connect()
+    job = client.submit(client.upload(A), client.upload(B))
+    job.wait(120)
+    return job
+
+
+def test_a_table_is_read_past_any_frozen_gateway(cluster, job):
+    for node in cluster.role("store"):
+        node.freeze()
+        try:
+            assert np.array_equal(cluster.connect().job(job.id).result(), exact(A, B))
+        finally:
+            node.thaw()
+
+
+def test_a_cohort_is_uploaded_past_a_frozen_gateway(cluster):
+    client, node = cluster.connect(), cluster.role("store")[0]
+    node.freeze()
+    try:
+        table = client.submit(client.upload(A[::-1]), client.upload(B)).result(120)
+        assert np.array_equal(table, exact(A[::-1], B))
+    finally:
+        node.thaw()
+
+
+def test_one_spoilt_copy_costs_the_reader_nothing(cluster, job):
+    digests = job.result().manifest.chunks.values()
+
+    async def spoil():
+        gateway = Gateway(cluster.config, cluster.config.nodes_of("store")[0], "service")
+        await asyncio.gather(*(gateway.put(keys.table_chunk(job.id, digest), b"rot") for digest in digests))
+
+    asyncio.run(spoil())
+    assert np.array_equal(job.result(), exact(A, B))
