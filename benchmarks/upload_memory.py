@@ -1,4 +1,4 @@
-"""The time and the peak memory of `kinmul upload` on a large PLINK file. It needs 10 GB of disk by default."""
+"""Time and peak memory of `kinmul upload` on a large PLINK file. It needs 12 GB of disk by default."""
 
 import argparse
 import os
@@ -74,9 +74,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         cohort_id, seconds, peak = upload(path, service.url, service.token)
         if not arrived_intact(service.administrator, cohort_id, path):
             sys.exit("the stored cohort differs from the file")
-        print(
-            f"{path.stat().st_size / 1e9:.2f} GB in {seconds:.1f} s, with at most {peak / 1e6:.0f} MB resident"
-        )
+        print(f"{path.stat().st_size / 1e9:.2f} GB in {seconds:.1f} s, at most {peak / 1e6:.0f} MB resident")
 
 
 if __name__ == "__main__":

@@ -206,7 +206,7 @@ class Cluster:
         }
 
     def connect(self, token: str | None = None) -> Any:
-        return kinmul.connect(self.url, token=token or self.token)
+        return kinmul.connect(self.url, token=token or self.token, ca=self.ca)
 
     def states(self, coordinator: int = 0) -> dict[str, str]:
         """Each worker's state as one coordinator sees it; empty while that does not answer."""
