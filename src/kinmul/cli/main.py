@@ -29,6 +29,7 @@ COMMANDS = {
     "up": ("nodes:up", "Running the service"),
     "init": ("nodes:init", "Running the service"),
     "node": ("nodes:node", "Running the service"),
+    "doctor": ("nodes:doctor", "Running the service"),
 }
 
 

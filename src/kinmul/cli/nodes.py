@@ -1,5 +1,6 @@
 """The operator's commands. Each imports the server's packages only when it runs."""
 
+import json
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -105,3 +106,22 @@ def node(
     config = configure.with_settings(load(config_file), settings or [])
     directory = directory.absolute()
     node.run(config, node.identify(config, role, directory, name=name, host=host, port=port), directory)
+
+
+def doctor(
+    config_file: ConfigFile,
+    directory: Annotated[Path | None, typer.Option("--dir", help="Also check a worker's room here.")] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+) -> None:
+    """Check a cluster from this machine, and say how to mend what is wrong."""
+    from kinmul.launch import doctor
+
+    findings = doctor.examine(load(config_file), config_file, directory)
+    if as_json:
+        print(json.dumps({finding.check: finding.problems for finding in findings}, indent=1))
+    else:
+        for finding in findings:
+            print(
+                f"{'BAD' if finding.problems else 'ok':4}{finding.check}", *finding.problems, sep="\n      "
+            )
+    raise typer.Exit(int(any(finding.problems for finding in findings)))

@@ -15,9 +15,10 @@ from kinmul.mesh import programs
 log = logging.getLogger(__name__)
 
 _BEAT_S = 2
+LEASE_S = 16
 # A standby counts its own successful looks at an unchanged lease, rather than seconds. So no clocks are
 # compared, and the time for which the ledger was down, or the standby frozen, does not count.
-_LOOKS_BEFORE_TAKEOVER = 8
+_LOOKS_BEFORE_TAKEOVER = LEASE_S // _BEAT_S
 _UNANSWERED_PROBES = 10
 
 

@@ -3,7 +3,6 @@
 import json
 import os
 import signal
-import ssl
 import sys
 import time
 from collections.abc import Callable
@@ -13,6 +12,7 @@ import httpx
 
 from kinmul.config import PORTS, Config, Node, Role
 from kinmul.launch import configure, layout
+from kinmul.launch.admin import admin_client
 from kinmul.launch.children import Child, Children, NodeFailed, require_alive
 
 CONFIGURATION = "cluster.toml"
@@ -101,13 +101,7 @@ class _Cluster:
         """Returns once every coordinator has heard from them all. Few start at a time, to spare memory."""
         at_once = max(8, 2 * len(os.sched_getaffinity(0)))
         names = {node.name for node in workers}
-        tls = self._config.tls
-        with httpx.Client(
-            headers={"Authorization": f"Bearer {self._config.secrets.admin_token}"},
-            verify=ssl.create_default_context(cadata=tls.authority) if tls else False,
-            trust_env=False,
-            timeout=5,
-        ) as http:
+        with admin_client(self._config, timeout_s=5) as http:
             most, deadline = -1, time.monotonic() + _NO_PROGRESS_S
             while True:
                 heard = self._heard_by_all(http)

@@ -1,6 +1,7 @@
 """The workers that have registered. Whether one is alive is for each coordinator to find out."""
 
 import msgspec
+from psycopg.rows import dict_row
 
 from kinmul.config import Config
 from kinmul.ledger.visit import visit
@@ -38,6 +39,12 @@ def register(config: Config, member: Member, *, restarted: bool) -> None:
     """Records where a worker is. Restarting its node ends its draining, but never its quarantine."""
     with visit(config) as connection:
         connection.execute(_REGISTER, {**msgspec.structs.asdict(member), "restarted": restarted})
+
+
+def registered(config: Config) -> list[Member]:
+    with visit(config) as connection:
+        rows = connection.cursor(row_factory=dict_row).execute("SELECT * FROM members ORDER BY name")
+        return msgspec.convert(rows.fetchall(), list[Member])
 
 
 def leave(config: Config, member: Member) -> None:
