@@ -29,7 +29,7 @@ def actors(cluster: Cluster) -> dict[str, str]:
 
 
 def part(node: Node, mark: str) -> psutil.Process:
-    return next(process for process in node.processes()[1:] if process.cmdline()[0].endswith(mark))
+    return next(process for process in node.processes()[1:] if mark in process.cmdline()[0])
 
 
 def comes_back(cluster: Cluster, worker: Node, old_actor: str) -> None:

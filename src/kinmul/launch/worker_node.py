@@ -54,7 +54,7 @@ class _Keeper:
                 self._failed_to_start(head, error)
 
     def _await_head(self) -> Head:
-        pauses = backing_off(0.2, 4)
+        pauses = backing_off(0.2, 10)
         while (head := self._supervisor.living_head()) is None:
             self._children.pause(next(pauses))
         return head
