@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Iterator
 import uvicorn
 
 from kinmul.api import app, upkeep
+from kinmul.api.examiner import Examiner
 from kinmul.api.service import Service
 from kinmul.config import Config, Node
 from kinmul.coordinator.runner import Runner
@@ -30,14 +31,15 @@ class _Server(uvicorn.Server):
 async def serve(config: Config, node: Node, links: Links) -> None:
     """Runs until cancelled. It listens at once, and answers 503 until it has reached the ledger."""
     ledger, store = Ledger(config), Store(config)
-    service = Service(config, node.name, ledger, store, Runner(config, node.name, ledger, store, links))
+    runner = Runner(config, node.name, ledger, store, links)
+    service = Service(config, node.name, ledger, store, runner, Examiner(store))
     try:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_http(service, node).serve())
             await _migrate(ledger)
             service.migrated.set()
-            tasks.create_task(service.runner.run())
-            for chore in (upkeep.relay_endings, upkeep.collect, upkeep.scrub):
+            tasks.create_task(runner.run())
+            for chore in (upkeep.relay_endings, upkeep.collect, upkeep.scrub, upkeep.inspect):
                 tasks.create_task(_repeat(chore, service))
     finally:
         ledger.close()

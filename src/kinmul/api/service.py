@@ -9,6 +9,7 @@ from fastapi import Depends, Path, Request
 
 from kinmul import wire
 from kinmul.api.endings import Endings
+from kinmul.api.examiner import Examiner
 from kinmul.api.metrics import Metrics
 from kinmul.config import Config
 from kinmul.coordinator.runner import Runner
@@ -28,13 +29,13 @@ class Service:
     ledger: Ledger
     store: Store
     runner: Runner
+    examiner: Examiner
     endings: Endings = field(default_factory=Endings)
     metrics: Metrics = field(default_factory=Metrics)
     migrated: asyncio.Event = field(default_factory=asyncio.Event)
     warnings: list[str] = field(default_factory=list)
-    # Few, because the threads share the interpreter with running jobs, and a chunk can be tens of megabytes.
+    # Few, because the threads share the interpreter with running jobs.
     threads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))
-    chunk_reads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))
 
     async def aside(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
         """Does CPU work off the event loop."""

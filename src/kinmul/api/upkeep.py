@@ -1,21 +1,24 @@
-"""What every coordinator does unasked: collect garbage, look for rot, and pass on the news of ended jobs.
+"""What every coordinator does unasked.
 
 Each function does one round, and returns the seconds to rest before the next.
 """
 
+import asyncio
 import logging
 import time
 
 from kinmul import wire
 from kinmul.api.service import Service
 from kinmul.config import MIB
-from kinmul.errors import Corrupt
+from kinmul.ledger import durability as ledger_durability
 from kinmul.ledger.tables import Placed
+from kinmul.store import durability as store_durability
 from kinmul.store import keys
 
 COLLECT_EVERY_S = 5.0
 COLLECT_SHARE = 0.01  # of the time, at most, goes on listing a store that has grown large
 SCRUB_BYTES_PER_S = 4 * MIB  # a third of a terabyte a day, for each coordinator
+SCRUB_IDLE_S = 10.0
 
 log = logging.getLogger(__name__)
 
@@ -45,14 +48,28 @@ async def scrub(service: Service) -> float:
     every_s = service.config.policy.scrub_every_s
     placed = await service.ledger.tables.next_to_scrub(every_s) if every_s else None
     if placed is None:
-        return min(60, every_s or 60)
+        return SCRUB_IDLE_S
     await examine(service, placed)
     return max(0.05, placed.size_bytes / SCRUB_BYTES_PER_S)
 
 
+async def inspect(service: Service) -> float:
+    """Asks whether the ledger and the store are really durable: at start-up, and as nodes come and go."""
+    checks = (ledger_durability.problems, store_durability.problems)
+    answers = await asyncio.gather(*(asyncio.to_thread(check, service.config) for check in checks))
+    found = [problem for problems in answers for problem in problems]
+    for problem in found:
+        if problem not in service.warnings:
+            log.warning("durability: %s", problem)
+    if service.warnings and not found:
+        log.info("durability: the earlier warnings no longer hold")
+    service.warnings[:] = found
+    return 15 if found else 300
+
+
 async def examine(service: Service, placed: Placed) -> wire.Verdict:
     """Reads a chunk, and has it recomputed if no copy is sound."""
-    if placed.good and await _is_intact(service, placed):
+    if placed.good and await service.examiner.is_intact(placed):
         verdict = wire.Verdict(
             outcome="intact", message=f"the store has a sound copy of chunk {placed.chunk}"
         )
@@ -65,12 +82,3 @@ async def examine(service: Service, placed: Placed) -> wire.Verdict:
         log.warning("the store lost a chunk: %s", verdict.message, extra={"job": placed.table_id})
     service.metrics.chunk_checks.labels(verdict.outcome).inc()
     return verdict
-
-
-async def _is_intact(service: Service, placed: Placed) -> bool:
-    async with service.chunk_reads:
-        try:
-            await service.store.get_checked(keys.table_chunk(placed.table_id, placed.digest), placed.digest)
-        except Corrupt:
-            return False
-    return True

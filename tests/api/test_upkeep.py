@@ -1,0 +1,132 @@
+import asyncio
+from collections.abc import Iterator
+from datetime import datetime
+
+import numpy as np
+import psycopg
+import pytest
+
+from kinmul.ledger import connect
+from kinmul.store import keys
+from kinmul.store.gateway import Gateway
+from tests.api.caller import Caller, genotypes, in_store, product
+from tests.cluster import Cluster, running, wait_until
+
+A, B = genotypes(1), genotypes(2)
+QUOTA = 400_000_000
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    settings = {"policy.quota_bytes": QUOTA, "policy.keep_tables_s": 3600, "policy.scrub_every_s": 1800}
+    with running(workers=3, settings=settings) as started:
+        yield started
+
+
+def age(cluster: Cluster, table: str, column: str, where: str) -> None:
+    """Makes it two days older, which spares waiting for the periods."""
+    with psycopg.connect(connect.dsn(cluster.config)) as ledger:
+        ledger.execute(f"UPDATE {table} SET {column} = {column} - interval '2 days' WHERE {where}")
+
+
+def held(cluster: Cluster, prefix: str) -> list[str]:
+    return in_store(cluster, lambda store: store.keys(f"{prefix}/"))
+
+
+def wait_until_collected(cluster: Cluster, *prefixes: str) -> None:
+    wait_until(lambda: not any(held(cluster, prefix) for prefix in prefixes), f"{prefixes} to be collected")
+
+
+def spoil(cluster: Cluster, user: Caller, job_id: str, how: str) -> int:
+    """Damages the table's last chunk, and returns its number."""
+    chunk, digest = list(user.ask("GET", f"/jobs/{job_id}/manifest")["chunks"].items())[-1]
+    key = keys.table_chunk(job_id, digest)
+    gateway = Gateway(cluster.config, cluster.config.nodes_of("store")[0])
+    asyncio.run(gateway.put(key, b"rot") if how == "rots" else gateway.delete([key]))
+    return int(chunk)
+
+
+def test_what_is_deleted_leaves_the_store_and_so_does_a_stragglers_late_write(cluster: Cluster, ann: Caller):
+    a, b = ann.upload(A), ann.upload(B)
+    gone, kept = ann.finish(a)["id"], ann.finish(b)["id"]
+    twin = ann.submit(b)["id"]
+    in_store(cluster, lambda store: store.put("tables/unknown-to-the-ledger/x", b"x"))
+    assert held(cluster, f"tables/{gone}") and held(cluster, f"cohorts/{a}")
+    for path in (f"/jobs/{kept}", f"/jobs/{gone}", f"/cohorts/{a}"):
+        ann.ask("DELETE", path)
+    wait_until_collected(cluster, f"tables/{gone}", f"cohorts/{a}", f"staging/{a}", f"staging/{b}")
+
+    in_store(cluster, lambda store: store.put(keys.table_chunk(gone, "late"), b"x"))
+    wait_until_collected(cluster, f"tables/{gone}")
+    assert held(cluster, "tables/unknown-to-the-ledger") and held(cluster, f"cohorts/{b}")
+    assert np.array_equal(ann.table(twin), product(B, B))
+
+
+def test_a_job_finishes_though_its_cohort_was_deleted_while_it_waited(cluster: Cluster, ann: Caller):
+    a, unused, away = ann.upload(genotypes(3)), ann.upload(B), cluster.workers[0]
+    away.freeze()
+    cluster.wait_for_state("down", away)
+    job = ann.submit(a, p=3, q=1, workers=3)["id"]
+    for cohort in (a, unused):
+        ann.ask("DELETE", f"/cohorts/{cohort}")
+    wait_until_collected(cluster, f"cohorts/{unused}")
+    assert held(cluster, f"cohorts/{a}")
+    away.thaw()
+    assert np.array_equal(ann.table(job), product(genotypes(3), genotypes(3)))
+    wait_until_collected(cluster, f"cohorts/{a}")
+
+
+def test_abandoned_uploads_and_expired_tables_are_collected(cluster: Cluster, ann: Caller):
+    upload, digests = ann.stage(A)
+    job = ann.finish(ann.upload(B))
+    period = datetime.fromisoformat(job["expires_at"]) - datetime.fromisoformat(job["ended_at"])
+    assert round(period.total_seconds()) == 3600
+    age(cluster, "cohorts", "touched_at", f"id = '{upload}'")
+    age(cluster, "jobs", "expires_at", f"id = '{job['id']}'")
+    wait_until_collected(cluster, f"staging/{upload}", f"tables/{job['id']}")
+    ann.refused("not-found", "GET", f"/jobs/{job['id']}")
+    ann.refused("not-found", "POST", f"/uploads/{upload}/complete", digests=digests)
+
+
+def test_the_quota_refuses_with_its_numbers_and_deleting_makes_room(ann: Caller):
+    tall = ann.upload(genotypes(4, 20_000, 4))
+    assert f"{QUOTA:,}" in ann.refused("no-room", "POST", "/jobs", a=tall)
+    large = {"samples": 20_000, "markers": 60_000}
+    upload = ann.ask("POST", "/uploads", key="first", **large)["id"]
+    assert "300,000,000" in ann.refused("no-room", "POST", "/uploads", key="second", **large)
+    ann.ask("DELETE", f"/cohorts/{upload}")
+    ann.ask("POST", "/uploads", key="second", **large)
+
+
+@pytest.mark.parametrize("how", ["rots", "vanishes"])
+def test_a_reported_chunk_is_recomputed_while_the_job_stays_done(cluster: Cluster, ann: Caller, how: str):
+    a, b = genotypes(5, 5000, 8), genotypes(6, 4200, 8)
+    job = ann.finish(ann.upload(a), ann.upload(b))
+    assert len(ann.ask("GET", f"/jobs/{job['id']}/manifest")["chunks"]) > 1
+    report = ("POST", f"/jobs/{job['id']}/corrupt")
+    chunk = spoil(cluster, ann, job["id"], how)
+    assert ann.ask(*report, chunk=0)["outcome"] == "intact"
+    assert ann.ask(*report, chunk=chunk)["outcome"] == "repairing"
+    ann.ask("POST", f"/jobs/{job['id']}/urls", chunks=[0])
+    mended = ann.job_when(job["id"], lambda now: not now["repairing"] or now["state"] != "done")
+    assert (mended["state"], mended["error"], mended["ended_at"]) == ("done", None, job["ended_at"])
+    assert ann.ask(*report, chunk=chunk)["outcome"] == "intact"
+    assert np.array_equal(ann.table(job["id"]), product(a, b))
+
+
+def test_a_chunk_whose_cohort_is_gone_is_said_to_be_lost_and_is_not_reused(cluster: Cluster, ann: Caller):
+    a = ann.upload(A)
+    job = ann.finish(a)["id"]
+    ann.ask("DELETE", f"/cohorts/{a}")
+    verdict = ann.ask("POST", f"/jobs/{job}/corrupt", chunk=spoil(cluster, ann, job, "vanishes"))
+    assert verdict["outcome"] == "lost" and "was deleted" in verdict["message"]
+    assert ann.ask("GET", f"/jobs/{job}")["error"] == verdict["message"]
+    assert not ann.submit(ann.upload(A))["reused"]
+
+
+def test_the_scrub_finds_rot_that_nobody_reported(cluster: Cluster, ann: Caller):
+    job = ann.finish(ann.upload(A))
+    chunk = spoil(cluster, ann, job["id"], "rots")
+    age(cluster, "chunks", "checked_at", f"job_id = '{job['id']}'")
+    ann.job_when(job["id"], lambda now: now["epoch"] > job["epoch"] and not now["repairing"])
+    assert ann.ask("POST", f"/jobs/{job['id']}/corrupt", chunk=chunk)["outcome"] == "intact"
