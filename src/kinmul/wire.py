@@ -15,6 +15,7 @@ An error is a `Problem`, with the status that `STATUS` gives for its reason.
     POST   /v1/plans                      Submission   -> DryRun       accepts nothing
     POST   /v1/jobs                       Submission   -> JobInfo      the same key gives the same job
     GET    /v1/jobs?state=&limit=&before=&everyone=    -> [JobInfo]    newest first; `before` is a job's ID
+    GET    /v1/queue?limit=&everyone=                  -> [JobInfo]    the running, then the queued in order
     GET    /v1/jobs/{id}?wait=SECONDS                  -> JobInfo      answers early once it has ended
     GET    /v1/jobs/{id}/timeline                      -> [Span]
     POST   /v1/jobs/{id}/cancel                        -> JobInfo
@@ -41,7 +42,7 @@ cancel, though never their tables:
 from datetime import datetime
 from typing import Annotated, Any, Literal
 
-from pydantic import BaseModel, ConfigDict, Field
+from pydantic import BaseModel, ConfigDict, Field, WithJsonSchema
 
 from kinmul.errors import Reason
 
@@ -68,6 +69,11 @@ Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
 Count = Annotated[int, Field(ge=1, lt=2**31)]
 Index = Annotated[int, Field(ge=0, lt=2**31)]
 Blocks = Annotated[int, Field(ge=1, le=65535)]
+# Described as a plain array, since few tools understand JSON Schema's tuples.
+Shape = Annotated[
+    tuple[int, int],
+    WithJsonSchema({"type": "array", "items": {"type": "integer"}, "minItems": 2, "maxItems": 2}),
+]
 Texts = Annotated[list[str], Field(fail_fast=True)]
 
 
@@ -184,7 +190,7 @@ class PlanInfo(Told):
 
 class DryRun(Told):
     plan: PlanInfo
-    shape: tuple[int, int]
+    shape: Shape
     stripes: int
     reused: bool  # the table is stored already, so nothing would be computed
     seconds: float
@@ -203,7 +209,7 @@ class JobInfo(Told):
     state: State
     a: str
     b: str
-    shape: tuple[int, int]
+    shape: Shape
     markers: int
     reducer: Literal["table", "kinship"]
     plan: PlanInfo
@@ -233,7 +239,7 @@ class Span(Told):
     kind: str
     stripe: int
     start_s: float
-    end_s: float | None
+    end_s: float
     outcome: str
 
 
@@ -249,10 +255,10 @@ class Manifest(Told):
     reducer: Literal["table", "kinship"]
     minimum: float | None
     within: bool  # kinship of one cohort with itself: each pair once
-    shape: tuple[int, int]
+    shape: Shape
     markers: int
-    chunk_shape: tuple[int, int]
-    grid: tuple[int, int]
+    chunk_shape: Shape
+    grid: Shape
     symmetric: bool  # only chunks with row band <= column band are stored
     transposed: bool
     chunks: dict[int, str]  # the digest of each

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import httpx
@@ -31,7 +32,8 @@ def in_store(cluster: Cluster, act: Callable[[Store], Awaitable[Any]]) -> Any:
     async def run() -> Any:
         return await act(Store(cluster.config))
 
-    return asyncio.run(run())
+    with ThreadPoolExecutor(1) as thread:  # the browser's driver has an event loop in this one
+        return thread.submit(asyncio.run, run()).result()
 
 
 class Caller:

@@ -9,7 +9,7 @@ from starlette.exceptions import HTTPException
 
 import kinmul
 from kinmul import wire
-from kinmul.api import cohorts, jobs, operation, tables
+from kinmul.api import cohorts, jobs, operation, page, tables
 from kinmul.api.gate import Gate, problem
 from kinmul.api.service import Service
 
@@ -33,6 +33,7 @@ def create(service: Service) -> FastAPI:
     for router in (cohorts.router, jobs.router, tables.router, operation.router):
         app.include_router(router, dependencies=described, responses=_PROBLEMS)
     app.include_router(operation.open_router, responses=_PROBLEMS)
+    app.include_router(page.router)
     app.add_middleware(Gate, service=service)
     app.exception_handler(RequestValidationError)(_invalid)
     app.exception_handler(HTTPException)(_unrouted)

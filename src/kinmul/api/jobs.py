@@ -15,6 +15,8 @@ from kinmul.api.service import Caller, Reference, Served, Whose, not_found
 
 RECHECK_S = 2.0  # a long poll looks again this often, in case the news of the end was lost
 
+Limit = Annotated[int, Query(ge=1, le=1000)]
+
 router = APIRouter(prefix="/v1", tags=["jobs"])
 log = logging.getLogger(__name__)
 
@@ -37,10 +39,16 @@ async def list_jobs(
     service: Served,
     state: wire.State | None = None,
     before: wire.Name | None = None,
-    limit: Annotated[int, Query(ge=1, le=1000)] = 100,
+    limit: Limit = 100,
 ) -> list[wire.JobInfo]:
     """Newest first. For the next page, pass the last ID as `before`."""
     return reports(service, await service.ledger.jobs.newest(whose, state, before, limit))
+
+
+@router.get("/queue")
+async def list_queue(whose: Whose, service: Served, limit: Limit = 100) -> list[wire.JobInfo]:
+    """The jobs that are running, and then those that are queued, in the order in which they will start."""
+    return reports(service, await service.ledger.jobs.queue(whose, limit))
 
 
 @router.get("/jobs/{job_id}")

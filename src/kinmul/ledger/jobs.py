@@ -214,6 +214,10 @@ class Jobs:
             ORDER BY j.accepted_at DESC LIMIT %(limit)s"""
         return await self._records(sql, {"user": user, "state": state, "id": before, "limit": limit})
 
+    async def queue(self, user: str | None, limit: int) -> list[JobRecord]:
+        sql = f"{_RECORDS} AND j.active ORDER BY j.state = 'queued', j.rank LIMIT %(limit)s"
+        return await self._records(sql, {"user": user, "limit": limit})
+
     async def timeline(self, user: str | None, job_id: str) -> list[list[Any]] | None:
         sql = f"SELECT coalesce(timeline, '[]') AS timeline FROM jobs WHERE {_MINE}"
         rows = await self._database.run(sql, {"user": user, "id": job_id})
