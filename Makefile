@@ -21,6 +21,7 @@ demo: install
 
 test: install
 	$(BIN)/pytest -n $(TEST_JOBS) --dist loadfile -m "not whole_machine"
+	$(BIN)/pytest -m whole_machine
 
 lint: install
 	$(BIN)/ruff format --check .
