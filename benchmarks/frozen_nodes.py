@@ -1,4 +1,4 @@
-"""A 16 x 16 code on 300 workers, of which some freeze in mid-job: who spends the CPU, and who moves the bytes.
+"""A 16 x 16 code on 300 workers, some frozen in mid-job: who spends the CPU, and who moves the bytes.
 
 Bytes are counted by the kernel for each TCP connection, and read with iproute2's `ss`.
 """

@@ -14,12 +14,13 @@ from kinmul.errors import Unavailable
 from kinmul.ledger.members import Member
 from kinmul.mesh.links import Links
 from kinmul.scheduling.messages import PROTOCOL, JobOrders, Orders, Outcome, Report
+from kinmul.scheduling.patience import Patience
 from kinmul.scheduling.pool import WorkerView
 
 log = logging.getLogger(__name__)
 
 MOST_CALLS = 2  # unanswered, to one worker; more would pile up for a frozen one and swamp it on thawing
-GRACE_S = 1.0  # beyond when an answer is due
+GRACE_S = 0.8  # beyond when an answer is due, on a pool that is answering promptly
 CALL_S = 45.0
 SLOW_FOR_S = 8.0
 IDLE_CALLS_S = 150  # to the whole pool, which sets how long a large pool's reports may be held
@@ -48,6 +49,7 @@ class Line:
     answering: bool = False
     live: bool = False
     tried: bool = False
+    connected: bool = False  # a first call is slow, as it has to find the actor
     leaving: bool = False
     stale: bool = False  # the worker does not have its latest orders
     calls: set[asyncio.Task[None]] = field(default_factory=set)
@@ -67,6 +69,7 @@ class Pool:
         self._links = links
         self._banned: dict[str, float] = {}  # until the ledger says so too
         self._ticked_at = time.monotonic()
+        self._patience = Patience()
 
     @property
     def live_count(self) -> int:
@@ -130,12 +133,13 @@ class Pool:
         now = time.monotonic()
         stalled_s = max(0.0, now - self._ticked_at - 0.3)  # for so long, the silence was ours
         self._ticked_at = now
+        grace_s = GRACE_S + self._patience.extra_s
         for line in self.lines.values():
             if not line.calls:
                 self._pump(line)
             elif stalled_s:
                 line.due_at += stalled_s + 0.2
-            elif now > line.due_at and (line.answering or not line.tried):
+            elif now > line.due_at + grace_s and (line.answering or not line.tried):
                 line.answering, line.tried = False, True
                 self._judge(line)
 
@@ -147,7 +151,7 @@ class Pool:
             line.tried = True
             return
         hold_s = self._hold_s if line.answering else 0.0
-        line.due_at = min(line.due_at, now + GRACE_S) if line.calls else now + hold_s + GRACE_S
+        line.due_at = min(line.due_at, now) if line.calls else now + hold_s
         line.stale = False
         line.sequence += 1
         briefs = {tenant: tenant.orders_for(line.member.name) for tenant in line.tenants.values()}
@@ -168,8 +172,12 @@ class Pool:
             )
             self._judge(line)
         else:
+            if (
+                delay_s := time.monotonic() - line.due_at
+            ) > 0 and line.connected:  # else it came early, with news
+                self._patience.observe(delay_s)
+            line.due_at = time.monotonic() + self._hold_s
             self._hear(line, report, briefs)
-            line.due_at = time.monotonic() + self._hold_s + GRACE_S
         finally:
             line.tried = True
             line.calls.discard(asyncio.current_task())  # type: ignore[arg-type]
@@ -183,7 +191,7 @@ class Pool:
     def _hear(self, line: Line, report: Report, briefs: dict[Tenant, int]) -> None:
         name = line.member.name
         line.answering, line.failures, line.leaving = True, 0, report.draining
-        line.backlog_s = report.backlog_s
+        line.backlog_s, line.connected = report.backlog_s, True
         if report.cached is not None:
             line.cached = frozenset(report.cached)
         for tenant, number in briefs.items():

@@ -15,6 +15,8 @@ from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from typing import cast
 
+from kinmul.scheduling.patience import Patience
+
 Bytes = bytes | bytearray | memoryview
 Endpoint = tuple[str, int]
 Handler = Callable[[bytearray], Bytes | Awaitable[Bytes]]
@@ -186,16 +188,23 @@ class Lanes:
         self._tls = tls
         self._lanes: OrderedDict[Endpoint, _Asking] = OrderedDict()
         self._quiet_until: dict[Endpoint, float] = {}
+        self._patience = Patience()
 
     def is_quiet(self, endpoint: Endpoint) -> bool:
         """Whether this peer was silent a moment ago, so that others are better asked first."""
         return self._quiet_until.get(endpoint, 0) > time.monotonic()
 
-    async def ask(self, endpoint: Endpoint, request: Bytes, patience_s: float) -> bytearray:
-        """The answer, or `Silent` once nothing at all has come from the peer for `patience_s`."""
+    async def ask(
+        self, endpoint: Endpoint, request: Bytes, patience_s: float, *, timed: bool = True
+    ) -> bytearray:
+        """The answer, or `Silent` once the peer has sent nothing for `patience_s` (more if all are slow).
+
+        `timed` says that a healthy peer answers this at once, so that its delay tells of the pool's load.
+        """
         lane = self._lane(endpoint)
         loop = asyncio.get_running_loop()
         number, answer = lane.ask(request)
+        asked_at = time.monotonic()
 
         timer: asyncio.TimerHandle
 
@@ -203,7 +212,9 @@ class Lanes:
             nonlocal timer
             now = time.monotonic()
             # If this call is itself late, the one that stalled may be us, with the answer lying unread.
-            wait_s = max(lane.heard_at + patience_s - now, min(now - due - 0.05, patience_s))
+            wait_s = max(
+                lane.heard_at + patience_s + self._patience.extra_s - now, min(now - due - 0.05, patience_s)
+            )
             if wait_s > 0:
                 timer = loop.call_later(wait_s, look, now + wait_s)
             else:
@@ -211,7 +222,10 @@ class Lanes:
 
         timer = loop.call_later(patience_s, look, time.monotonic() + patience_s)
         try:
-            return await answer
+            frame = await answer
+            if timed:
+                self._patience.observe(time.monotonic() - asked_at)
+            return frame
         except Silent:
             self._quiet_until[endpoint] = time.monotonic() + QUIET_S
             raise

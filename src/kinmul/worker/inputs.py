@@ -146,7 +146,7 @@ class Inputs:
             deadline = time.monotonic() + PATIENCE_S
             with contextlib.suppress(Silent):
                 while not self._lanes.is_quiet((peer.host, peer.port)) and time.monotonic() < deadline:
-                    data = await self._lanes.ask((peer.host, peer.port), request, SILENCE_S)
+                    data = await self._lanes.ask((peer.host, peer.port), request, SILENCE_S, timed=False)
                     if data != requests.COMING:
                         if chunks.digest(data) == digest:
                             return data

@@ -184,5 +184,5 @@ def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment
         product_gate=Gate(slots),
         product_threads=Threads(slots, niceness=10),
         chore_gate=Gate(budget.chores),
-        chore_threads=Threads(budget.chores, niceness=3),
+        chore_threads=Threads(budget.chores, niceness=0),
     )
