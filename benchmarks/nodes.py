@@ -114,9 +114,11 @@ def stop(nodes: Sequence[Node]) -> None:
     send(everything, signal.SIGCONT)
     send([node.root for node in nodes], signal.SIGTERM)
     deadline = time.monotonic() + _STOP_S
-    while any(node.alive for node in nodes) and time.monotonic() < deadline:
-        time.sleep(0.05)
-    send(everything, signal.SIGKILL)
+    try:
+        while any(node.alive for node in nodes) and time.monotonic() < deadline:
+            time.sleep(0.05)
+    finally:
+        send(everything, signal.SIGKILL)
 
 
 def cpu_by_role(nodes: Sequence[Node]) -> dict[str, float]:

@@ -13,13 +13,14 @@ from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import Any
 
+from threadpoolctl import threadpool_limits
+
 import kinmul
 from benchmarks import cohorts, nodes
-from benchmarks.cohorts import Cohort
+from benchmarks.cohorts import Cohort, Population
 from benchmarks.nodes import Node
 from benchmarks.service import Answer, Uploaded, folder
 
-_CHECKERS = min(16, len(os.sched_getaffinity(0)))
 _START_S = 600
 _READ_S = 600
 _ENTRIES_A_READ = 1 << 25
@@ -80,8 +81,11 @@ def open_kinmul(options: argparse.Namespace) -> Iterator[Kinmul]:
             directory = stack.enter_context(folder(options.scratch, keep=options.keep))
             url, token, local = stack.enter_context(_up(directory, options))
         spawn = multiprocessing.get_context("spawn")
-        checkers = ProcessPoolExecutor(_CHECKERS, spawn, initializer=os.nice, initargs=(19,))
+        population = Population(options.markers, options.values)
+        checkers = ProcessPoolExecutor(options.checkers, spawn, _start_checker, (population,))
         stack.callback(checkers.shutdown, cancel_futures=True)
+        list(checkers.map(time.sleep, [0.2] * options.checkers))  # so that they start before any clock does
+        cohorts.founders(population)
         yield Kinmul(url, token, local, checkers)
 
 
@@ -117,6 +121,13 @@ def blocks(table: Any) -> list[Block]:
         for top in range(0, shape[0], height)
         for left in range(0, shape[1], width)
     ]
+
+
+def _start_checker(population: Population) -> None:
+    # OpenBLAS's threads wait for each other by spinning: at low priority on a busy machine, for minutes.
+    threadpool_limits(1)
+    cohorts.founder_tables(population)
+    os.nice(10)
 
 
 @cache

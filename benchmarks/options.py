@@ -26,6 +26,7 @@ def add_cluster(parser: argparse.ArgumentParser, *, workers: int) -> None:
     add("--scratch", help="where local clusters keep their folders")
     add("--keep", action="store_true", help="keep those folders, for their logs")
     add("--url", help="attach to this kinmul cluster, with an administrator's token in KINMUL_TOKEN")
+    add("--checkers", type=int, default=4, help="processes that read and check kinmul's tables")
     add("--dask-scheduler", metavar="ADDRESS", help="attach to this Dask cluster")
     add("--dask-tile", type=int, default=500, help="side of the smallest tile that gets a Dask task")
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import sys
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
@@ -50,11 +51,15 @@ class Service(Protocol):
 
 @contextlib.contextmanager
 def folder(parent: str | None, *, keep: bool) -> Iterator[Path]:
+    """A home for a local cluster."""
     path = Path(tempfile.mkdtemp(prefix="bench-", dir=parent))
     path.chmod(0o755)  # under root, PostgreSQL runs as another user
+    # Clusters have sessions of their own, so they would outlive a benchmark that SIGTERM ended outright.
+    handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         yield path
     finally:
+        signal.signal(signal.SIGTERM, handler)
         if keep:
             say(f"kept {path}")
         else:

@@ -44,3 +44,9 @@ makes its own rows from the seed and multiplies them, and nothing moves between 
 Dask's remedy for a paused worker is `worker-ttl`. Its scheduler takes the longer of that and ten heartbeats
 (`Scheduler.check_worker_ttl`), which no setting shortens: 5 s up to 10 workers, 10 s under 50, 20 s under 200, 40 s at 600.
 Quote the pool's size with any comparison of tails. A slowed worker keeps its heartbeat and its running task.
+
+## A mistake
+
+The checkers first ran at niceness 19 and built the founders' tables with all of OpenBLAS's threads. On a busy machine that
+second of work took over seven minutes, since those threads wait for each other by spinning. They now use one thread, and
+do it before the run begins.
