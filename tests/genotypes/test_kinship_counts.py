@@ -6,6 +6,7 @@ import pytest
 from kinmul.genotypes import kinship
 from kinmul.genotypes.chunks import MAX_MARKERS
 from kinmul.genotypes.packing import pack
+from kinmul.genotypes.tables import PAIR
 from kinmul.kernel import count_codes
 
 
@@ -63,7 +64,7 @@ def test_a_pair_exactly_at_the_minimum_is_kept_and_one_just_below_is_not(has_mis
 
 def test_without_heterozygous_calls_undefined_pairs_are_kept_and_infinitely_distant_ones_dropped():
     a = np.array([[0, 2, 2], [0, 2, 2], [2, 2, 2]])
-    everyone = kinship.coefficients(reduce(a, a, has_missing=False, within=True))
+    everyone = kinship.six_digits(reduce(a, a, has_missing=False, within=True))
     np.testing.assert_equal(everyone, [np.nan, -np.inf, -np.inf])
     assert reduce(a, a, has_missing=False, within=True, minimum=-9)[["row", "column"]].tolist() == [(0, 1)]
 
@@ -75,3 +76,9 @@ def test_the_most_markers_allowed_do_not_overflow():
     pairs = kinship.reduce(products, counts, counts, markers=k, origin=(0, 0), minimum=None, within=False)
     assert pairs["ibs0"].tolist() == [0, k, 0, k, 0, 0, 0, 0, 0]
     assert kinship.coefficients(pairs)[-1] == 0.5
+
+
+def test_ties_in_the_seventh_digit_print_as_plink2_printed_them():
+    """Each is a whole number over 12,800, and ends in 5."""
+    pairs = np.array([(0, 1, 60_000, 3200, 0, 3200, 9600 + extra) for extra in (-23, 170, -170, 93)], PAIR)
+    assert kinship.six_digits(pairs).tolist() == [0.00179688, -0.0132812, 0.0132812, -0.00726563]

@@ -43,7 +43,7 @@ def upload(
             drop_unusable=drop_unusable,
             autosomes=autosomes,
         )
-    cohort = _send(client, source, name, shared)
+    cohort = send(client, source, name, shared)
     if json:
         print_json(cohort.info)
     else:
@@ -56,7 +56,7 @@ def cohorts_of(client: Client, a: str, b: str | None, **reading: Any) -> list[Co
     named = [word if is_path(word) else _stored(client, word) for word in (a, b) if word is not None]
     with spinner("reading"):
         sides = open_inputs(*named, **reading)
-    return [side if isinstance(side, Cohort) else _send(client, side) for side in sides]
+    return [side if isinstance(side, Cohort) else send(client, side) for side in sides]
 
 
 def _stored(client: Client, word: str) -> Cohort:
@@ -68,7 +68,7 @@ def _stored(client: Client, word: str) -> Cohort:
         raise Refused("not-found", f"{word!r} is no file, and none of `kinmul cohorts`") from None
 
 
-def _send(client: Client, source: Source, name: str | None = None, shared: bool = False) -> Cohort:
+def send(client: Client, source: Source, name: str | None = None, shared: bool = False) -> Cohort:
     if source.report:
         remark(f"Markers and samples of {source.name}: {describe(source.report)}.")
     with bar(f"upload {Path(source.name).name}") as progress:

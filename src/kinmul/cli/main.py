@@ -14,6 +14,8 @@ from kinmul.errors import KinmulError, Refused
 
 # Each is a function or a `typer.Typer` in this folder, under the heading that --help shows it with.
 COMMANDS = {
+    "kinship": ("kinship:kinship", "From files to results"),
+    "grm": ("grm:grm", "From files to results"),
     "multiply": ("tables:multiply", "From files to results"),
     "verify": ("tables:verify", "From files to results"),
     "upload": ("cohorts:upload", "Step by step"),

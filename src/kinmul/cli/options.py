@@ -33,6 +33,9 @@ DropUnusable = Annotated[
     ),
 ]
 Autosomes = Annotated[bool, Option("--autosomes", help="Leave out X, Y and MT.", rich_help_panel=_READING)]
+AllChromosomes = Annotated[
+    bool, Option("--all-chromosomes", help="Count X, Y and MT (23, 24, 26) too.", rich_help_panel=_READING)
+]
 Missing = Annotated[
     Literal["refuse", "pairwise"],
     Option(help="With pairwise, count over the markers called in both samples.", rich_help_panel=_READING),

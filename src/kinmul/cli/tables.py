@@ -9,10 +9,10 @@ from kinmul.cli import options
 from kinmul.cli.cohorts import cohorts_of
 from kinmul.cli.display import bar, confirm, follow
 from kinmul.cli.jobs import show_dry_run
+from kinmul.cli.kinship import download_pairs
 from kinmul.client import export, facts
 from kinmul.client.connection import connect
 from kinmul.client.job import Job
-from kinmul.errors import Refused
 
 _OUT = typer.Option("--out", "-o", help="table.zarr, or table.npy with its labels in table.npy.json.")
 
@@ -58,12 +58,13 @@ def multiply(
 
 
 def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json = False) -> None:
-    """Wait for a job, and download its result."""
+    """Wait for a job, and download its table, or its pairs as .kin0."""
     job = connect().job(job_id)
-    if job.info.reducer != "table":
-        raise Refused("bad-input", f"job {job.id} gives pairs, not a table")
-    export.check_destination(out)
-    _download(job, out, json)
+    if job.info.reducer == "kinship":
+        download_pairs(job, out, json)
+    else:
+        export.check_destination(out)
+        _download(job, out, json)
 
 
 def verify(

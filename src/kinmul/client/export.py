@@ -28,14 +28,27 @@ def check_destination(path: Path) -> None:
     """Cheap, so that a bad name is refused before the job and not after it."""
     if path.suffix not in (".npy", ".zarr"):
         raise Refused("bad-input", f"{path}: a table is saved as .npy or as .zarr")
-    if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
-        raise Refused("bad-input", f"{path}: {path.parent} is no folder that you can write to")
+    _check_folder(path)
     if path.exists() and not (path if path.suffix == ".npy" else path / ZARR_METADATA).is_file():
         raise Refused("bad-input", f"{path} exists and is no table, so it is not replaced; name another")
 
 
+def check_file(path: Path) -> None:
+    """Likewise, for a result that is one file of any name."""
+    _check_folder(path)
+    if path.exists() and not path.is_file():
+        raise Refused(
+            "bad-input", f"{path} exists and is no ordinary file, so it is not replaced; name another"
+        )
+
+
+def _check_folder(path: Path) -> None:
+    if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
+        raise Refused("bad-input", f"{path}: {path.parent} is no folder that you can write to")
+
+
 def sidecar(path: Path) -> Path:
-    """Where the sample IDs and the provenance of an .npy table lie."""
+    """Where the provenance of a .kin0 or .npy file lies, with the latter's sample IDs."""
     return path.with_name(f"{path.name}.json")
 
 

@@ -1,6 +1,6 @@
 """The result of a kinship job."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,6 +11,11 @@ from kinmul.client.transfer import Progress
 from kinmul.genotypes.tables import PAIR, expand_pairs
 
 _OTHER_WAY = {"row": "column", "column": "row", "het1": "het2", "het2": "het1"}
+
+
+def in_order(chunks: Iterable[NDArray]) -> NDArray:
+    pairs = np.concatenate([np.empty(0, PAIR), *chunks])
+    return pairs[np.lexsort((pairs["column"], pairs["row"]))]
 
 
 class Pairs(Stored):
@@ -30,8 +35,7 @@ class Pairs(Stored):
 
     def read(self) -> NDArray:
         """All of them, ordered by row and column."""
-        pairs = np.concatenate([np.empty(0, PAIR), *self])
-        return pairs[np.lexsort((pairs["column"], pairs["row"]))]
+        return in_order(self)
 
     def _expand(self, number: int, data: bytes) -> NDArray:
         stored = expand_pairs(data)

@@ -70,6 +70,15 @@ def coefficients(pairs: NDArray) -> NDArray[np.float64]:
     return _coefficient(4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"]))
 
 
+def six_digits(pairs: NDArray) -> NDArray[np.float64]:
+    """The kinship as plink2 prints it: within 5e-9 of a tie in the last digit, it takes the even one."""
+    value = coefficients(pairs)
+    with np.errstate(divide="ignore", invalid="ignore"):
+        scale = 10.0 ** (5 - np.floor(np.log10(np.abs(value))))
+        rounded = np.rint(np.round(value * scale, 8)) / scale
+    return np.where(np.isfinite(rounded), rounded, value)
+
+
 def _ibs1(pairs: NDArray) -> NDArray[np.int32]:
     return pairs["het1"] + pairs["het2"] - 2 * pairs["hethet"]
 

@@ -23,13 +23,7 @@ class Marker(NamedTuple):
     @property
     def place(self) -> tuple[str, int | str]:
         """Where it lies, in one spelling. A marker without a position goes by its name."""
-        chromosome = self.chromosome.upper().removeprefix("CHR")
-        return _CHROMOSOMES.get(chromosome, chromosome), self.position or self.name
-
-    @property
-    def autosomal(self) -> bool:
-        """As plink2 has it, for humans: all but X, Y and the mitochondria."""
-        return self.place[0] not in ("X", "Y", "MT")
+        return _spell(self.chromosome), self.position or self.name
 
     @property
     def alleles(self) -> tuple[str, str]:
@@ -45,6 +39,11 @@ class Labels:
     samples: list[str] | None = None
     families: list[str] | None = None
     markers: list[Marker] | None = None
+
+
+def is_autosome(chromosome: str) -> bool:
+    """As plink2 has it, for humans: all but X, Y and the mitochondria."""
+    return _spell(chromosome) not in ("X", "Y", "MT")
 
 
 def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, limit: int = 3) -> str | None:
@@ -68,6 +67,11 @@ def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
         return True
     known = [x == y for x, y in zip(a, b, strict=True) if UNKNOWN_ALLELE not in (x, y)]
     return bool(known) and all(known)
+
+
+def _spell(chromosome: str) -> str:
+    bare = chromosome.upper().removeprefix("CHR")
+    return _CHROMOSOMES.get(bare, bare)
 
 
 def _same(a: Marker, b: Marker) -> bool:

@@ -12,7 +12,7 @@ import numpy as np
 from kinmul.errors import Refused
 from kinmul.genotypes.files import Location, open_panel
 from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file, read_lines
-from kinmul.genotypes.labels import Labels, Marker
+from kinmul.genotypes.labels import Labels, Marker, is_autosome
 from kinmul.genotypes.tiles import Tiles
 from kinmul.kernel import Packed
 
@@ -99,7 +99,7 @@ class _Sieve:
         """Why the marker is left out, if it is."""
         if self._extract is not None and marker.name not in self._extract:
             return "not_extracted"
-        if self._selection.autosomes and not marker.autosomal:
+        if self._selection.autosomes and not is_autosome(marker.chromosome):
             return "not_autosomal"
         if flaw and not self._selection.drop_unusable:
             raise bad_file(

@@ -60,10 +60,11 @@ def _slabs(messages: Generator, samples: int) -> Generator[Slab, None, None]:
 
 def _messages(reader: str, path: Path) -> Generator:
     argv = [sys.executable, "-P", "-m", __name__, reader, str(path)]
+    env = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # or numpy starts a spinning thread for each core
     with (
         tempfile.TemporaryFile() as log,
         subprocess.Popen(
-            argv, bufsize=0, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log
+            argv, env=env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log
         ) as child,
     ):
         try:
