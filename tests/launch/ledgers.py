@@ -17,7 +17,9 @@ import psycopg
 from psycopg.conninfo import make_conninfo
 
 from kinmul.config import Config, Node
+from kinmul.errors import Unavailable
 from kinmul.launch import configure
+from kinmul.launch.postgres import SUPERUSER
 from kinmul.ledger import connect
 
 T = TypeVar("T")
@@ -31,7 +33,7 @@ def until(what: str, condition: Callable[[], T], timeout_s: float = PATIENCE_S) 
         try:
             if outcome := condition():
                 return outcome
-        except psycopg.OperationalError as failure:
+        except (psycopg.OperationalError, Unavailable) as failure:
             error = failure
         time.sleep(0.1)
     raise TimeoutError(f"waited {timeout_s} s for {what}; last error: {error}")
@@ -73,6 +75,41 @@ class Ledgers:
         for node in nodes:
             self.processes.pop(node).wait()
         until("the processes to end", lambda: not any(map(_runs, family)))
+
+    def cut_off(self, *standbys: Node) -> None:
+        """Freezes them and ends their streams, so that not even their sockets get what is written next."""
+        self.signal(signal.SIGSTOP, *standbys)
+        end = (
+            "SELECT pg_terminate_backend(pid, 500) FROM pg_stat_replication WHERE application_name = ANY(%s)"
+        )
+        names = [node.name for node in standbys]
+        with connect.briefly(make_conninfo(connect.dsn(self.config), user=SUPERUSER), 60) as link:
+            until("the streams to end", lambda: not link.execute(end, [names]).fetchall())
+
+    def revive(self) -> None:
+        self._wake(self.config.nodes)
+        self.await_whole()
+
+    def revive_and_see_no_primary(self, *, without: Node) -> None:
+        """Fails unless the others say that they are waiting for that node, and take no write."""
+
+        def complaints() -> int:
+            logs = "".join(self.said(node, "patroni") for node in self.replicas)
+            return logs.count(f"no primary until {without.name} is back")
+
+        def has_primary() -> bool:
+            with contextlib.suppress(psycopg.OperationalError):
+                return bool(self.ask("SELECT 1"))
+            return False
+
+        before = complaints()
+        self._wake(tuple(node for node in self.config.nodes if node != without))
+        until("a decision", lambda: has_primary() or complaints() > before)
+        assert not has_primary()
+
+    def _wake(self, nodes: tuple[Node, ...]) -> None:
+        self.signal(signal.SIGCONT, *(node for node in nodes if node in self.processes))
+        self.start(*(node for node in nodes if node not in self.processes))
 
     def folder(self, node: Node) -> Path:
         return self.root / node.name

@@ -31,6 +31,6 @@ def _run_alone(server: Server, children: Children) -> None:
     postgres = children.start(
         "postgres", server.command(settings), stop_signal=signal.SIGINT, death_signal=signal.SIGQUIT
     )
-    children.wait_for("PostgreSQL to recover", server.accepts_connections, postgres, timeout_s=3600)
+    children.wait_for("PostgreSQL to recover", lambda: server.says("ready"), postgres, timeout_s=3600)
     server.ready.touch()
     children.watch(postgres)

@@ -83,9 +83,10 @@ class Server:
         """A file that exists once the node serves, or as a standby has caught up."""
         return self.directory / "ready"
 
-    def accepts_connections(self) -> bool:
+    def says(self, status: str) -> bool:
+        """Whether the running server calls itself "ready", or "stopping"."""
         with contextlib.suppress(OSError):
-            return (self.data / "postmaster.pid").read_text().rstrip().endswith("ready")
+            return (self.data / "postmaster.pid").read_text().rstrip().endswith(status)
         return False
 
     def command(self, settings: dict[str, str]) -> list[str]:

@@ -23,6 +23,7 @@ CONFIG_FILE = "promotion.toml"
 
 _PATIENCE_S = 600
 _POLL_S = 0.1
+_CANCEL_S = 5
 
 
 @dataclass(frozen=True)
@@ -79,12 +80,16 @@ def main(directory: Path, name: str) -> None:
             witnesses = hearing.witnesses()
             chosen = choose(name, witnesses, len(nodes), patroni.standbys_needed(config))
             if patroni.leader(etcd) != name:
+                # Patroni is about to end this process. Failing first would bar us from elections for 20 s.
+                time.sleep(_CANCEL_S)
                 sys.exit(f"{name} is no longer the leader")
             if chosen == name:
                 return
             if chosen:
-                patroni.nominate(etcd, chosen)
-                sys.exit(f"{name} is behind {chosen}, and makes way for it")
+                print(f"{name} is behind {chosen}, and makes way for it", file=sys.stderr)
+                if not patroni.make_way(etcd, name, chosen):
+                    sys.exit(1)
+                continue
             if time.monotonic() - reported > 10:
                 reported, absent = time.monotonic(), ", ".join(sorted(nodes.keys() - witnesses.keys()))
                 print(f"no primary until {absent} is back, on an empty disk if need be", file=sys.stderr)

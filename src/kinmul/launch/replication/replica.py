@@ -107,7 +107,7 @@ class Replica:
     def _tend(self, child: Child) -> bool:
         """Returns when PostgreSQL must start again: True if its data is of no more use."""
         server = self._server
-        self._target = None
+        self._target, stopping = None, 0
         while True:
             self._children.pause(_POLL_S)
             if not child.alive:
@@ -118,6 +118,10 @@ class Replica:
                 self._can_start()
                 continue
             history.record(server.config, server.node, server.directory)
+            stopping = stopping + 1 if server.says("stopping") else 0
+            if stopping > _STALLS:
+                log.warning("PostgreSQL hangs while shutting down; killing it")
+                return False
             if self._presence.lapsed.is_set():
                 self._presence.lapsed.clear()
                 if not (server.data / "standby.signal").exists():

@@ -43,3 +43,4 @@ class RollCall:
                 plain.settimeout(_TIMEOUT_S)
                 with self._server.wrap_socket(plain, server_side=True) as link:
                     link.sendall(self.state.encode())
+                    link.recv(256)  # closing with bytes unread would reset the connection, answer and all

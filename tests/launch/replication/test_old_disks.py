@@ -1,0 +1,41 @@
+"""A replica that returns on an old disk neither serves nor counts before it has caught up."""
+
+import pytest
+
+from tests.launch.ledgers import Ledgers
+
+
+@pytest.mark.parametrize("missing", [1, 200])
+def test_a_primary_restarted_on_an_old_disk_does_not_stay_primary(ledgers: Ledgers, missing: int) -> None:
+    """One missing commit is less log than a primary's own crash recovery would write."""
+    primary, *_ = ledgers.roles()
+    ledgers.snapshot(primary)
+    ledgers.write(missing)
+    ledgers.kill(primary)
+    ledgers.roll_back(primary)
+    ledgers.start(primary)
+    assert not ledgers.lost()
+    ledgers.await_whole()
+
+
+def test_an_old_standby_and_a_lagging_one_wait_for_the_primary(ledgers: Ledgers) -> None:
+    primary, old, lagging = ledgers.roles()
+    ledgers.snapshot(old)
+    ledgers.cut_off(lagging)
+    ledgers.write(20)
+    ledgers.kill(primary, old)
+    ledgers.roll_back(old)
+    ledgers.revive_and_see_no_primary(without=primary)
+    ledgers.revive()
+    assert not ledgers.lost()
+
+
+def test_after_a_power_cut_the_one_disk_with_every_commit_wins(ledgers: Ledgers) -> None:
+    primary, _, lagging = ledgers.roles()
+    ledgers.snapshot(primary)
+    ledgers.cut_off(lagging)
+    ledgers.write()
+    ledgers.kill(*ledgers.config.nodes)
+    ledgers.roll_back(primary)
+    ledgers.revive()
+    assert not ledgers.lost()
