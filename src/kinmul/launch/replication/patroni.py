@@ -46,7 +46,9 @@ def leader(etcd: Etcd) -> str | None:
 def make_way(etcd: Etcd, leader: str, successor: str) -> bool:
     """In one step: a leader that saw the nomination would shut down first, and as a standby with followers
     ahead of it would wait for them for ever."""
-    return etcd.delete_if(LEADER_KEY, leader, absent=PREFIX + "failover", put_instead=json.dumps({"member": successor}))
+    return etcd.delete_if(
+        LEADER_KEY, leader, absent=PREFIX + "failover", put_instead=json.dumps({"member": successor})
+    )
 
 
 def configure(server: Server, credentials: Credentials) -> Path:
