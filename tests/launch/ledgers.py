@@ -5,7 +5,6 @@ import itertools
 import shutil
 import signal
 import subprocess
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -21,6 +20,7 @@ from kinmul.errors import Unavailable
 from kinmul.launch import configure
 from kinmul.launch.postgres import SUPERUSER
 from kinmul.ledger import connect
+from tests.cluster import KINMUL, alive, freeze_tree, signal_all
 
 T = TypeVar("T")
 
@@ -57,24 +57,22 @@ class Ledgers:
     def start(self, *nodes: Node) -> None:
         for node in nodes:
             (self.folder(node) / "ready").unlink(missing_ok=True)
-            argv = [sys.executable, "-m", "kinmul", "node", node.role, "--name", node.name]
+            argv = [*KINMUL, "node", node.role, "--name", node.name]
             argv += ["--config", str(self.root / "cluster.toml"), "--dir", str(self.folder(node))]
             with (self.root / f"{node.name}.log").open("ab") as log:
                 self.processes[node] = subprocess.Popen(argv, stdout=log, stderr=log)
 
     def signal(self, number: signal.Signals, *nodes: Node) -> list[psutil.Process]:
-        """Freezes each tree first, so that no process escapes by forking."""
-        family: list[psutil.Process] = []
         roots = [psutil.Process(self.processes[n].pid) for n in nodes if self.processes[n].poll() is None]
-        while fresh := {p for root in roots for p in (root, *root.children(recursive=True))} - set(family):
-            family += _send(signal.SIGSTOP, list(fresh))
-        return _send(number, family)
+        family = [process for root in roots for process in freeze_tree(root)]
+        signal_all(family, number)
+        return family
 
     def kill(self, *nodes: Node) -> None:
         family = self.signal(signal.SIGKILL, *nodes)
         for node in nodes:
             self.processes.pop(node).wait()
-        until("the processes to end", lambda: not any(map(_runs, family)))
+        until("the processes to end", lambda: not any(map(alive, family)))
 
     def cut_off(self, *standbys: Node) -> None:
         """Freezes them and ends their streams, so that not even their sockets get what is written next."""
@@ -204,16 +202,3 @@ def running(config: Config, root: Path) -> Iterator[Ledgers]:
         ledgers.kill(*ledgers.processes)
         for data in root.glob("*/data"):
             shutil.rmtree(data)
-
-
-def _send(number: signal.Signals, processes: list[psutil.Process]) -> list[psutil.Process]:
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
-    return processes
-
-
-def _runs(process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False

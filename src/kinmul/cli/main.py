@@ -32,6 +32,8 @@ COMMANDS = {
     "init": ("nodes:init", "Running the service"),
     "node": ("nodes:node", "Running the service"),
     "doctor": ("nodes:doctor", "Running the service"),
+    "backup": ("backup:backup", "Running the service"),
+    "restore": ("backup:restore", "Running the service"),
 }
 
 

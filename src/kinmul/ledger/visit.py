@@ -14,10 +14,10 @@ _DEADLINE_S = 4
 
 
 @contextlib.contextmanager
-def visit(config: Config) -> Iterator[psycopg.Connection[Any]]:
+def visit(config: Config, deadline_s: float = _DEADLINE_S) -> Iterator[psycopg.Connection[Any]]:
     """A connection in autocommit mode. Any failure is `Unavailable`, also tables that are not there yet."""
     try:
-        with briefly(dsn(config), _DEADLINE_S) as connection:
+        with briefly(dsn(config), deadline_s) as connection:
             yield connection
     except psycopg.Error as error:
         raise Unavailable(f"the ledger did not answer: {' '.join(str(error).split())}") from None

@@ -1,0 +1,1 @@
+"""Copying a cluster's ledger and stored objects to a folder, and from there into a fresh cluster."""

@@ -1,0 +1,170 @@
+"""A backup of one cluster, restored into another, through the command line."""
+
+import asyncio
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import kinmul
+from kinmul.backup import transfer
+from kinmul.backup.archive import Archive
+from kinmul.ledger import dump
+from kinmul.store.client import Store
+from tests.cluster import KINMUL, Cluster, running, wait_until
+
+
+def genotypes(seed: int, samples: int = 300) -> np.ndarray:
+    return np.random.default_rng(seed).integers(0, 3, (samples, 700), dtype=np.int8)
+
+
+def product(a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    return a.astype(np.int64) @ b.astype(np.int64).T
+
+
+A, B = genotypes(1, 5000), genotypes(2)
+
+
+def run(cluster: Cluster, command: str, folder: Path, *options: str, status: int = 0) -> dict[str, Any]:
+    argv = [*KINMUL, command, str(folder), "--config", str(cluster.dir / "cluster.toml"), "--json", *options]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=300)
+    assert done.returncode == status, done.stderr
+    return json.loads(done.stdout)
+
+
+def objects(folder: Path, pattern: str = "*/*/*") -> list[Path]:
+    return sorted((folder / "objects").glob(pattern))
+
+
+def rot(path: Path) -> None:
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
+def empty_prefix(cluster: Cluster, prefix: str) -> None:
+    asyncio.run(Store(cluster.config).delete_prefix(prefix))
+
+
+@dataclass(frozen=True)
+class Origin:
+    cluster: Cluster
+    token: str
+    a: str
+    done: str
+    reused: str
+    waiting: str
+
+
+@pytest.fixture(scope="module")
+def origin() -> Iterator[Origin]:
+    """A researcher with a finished table, a second job that reuses it, and a third that cannot start."""
+    with running(workers=4) as cluster:
+        token = cluster.connect().add_user("ada")
+        client = cluster.connect(token)
+        a, b = client.upload(A, name="leeds"), client.upload(B)
+        done = client.submit(a, b)
+        done.result()
+        reused = client.submit(b, a)
+        cluster.workers[-1].kill()
+        cluster.wait_for_state("down", cluster.workers[-1])
+        waiting = client.submit(b, b, p=2, q=2, workers=4)
+        yield Origin(cluster, token, a.id, done.id, reused.id, waiting.id)
+
+
+def test_a_fresh_cluster_carries_on_where_the_backup_left_off(origin: Origin, tmp_path: Path) -> None:
+    assert origin.cluster.connect(origin.token).job(origin.waiting).state == "queued"
+    written = run(origin.cluster, "backup", tmp_path)
+    with running(workers=4, replicated=True) as fresh:
+        assert run(fresh, "restore", tmp_path) == written
+        client = fresh.connect(origin.token)
+        assert np.array_equal(client.job(origin.done).result()[:], product(A, B))
+        assert np.array_equal(client.job(origin.reused).result()[:], product(B, A))
+        assert np.array_equal(client.job(origin.waiting).result()[:], product(B, B))
+        other = genotypes(3)
+        table = client.submit(client.cohort(origin.a), client.upload(other)).result()
+        assert np.array_equal(table[:], product(A, other))
+        with pytest.raises(kinmul.Refused):
+            fresh.connect(fresh.connect().add_user("eve")).job(origin.done).result()
+        assert "only into a fresh one" in run(fresh, "restore", tmp_path, status=1)["message"]
+
+
+def test_a_damaged_backup_is_restored_only_on_request(origin: Origin, tmp_path: Path) -> None:
+    whole, rotten_rows = tmp_path / "whole", tmp_path / "rows"
+    run(origin.cluster, "backup", whole)
+    shutil.copytree(whole, rotten_rows)
+    rot(next(rotten_rows.glob("snapshots/*/jobs.rows")))
+    victim = objects(whole, "tables/*/*")[0]
+    rot(victim)
+    with running(workers=4) as fresh:
+        assert "jobs.rows" in run(fresh, "restore", rotten_rows, status=1)["message"]
+        assert victim.name in run(fresh, "restore", whole, status=1)["message"]
+        dump.require_fresh(fresh.config)
+
+        assert len(run(fresh, "restore", whole, "--despite-damage", status=1)["lost"]) == 1
+        job = fresh.connect(origin.token).job(origin.done)
+
+        def read() -> list[np.ndarray]:
+            try:
+                return [job.result()[:]]
+            except kinmul.Corrupt:
+                return []
+
+        assert np.array_equal(wait_until(read, "the chunk to be recomputed")[0], product(A, B))
+
+
+def test_later_backups_copy_only_what_is_new_or_has_rotted(origin: Origin, tmp_path: Path) -> None:
+    first = run(origin.cluster, "backup", tmp_path)
+    assert first["copied"] == first["objects"] == len(objects(tmp_path))
+    assert run(origin.cluster, "backup", tmp_path)["copied"] == 0
+
+    extra = origin.cluster.connect().upload(genotypes(4))
+    assert run(origin.cluster, "backup", tmp_path)["copied"] == 2  # its index and its one chunk
+    rot(objects(tmp_path, "tables/*/*")[0])
+    assert run(origin.cluster, "backup", tmp_path, "--verify")["copied"] == 1
+
+    extra.delete()
+    run(origin.cluster, "backup", tmp_path, "--keep", "2")
+    assert objects(tmp_path, f"cohorts/{extra.id}/*")
+    run(origin.cluster, "backup", tmp_path, "--keep", "2")
+    assert len(objects(tmp_path)) == first["objects"]
+    assert len(Archive(tmp_path).names()) == 2
+
+
+def test_what_is_deleted_during_a_backup_is_left_out_whole(
+    origin: Origin, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    doomed = [origin.cluster.connect().upload(genotypes(5))]
+    prefix, write = f"cohorts/{doomed[0].id}/", dump.write
+
+    def write_then_delete(*arguments: Any) -> dump.Dump:
+        dumped = write(*arguments)
+        if doomed:
+            doomed.pop().delete()
+            empty_prefix(origin.cluster, prefix)
+        return dumped
+
+    monkeypatch.setattr(dump, "write", write_then_delete)
+    archive = Archive(tmp_path)
+    with archive.locked(writing=True):
+        work = transfer.back_up(origin.cluster.config, archive, verify=False, progress=lambda *_: None)
+        report = asyncio.run(work)
+    assert report.lost == []
+    (rows,) = tmp_path.glob("snapshots/*/cohorts.rows")
+    assert not [
+        line for line in rows.read_text().splitlines() if prefix.split("/")[1] in line and "\tready\t" in line
+    ]
+
+
+def test_an_object_that_the_store_has_lost_is_named(origin: Origin, tmp_path: Path) -> None:
+    cohort = origin.cluster.connect().upload(genotypes(6))
+    empty_prefix(origin.cluster, f"cohorts/{cohort.id}/")
+    (lost,) = run(origin.cluster, "backup", tmp_path, status=1)["lost"]
+    assert cohort.id in lost
+    cohort.delete()
