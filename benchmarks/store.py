@@ -12,9 +12,8 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from tests.store.rig import Stores
-
 from kinmul.store.client import Store
+from tests.store.rig import Stores
 
 LARGE = 4_000_000
 SMALL = 50_000

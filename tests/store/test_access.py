@@ -6,6 +6,7 @@ import socket
 import ssl
 import struct
 from collections.abc import Iterator
+from pathlib import Path
 
 import httpx
 import msgspec
@@ -13,10 +14,11 @@ import psutil
 import pytest
 
 from kinmul.config import PORTS
+from kinmul.errors import Unavailable
 from kinmul.launch import certificates
 from kinmul.store import keys
 from kinmul.store.client import Store
-from tests.store.rig import Stores, chunk
+from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
 KEY, SECRET = chunk("private", 2000)
@@ -178,3 +180,19 @@ def test_no_secret_is_in_a_command_line_a_log_or_a_file_that_others_can_read(sto
     texts += [path.read_text() for path in (directory / "logs").iterdir()]
     assert not any(stores.config.secrets.store_secret_key in text for text in texts)
     assert [(directory / name).stat().st_mode & 0o077 for name in ("data", "run")] == [0, 0]
+
+
+async def test_replicas_catch_up_over_tls_and_clients_trust_only_their_authority(tmp_path: Path) -> None:
+    stores = Stores.of(tmp_path, 3)
+    stores.config = msgspec.structs.replace(stores.config, tls=certificates.new_authority("test", []))
+    with stores:
+        store = Store(stores.config)
+        objects = await fill(store, "tls", 30)
+        stores.kill(NAME)
+        stores.empty(NAME)
+        stores.start(NAME)
+        stores.kill("store-1")
+        assert await unreadable(store, objects) == []
+        misled = msgspec.structs.replace(stores.config, tls=certificates.new_authority("other", []))
+        with pytest.raises(Unavailable):
+            await Store(misled, deadline_s=1).get(next(iter(objects)))

@@ -47,7 +47,7 @@ class Hedger:
     ) -> Outcome[T]:
         """Asks `need` gateways, and the next whenever one refuses, fails or is late.
 
-        Returns once `need` have succeeded, once all have answered, or after `seconds`.
+        Returns once `need` have succeeded, once too many have refused, or after `seconds`.
         """
         outcome: Outcome[T] = Outcome()
         changed = asyncio.Event()
@@ -56,7 +56,7 @@ class Hedger:
         asked: dict[str, float] = {}
         tasks: list[asyncio.Task[None]] = []
         try:
-            while len(outcome.values) < need and len(outcome.values) + len(outcome.refusals) < len(order):
+            while len(outcome.values) < need <= len(order) - len(outcome.refusals):
                 now, patience = time.monotonic(), self._patience()
                 if now >= began + seconds:
                     break

@@ -15,7 +15,7 @@ from kinmul.store.placement import Duty
 
 log = logging.getLogger(__name__)
 
-SURVEY_S = 1
+SURVEY_S = 2
 LEAST_REST_S = 15
 REST_PER_PASS = 50  # listing everything takes at most about 2% of the time
 SCRUB_REST_S = 3600
