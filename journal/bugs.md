@@ -1,0 +1,11 @@
+# Bugs that fault tests and fuzzing found
+
+- **The store's S3 port listened on every interface** of a loopback cluster. `weed s3 -ip` only names the server, unlike that of its other parts. Fix: `-ip.bind`.
+  Test: `tests/store/test_access.py::test_only_its_own_ports_are_open_and_only_on_loopback`.
+- **A store whose disk had once been full took no write again**, with 500s long after there was room; a restart cures it. Fix: the node probes itself and restarts its
+  SeaweedFS. Test: `tests/store/test_room.py::test_a_disk_filled_by_someone_else_loses_nothing`.
+- **Deleted objects still held their space after 90 s** with `-vacuumIntervalSeconds=30`, for a reason we did not find. Fix: the node orders compactions itself.
+  Test: `test_deleted_objects_give_their_space_back`.
+- **A deleted prefix was still listed**, so the collector would delete it again and again. SeaweedFS keeps empty folders. Fix: delete the folder too.
+  Test: `tests/store/test_single.py::test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour`.
+- **Listing failed at once while the only store node restarted**, where reads waited. It had no retry. Test: `test_calls_wait_out_a_kill_and_a_restart`.

@@ -1,0 +1,72 @@
+import asyncio
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from kinmul.config import MIB
+from kinmul.launch import store_disk
+from kinmul.store import durability
+from kinmul.store.client import Store
+from tests.store.images import Image, mounted
+from tests.store.rig import Stores, chunk, unreadable
+
+NAME = "store-0"
+
+
+async def confirmed_until_a_power_cut(stores: Stores, image: Image, job: str) -> dict[str, bytes]:
+    """Cuts the power under eight writers, and starts the node again."""
+    store, confirmed = Store(stores.config), {}
+
+    async def write() -> None:
+        while True:
+            key, data = chunk(job, 100_000)
+            await store.put(key, data)
+            confirmed[key] = data
+
+    writers = [asyncio.create_task(write()) for _ in range(8)]
+    async with asyncio.timeout(90):
+        while len(confirmed) < 100:
+            await asyncio.sleep(0.001)
+    image.cut_power()
+    stores.kill(NAME)
+    for writer in writers:
+        writer.cancel()
+    image.remount()
+    stores.start(NAME)
+    return confirmed
+
+
+@pytest.mark.parametrize("kind", ["ext4", "xfs"])
+async def test_confirmed_objects_survive_power_cuts(tmp_path: Path, kind: str) -> None:
+    with mounted(tmp_path, kind, 2048 * MIB) as image, Stores.of(image.point, 1) as stores:
+        assert await asyncio.to_thread(durability.problems, stores.config) == []
+        objects: dict[str, bytes] = {}
+        for cut in range(3):
+            objects |= await confirmed_until_a_power_cut(stores, image, f"cut-{cut}")
+            store = Store(stores.config)
+            assert await unreadable(store, objects) == []
+            assert set(await store.keys("tables/")) >= objects.keys()
+
+
+async def test_without_synchronous_folders_the_same_cut_loses_objects(tmp_path: Path) -> None:
+    with mounted(tmp_path, "ext4", 2048 * MIB) as image, Stores.of(image.point, 1) as stores:
+        subprocess.run(["chattr", "-R", "-S", image.point / NAME / "data"], check=True)
+        objects = await confirmed_until_a_power_cut(stores, image, "cut")
+        assert await unreadable(Store(stores.config), objects)
+
+
+def test_a_store_in_memory_says_that_it_is_not_durable(tmp_path: Path) -> None:
+    memory = Path("/dev/shm", f"kinmul-test-{os.getpid()}")
+    if store_disk.filesystem(memory)[0] != "tmpfs":
+        pytest.skip("/dev/shm is not a tmpfs here")
+    memory.mkdir()
+    try:
+        with Stores.of(memory, 1) as stores:
+            assert "store-0 is not durable" in durability.problems(stores.config)[0]
+            assert "is not durable" in stores.output(NAME)
+        assert "is down" in durability.problems(stores.config)[0]
+    finally:
+        shutil.rmtree(memory)

@@ -1,0 +1,113 @@
+import asyncio
+import contextlib
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+import httpx
+import pytest
+
+from kinmul.config import MIB
+from kinmul.errors import Refused
+from kinmul.store import durability, keys
+from kinmul.store.client import Store
+from tests.store.images import mounted
+from tests.store.rig import Stores, fill, unreadable, until
+
+NAME = "store-0"
+
+
+async def fill_to_the_brim(store: Store) -> tuple[dict[str, bytes], dict[str, bytes]]:
+    """Two tables, mixed in every volume: four parts of one to keep, and one part of one to delete."""
+    kept, spare = {}, {}
+    with pytest.raises(Refused) as refusal:
+        for index in range(2000):
+            (kept if index % 5 else spare).update(await fill(store, "kept" if index % 5 else "spare", 1, MIB))
+    assert refusal.value.reason == "no-room"
+    return kept, spare
+
+
+async def takes_a_write(store: Store) -> bool:
+    try:
+        return bool(await fill(store, "later", 1))
+    except Refused:
+        return False
+
+
+async def check_that_fullness_loses_nothing_and_passes(stores: Stores) -> None:
+    store = Store(stores.config)
+    kept, spare = await fill_to_the_brim(store)
+    assert await unreadable(store, kept | spare) == []
+    stores.kill(*stores.names)
+    stores.start(*stores.names)
+    assert not await takes_a_write(store)
+    assert "is full" in " ".join(await asyncio.to_thread(durability.problems, stores.config))
+    await store.delete_prefix("tables/spare/")
+    await until(lambda: takes_a_write(store))
+    assert await unreadable(store, kept) == []
+
+
+async def test_a_store_at_its_capacity_refuses_until_something_is_deleted(tmp_path: Path) -> None:
+    with Stores.of(tmp_path, 1, f"store.capacity_bytes={100 * MIB}") as stores:
+        await check_that_fullness_loses_nothing_and_passes(stores)
+
+
+async def test_replicas_refuse_only_when_two_copies_no_longer_fit(tmp_path: Path) -> None:
+    """They may find a little room again by themselves, by dropping the surplus of hedged writes."""
+    with Stores.of(tmp_path, 3, f"store.capacity_bytes={100 * MIB}") as stores:
+        store = Store(stores.config)
+        kept, spare = await fill_to_the_brim(store)
+        assert 60 < len(kept | spare) < 180  # 300 MiB hold 150 twice
+        copies = Counter([key for name in stores.names for key in await stores.holdings(name)])
+        assert min(copies[key] for key in kept | spare) >= 2
+        await store.delete_prefix("tables/spare/")
+
+        async def took_ten() -> bool:
+            with contextlib.suppress(Refused):
+                kept.update(await fill(store, "later", 1, MIB))
+            return sum("/later/" in key for key in kept) >= 10
+
+        await until(took_ten)
+        assert await unreadable(store, kept) == []
+
+
+async def test_a_store_on_a_filling_disk_refuses_until_something_is_deleted(tmp_path: Path) -> None:
+    with mounted(tmp_path, "ext4", 320 * MIB) as image, Stores.of(image.point, 1) as stores:
+        await check_that_fullness_loses_nothing_and_passes(stores)
+
+
+async def test_a_disk_filled_by_someone_else_loses_nothing(tmp_path: Path) -> None:
+    with mounted(tmp_path, "ext4", 320 * MIB) as image, Stores.of(image.point, 1) as stores:
+        store = Store(stores.config)
+        objects = await fill(store, "before", 20)
+
+        async def write_until_refused() -> None:
+            with pytest.raises(Refused):
+                while True:
+                    objects.update(await fill(store, "during", 4, 5000))
+
+        hog = asyncio.to_thread(subprocess.run, ["fallocate", "-l", "1G", image.point / "hog"])
+        await asyncio.gather(write_until_refused(), hog)
+        [[url]] = await store.sign("PUT", [keys.staged("cohort", 0)], 60)
+        assert "<Code>AccessDenied<" in httpx.put(url, content=b"x").text
+        assert await unreadable(store, objects) == []
+        (image.point / "hog").unlink()
+        await until(lambda: takes_a_write(store))
+        objects |= await fill(store, "during", 40)
+        stores.kill(NAME)
+        stores.start(NAME)
+        assert await unreadable(store, objects) == []
+
+
+async def test_deleted_objects_give_their_space_back(tmp_path: Path) -> None:
+    with Stores.of(tmp_path, 1) as stores:
+        store = Store(stores.config)
+        kept = await fill(store, "kept", 10)
+        await fill(store, "deleted", 40, MIB)
+        await store.delete_prefix("tables/deleted/")
+
+        async def shrunk() -> bool:
+            return stores.bytes_on_disk(NAME) < 5 * MIB
+
+        await until(shrunk)
+        assert await unreadable(store, kept) == []
