@@ -34,6 +34,7 @@ from benchmarks.traffic import SYSTEMS
 _CORES = len(os.sched_getaffinity(0))
 _NUMPY_THREADS = {"numpy": _CORES, "numpy-1": 1}
 _SLOWDOWN = 8
+_SETTLE_S = 0.5  # spares may work on after a job is done, and that job should pay for it
 _USER = f"run{secrets.token_hex(4)}"
 
 
@@ -135,10 +136,13 @@ def time_service(service: Service, contender: str, asked: argparse.Namespace) ->
         for pair in [(a, held[-1]), (held[len(sizes)], b)] if warm else []:
             # The second of `self`'s pairs is the transpose of the first, and must not be merely looked up.
             service.discard(service.multiply(_USER, *pair, asked.timeout, how | {"reuse": False}))
+        time.sleep(_SETTLE_S)
         with one_impaired(service, asked):
             before, began = nodes.cpu_by_role(service.nodes), time.perf_counter()
             answer = service.multiply(_USER, a, b, asked.timeout, how)
-            seconds, cpu_s = time.perf_counter() - began, nodes.cpu_since(before, service.nodes)
+            seconds = time.perf_counter() - began
+            time.sleep(_SETTLE_S)
+            cpu_s = nodes.cpu_since(before, service.nodes)
         facts = service.describe(answer)
         require_right(service.wrong_entries(answer), contender)
         service.discard(answer)

@@ -1,0 +1,62 @@
+import json
+from dataclasses import replace
+
+import pytest
+
+from benchmarks import full_size, one_job, results, traffic
+from benchmarks.cohorts import Cohort, Population
+from benchmarks.on_kinmul import open_kinmul
+
+TINY = ["--markers", "600", "--workers", "6"]
+TRAFFIC = [
+    *TINY,
+    "--jobs",
+    "12",
+    "--per-class",
+    "2",
+    "--seconds",
+    "4",
+    "--scale",
+    "0.003",
+    "--timeout",
+    "120",
+]
+
+
+def test_impaired_traffic_is_all_answered_and_checked(tmp_path):
+    assert traffic.main([*TRAFFIC, "--impair", "--out", str(tmp_path / "run.json")]) == 0
+    run = results.load(tmp_path / "run.json")
+    assert len(run.turnarounds("large")) >= 2
+    assert run.cpu_s["worker"] > 0
+
+
+@pytest.fixture(scope="module")
+def service():
+    with open_kinmul(one_job.arguments(TINY)) as opened:
+        yield opened
+
+
+@pytest.fixture
+def attach(service, monkeypatch):
+    monkeypatch.setenv("KINMUL_TOKEN", service.token)
+    return [*TINY, "--url", service.url]
+
+
+def test_contenders_take_turns_with_their_own_codes(attach, tmp_path):
+    words = "kinmul split-both uncoded self p=2,q=1 --rows 300 --columns 200 --rounds 1"
+    one_job.main([*words.split(), *attach, "--out", str(tmp_path / "race.json")])
+    timings = json.loads((tmp_path / "race.json").read_text())["timings"]
+    assert timings["uncoded"][0]["plan"].startswith("uncoded")
+    assert timings["p=2,q=1"][0]["plan"].startswith("polynomial 2x1")
+
+
+def test_a_cohort_with_itself_is_checked_in_a_stream(attach):
+    assert full_size.main([*attach, "--samples", "900"]) == 0
+
+
+def test_a_table_of_other_cohorts_is_found_wrong(service):
+    service.enrol("doubter")
+    a = service.upload("doubter", Cohort(Population(600), 50, (1,)))
+    answer = service.multiply("doubter", a, a, 120, {})
+    assert service.wrong_entries(answer) == 0
+    assert service.wrong_entries(replace(answer, b=replace(a.cohort, seed=(2,)))) > 0
