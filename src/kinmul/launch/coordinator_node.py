@@ -30,14 +30,18 @@ def run(config: Config, node: Node, directory: Path) -> None:
 
 
 def _relay(supervisor: Supervisor, head: Head, api: Child) -> None:
-    """Runs a relay under `head` until that is replaced or the API has ended."""
+    """Relays under `head` until that is replaced or the API has ended. Raises `NodeFailed` sooner."""
     children = supervisor.children
     RELAY_SOCKET.unlink(missing_ok=True)
     _, raylet = supervisor.join(head)
     relay = supervisor.start_part("relay")
     try:
         supervisor.wait_at(head, "the relay", RELAY_SOCKET.exists, raylet, relay, api)
-        while api.alive and supervisor.living_head() in (None, head):
+        cut_off = False
+        while api.alive and (current := supervisor.living_head()) in (None, head):
+            if current and cut_off:
+                raise NodeFailed("this node was cut off")
+            cut_off = cut_off or supervisor.is_cut_off(head)
             require_alive([raylet, relay])
             children.pause(_LOOK_S)
         if api.alive:

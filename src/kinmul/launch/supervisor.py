@@ -36,6 +36,7 @@ class Supervisor:
         self.children = children
         self.ip = setup.ip_of(node)
         self._complaint = ""
+        self._ledger_answered = True
         self._environment = {**programs.environment(_certified(config, self.ip)), **dict.fromkeys(_BLAS, "1")}
 
     def start_program(self, name: str, argv: list[str], *, grace_s: float = 0) -> Child:
@@ -83,17 +84,26 @@ class Supervisor:
 
     def living_head(self) -> Head | None:
         """The current head, if the ledger tells and that head answers."""
+        self._ledger_answered = False
         try:
             head = heads.current(self.config)
         except Unavailable as error:
             self.complain(str(error))
             return None
+        self._ledger_answered = True
         if head is None or not programs.answers(head.address):
             self.complain(
                 f"{head.name} does not answer at {head.address}" if head else "there is no head yet"
             )
             return None
         return head
+
+    def is_cut_off(self, head: Head) -> bool:
+        """Whether, besides the ledger at the last look, `head` is out of reach too.
+
+        After a partition TCP stays silent for about as long again as it lasted. New connections are quicker.
+        """
+        return not self._ledger_answered and not programs.answers(head.address)
 
     def complain(self, trouble: str) -> None:
         """Logs a trouble once, however long it lasts."""

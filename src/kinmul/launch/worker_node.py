@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 _DRAIN_S = 7  # the worker gives itself a little less
 _FAILED_STARTS = 5
 _FRUITLESS_LOOKS = 15  # about two minutes
+_LOOKS_AFTER_PARTITION = 5  # about seven seconds
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
@@ -107,19 +108,20 @@ class _Keeper:
 
     def _seek_callers(self, head: Head, member: Member, line: socket.socket) -> str | None:
         """Keeps checking the head and our registration until coordinators call. None means they do."""
-        pauses, looks = backing_off(1, 15), 0
-        while looks < _FRUITLESS_LOOKS:
+        pauses, looks_left = backing_off(1, 15), _FRUITLESS_LOOKS
+        while looks_left:
             current = self._supervisor.living_head()
             if current not in (None, head):
                 return "the head was replaced"
-            if self._register(member) and current:
-                looks += 1
+            if self._supervisor.is_cut_off(head):
+                pauses, looks_left = backing_off(1, 15), _LOOKS_AFTER_PARTITION
+            elif self._register(member) and current:
+                looks_left -= 1
             news = self._listen(line, next(pauses))
             if news == b"":
                 return "the actor ended"
             if news == setup.CALLED:
                 return None
-        # Ray may have written the actor off, or be waiting minutes to reconnect after a partition.
         return "the head and the ledger answer, but no coordinator calls"
 
     def _listen(self, line: socket.socket, seconds: float) -> bytes | None:
