@@ -112,6 +112,19 @@ def test_the_api_outlives_its_raylet(cluster):
     assert alive(api)
 
 
+def test_a_coordinator_that_could_reach_nobody_opens_new_connections(cluster):
+    """To it this looks like a partition, after which its old connections would stay silent for long."""
+    coordinator, others = cluster["coordinator-0"], [cluster["head-0"], cluster["ledger-0"]]
+    raylet = part(coordinator, "raylet")
+    for node in others:
+        node.freeze()
+    wait_until(lambda: "cut off from" in (coordinator.dir / "logs/node.jsonl").read_text(), "it to notice")
+    for node in others:
+        node.thaw()
+    wait_until(lambda: not alive(raylet), "a new raylet")
+    assert multiplies(cluster)
+
+
 def test_jobs_run_while_the_head_is_frozen_and_its_thaw_disturbs_nobody(cluster):
     head, before = cluster["head-0"], actors(cluster)
     head.freeze()

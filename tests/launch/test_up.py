@@ -6,10 +6,14 @@ import signal
 import socket
 import stat
 import subprocess
+import time
+import types
 
 import numpy as np
 import pytest
 
+from kinmul.launch import doctor
+from kinmul.launch.configure import with_settings
 from tests.cluster import KINMUL, Cluster, alive, tree, wait_until
 from tests.launch.products import multiplies
 
@@ -32,6 +36,7 @@ def test_the_description_is_private_and_all_workers_are_live_when_it_appears(clu
     assert list(cluster.states().values()) == ["live"] * 3
     for name in "cluster.json", "cluster.toml":
         assert stat.S_IMODE((cluster.dir / name).stat().st_mode) == 0o600
+    assert not any(node.dir.stat().st_mode & 0o077 for node in cluster.nodes)
     assert {node.role for node in cluster.nodes} == {"worker", "coordinator", "head", "ledger", "store"}
     assert multiplies(cluster)
 
@@ -75,6 +80,16 @@ def test_the_doctor_finds_nothing_wrong_until_something_is(cluster):
     assert found.keys() == {"ports", "head", "coordinators", "workers"}
     assert "kinmul node head --name head-0" in found["ports"][0]
     assert "worker-000" in found["workers"][0]
+
+
+def test_the_doctor_notices_a_wrong_clock_and_a_cache_too_large(cluster, monkeypatch):
+    monkeypatch.setattr(doctor, "time", types.SimpleNamespace(time=lambda: time.time() + 3600))
+    config = with_settings(cluster.config, ["worker.cache_bytes=1e18"])
+    found = {
+        one.check: one.problems for one in doctor.examine(config, cluster.dir / "cluster.toml", cluster.dir)
+    }
+    assert [problem.split("'")[0] for problem in found["clocks"]] == ["coordinator-0", "store-0"]
+    assert "worker.cache_bytes" in found["this machine"][-1]
 
 
 def test_it_restarts_nothing_stops_everything_and_carries_on_with_other_workers(cluster):

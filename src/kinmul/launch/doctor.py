@@ -102,7 +102,8 @@ def _head(config: Config) -> Iterator[str]:
 
 def _coordinators(config: Config) -> Iterator[str]:
     with admin_client(config, _PATIENCE_S) as http:
-        for node, url in zip(config.nodes_of("coordinator"), layout.urls(config), strict=True):
+        for node in config.nodes_of("coordinator"):
+            url = layout.url(config, node)
             try:
                 version = http.get(f"{url}/v1/service").raise_for_status().json()["version"]
                 pool = http.get(f"{url}/v1/workers").raise_for_status().json()
@@ -133,9 +134,10 @@ def _workers(config: Config) -> Iterator[str]:
 def _clocks(config: Config) -> Iterator[str]:
     """Coordinators sign the URLs whose time the store checks."""
     with admin_client(config, _PATIENCE_S) as http:
-        for node, url in zip(config.nodes_of("coordinator"), layout.urls(config), strict=True):
+        del http.headers["Authorization"]
+        for node in config.nodes_of("coordinator") + config.nodes_of("store"):
             try:
-                theirs = email.utils.parsedate_to_datetime(http.get(f"{url}/healthz").headers["date"])
+                theirs = email.utils.parsedate_to_datetime(http.get(layout.url(config, node)).headers["date"])
             except httpx.HTTPError:
                 continue  # another check names it
             if abs(skew := theirs.timestamp() - time.time()) > CLOCK_SKEW_S:

@@ -85,9 +85,12 @@ def on_machines(
     return config
 
 
+def url(config: Config, node: Node) -> str:
+    return f"{'https' if config.tls else 'http'}://{node.host}:{node.port}"
+
+
 def urls(config: Config) -> list[str]:
-    scheme = "https" if config.tls else "http"
-    return [f"{scheme}://{node.host}:{node.port}" for node in config.nodes_of("coordinator")]
+    return [url(config, node) for node in config.nodes_of("coordinator")]
 
 
 def _without_external(config: Config, counts: dict[Role, int]) -> dict[Role, int]:

@@ -81,6 +81,7 @@ def _worker_name(host: str, directory: Path) -> str:
 
 def occupy(directory: Path) -> None:
     """Makes the folder, and keeps others out of it for as long as this process lives."""
+    os.umask(0o077)  # caches and stores hold genotypes
     directory.mkdir(parents=True, exist_ok=True)
     _lock(directory / _LOCK)
 

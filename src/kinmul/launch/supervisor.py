@@ -35,7 +35,7 @@ class Supervisor:
         self.node = node
         self.children = children
         self.ip = setup.ip_of(node)
-        self._complaint = ""
+        self._complaints: dict[str, float] = {}
         self._ledger_answered = True
         self._environment = {**programs.environment(_certified(config, self.ip)), **dict.fromkeys(_BLAS, "1")}
 
@@ -103,13 +103,18 @@ class Supervisor:
 
         After a partition TCP stays silent for about as long again as it lasted. New connections are quicker.
         """
-        return not self._ledger_answered and not programs.answers(head.address)
+        if self._ledger_answered or programs.answers(head.address):
+            return False
+        self.complain("cut off from the ledger and the head")
+        return True
 
     def complain(self, trouble: str) -> None:
-        """Logs a trouble once, however long it lasts."""
-        if trouble != self._complaint:
+        """Logs a lasting trouble once a minute."""
+        now = time.monotonic()
+        self._complaints = {said: at for said, at in self._complaints.items() if now - at < 60}
+        if trouble not in self._complaints:
             log.warning("%s", trouble)
-        self._complaint = trouble
+            self._complaints[trouble] = now
 
 
 @contextlib.contextmanager
