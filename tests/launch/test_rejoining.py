@@ -174,5 +174,5 @@ def test_logs_are_json_and_name_jobs_but_no_secret(cluster):
     public = [log.read_text(errors="replace") for log in logs]
     for node in cluster.workers + cluster.role("coordinator") + cluster.role("head"):
         public += [" ".join(process.cmdline()) for process in node.processes()]
-    for name in secrets.__struct_fields__:
+    for name in set(secrets.__struct_fields__) - {"store_access_key"}:  # a user name, in every signed URL
         assert not any(getattr(secrets, name) in text for text in public), name

@@ -101,7 +101,7 @@ class Supervisor:
     def is_cut_off(self, head: Head) -> bool:
         """Whether, besides the ledger at the last look, `head` is out of reach too.
 
-        After a partition TCP stays silent for about as long again as it lasted. New connections are quicker.
+        After a partition old connections can stay silent for half a minute. New ones are quicker.
         """
         if self._ledger_answered or programs.answers(head.address):
             return False
