@@ -9,3 +9,10 @@
 - **A deleted prefix was still listed**, so the collector would delete it again and again. SeaweedFS keeps empty folders. Fix: delete the folder too.
   Test: `tests/store/test_single.py::test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour`.
 - **Listing failed at once while the only store node restarted**, where reads waited. It had no retry. Test: `test_calls_wait_out_a_kill_and_a_restart`.
+- **A killed worker hung at its restart.** The raylet tests a port without `SO_REUSEADDR`, so it refused the one on which
+  the dead actor's connections lingered, and a node had only two for its driver and actor. A node now has seven, offers
+  the raylet those that bind, and falls back on the system's choice.
+  `test_a_worker_comes_back_after_each_of_many_quick_kills`.
+- **A node stayed out of reach for 31 s after a 15 s partition had healed**, on connections that nobody knew were dead. A
+  node that was cut off now opens new ones (a-head-that-holds-nothing.md).
+  `test_a_coordinator_that_could_reach_nobody_opens_new_connections`; the worker's half was only measured.
