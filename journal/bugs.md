@@ -16,3 +16,5 @@
 - **A node stayed out of reach for 31 s after a 15 s partition had healed**, on connections that nobody knew were dead. A
   node that was cut off now opens new ones (a-head-that-holds-nothing.md).
   `test_a_coordinator_that_could_reach_nobody_opens_new_connections`; the worker's half was only measured.
+- **A compaction outlived its killed store node** and retried the master for ever. It ran in a shell pipeline, beyond the reach of the parent-death signal. Fix: `exec` it.
+  Test: `tests/store/test_room.py::test_a_compaction_does_not_outlive_a_killed_supervisor`.

@@ -5,6 +5,7 @@ from collections import Counter
 from pathlib import Path
 
 import httpx
+import psutil
 import pytest
 
 from kinmul.config import MIB
@@ -111,3 +112,23 @@ async def test_deleted_objects_give_their_space_back(tmp_path: Path) -> None:
 
         await until(shrunk)
         assert await unreadable(store, kept) == []
+
+
+async def test_a_compaction_does_not_outlive_a_killed_supervisor(tmp_path: Path) -> None:
+    with Stores.of(tmp_path, 1, "store.capacity_bytes=1") as stores:
+        async with asyncio.timeout(90):
+            while not any(map(is_compaction, family := stores.family(NAME))):
+                await asyncio.sleep(0.01)
+        stores.processes[NAME].kill()
+
+        async def ended() -> bool:
+            return not any(map(is_compaction, family))
+
+        await until(ended)
+
+
+def is_compaction(process: psutil.Process) -> bool:
+    try:
+        return process.name() == "weed" and "shell" in process.cmdline()
+    except psutil.NoSuchProcess:
+        return False

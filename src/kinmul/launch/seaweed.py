@@ -95,7 +95,8 @@ class Seaweed:
         """Rewrites the volumes of which at least this share was deleted."""
         script = f"lock; volume.vacuum -garbageThreshold={garbage}; unlock"
         shell = [*self._weed("shell"), f"-master={self._address('master')}"]
-        argv = ["sh", "-c", f'echo "{script}" | "$@"', "sh", *shell]
+        # Not a pipeline: only our direct child is killed when we are.
+        argv = ["sh", "-c", f'exec "$@" <<END\n{script}\nEND', "sh", *shell]
         return self._children.start("compact", argv, cwd=self._run, stop_signal=signal.SIGKILL)
 
     def _master_flags(self) -> list[str]:
