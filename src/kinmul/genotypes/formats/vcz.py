@@ -40,9 +40,7 @@ def _check(path: Path, arrays: dict[str, Any]) -> None:
             raise bad_file(path, f"{name} has the shape {array.shape}, but there are {size}")
         # Zarr leaves out chunks of zeros, and reads lost ones as zeros. Only the first contig's number makes
         # such chunks in the ordinary course.
-        if name not in ("variant_contig", "variant_id") and (
-            lost := array.nchunks - array.nchunks_initialized
-        ):
+        if name != "variant_contig" and (lost := array.nchunks - array.nchunks_initialized):
             raise bad_file(
                 path,
                 f"{name} lacks {lost:,} of its {array.nchunks:,} chunks; copy it again, or if they truly "
