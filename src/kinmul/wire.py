@@ -138,11 +138,15 @@ class CohortInfo(Told):
     digest: str
     size_bytes: int
     created_at: datetime
+    revision: int  # counts changes of name and sharing
 
 
 class CohortChange(Asked):
+    """With `revision` it changes only a cohort that is still at it, so a late copy undoes no later change."""
+
     name: Name | None = None
     shared: bool | None = None
+    revision: Index | None = None
 
 
 class Upload(Told):

@@ -229,3 +229,16 @@ def test_a_job_that_waits_says_why_and_can_be_cancelled(cluster):
     finally:
         for node in cluster.workers[1:]:
             node.thaw()
+
+
+def test_a_request_to_share_that_arrives_late_does_not_undo_unsharing(cluster):
+    """A frozen coordinator serves what it was sent when it thaws, long after another has answered."""
+    client, sent = cluster.connect(), []
+    cohort = client.upload(SMALL)
+    client._service.http.event_hooks["request"].append(sent.append)
+    cohort.share()
+    sharing = sent[-1]
+    cohort.share(False)
+    with httpx.Client(timeout=60) as http:
+        assert sharing.method == "PATCH" and http.send(sharing).is_success
+    assert not client.cohort(cohort.id).info.shared

@@ -1,3 +1,5 @@
+import multiprocessing
+import os
 import pickle
 from concurrent.futures import ThreadPoolExecutor
 
@@ -120,6 +122,19 @@ def test_one_client_serves_many_threads(client):
 
     with ThreadPoolExecutor(12) as pool:
         assert all(pool.map(multiply, range(24)))
+
+
+def test_forked_processes_do_not_read_each_others_answers(client, cohorts):
+    def ask(cohort):
+        os._exit(any(client.cohort(cohort.id).id != cohort.id for _ in range(50)))
+
+    client.me()  # leaves a connection open for the children to inherit
+    children = [multiprocessing.get_context("fork").Process(target=ask, args=[one]) for one in cohorts * 2]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0] * 4
 
 
 def spoilt_job(cluster, client, cohorts, how):

@@ -1,3 +1,5 @@
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -6,6 +8,9 @@ from tests.client.support import exact, genotypes
 from tests.cluster import running
 
 
+@pytest.mark.skipif(
+    not any(Path("/usr/lib/postgresql").glob("*/bin")), reason="TLS needs Debian's postgresql"
+)
 def test_the_api_and_the_store_are_trusted_through_kinmul_ca_and_not_without(monkeypatch):
     calls = genotypes(30, 20, seed=1)
     with running(workers=2, tls=True) as cluster:

@@ -91,9 +91,11 @@ async def change_cohort(
 ) -> wire.CohortInfo:
     """Renames, shares or stops sharing one of your own cohorts."""
     cohort = await _find(service, user.name, reference)
-    if changed := await service.ledger.cohorts.change(user.name, cohort.facts.id, asked.name, asked.shared):
-        return _info(changed)
-    raise not_found("cohort", reference)
+    if cohort.user != user.name:
+        raise not_found("cohort", reference)
+    change = asked.name, asked.shared, asked.revision
+    changed = await service.ledger.cohorts.change(user.name, cohort.facts.id, *change)
+    return _info(changed or await _find(service, user.name, cohort.facts.id))
 
 
 @router.delete("/cohorts/{reference}", status_code=204)
@@ -159,4 +161,5 @@ def _info(cohort: CohortRecord) -> wire.CohortInfo:
         digest=facts.digest,
         size_bytes=cohort.size_bytes,
         created_at=cohort.created_at,
+        revision=cohort.revision,
     )

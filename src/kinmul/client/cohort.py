@@ -3,6 +3,9 @@
 from kinmul import wire
 from kinmul.client import facts
 from kinmul.client.service import Service, ask
+from kinmul.errors import Unavailable
+
+TRIES = 20
 
 
 class Cohort:
@@ -36,13 +39,20 @@ class Cohort:
 
     def share(self, shared: bool = True) -> None:
         """Lets every user of the service use it, or with False only you."""
-        self._change(ask(wire.CohortChange, shared=shared))
+        self._change(shared=bool(shared))
 
     def rename(self, name: str) -> None:
-        self._change(ask(wire.CohortChange, name=name))
+        self._change(name=name)
 
     def delete(self) -> None:
         self._service.delete(f"/cohorts/{self.id}")
 
-    def _change(self, change: wire.CohortChange) -> None:
-        self.info = self._service.call(wire.CohortInfo, "PATCH", f"/cohorts/{self.id}", change)
+    def _change(self, **fields: object) -> None:
+        path = f"/cohorts/{self.id}"
+        self.info = self._service.call(wire.CohortInfo, "GET", path)
+        for _ in range(TRIES):
+            change = ask(wire.CohortChange, revision=self.info.revision, **fields)
+            self.info = self._service.call(wire.CohortInfo, "PATCH", path, change)
+            if self.info.model_dump(include=set(fields)) == fields:
+                return
+        raise Unavailable(f"cohort {self.id} was changed by someone else during each of {TRIES} tries")

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from kinmul.client.table import Entries, Table
+from kinmul.client.table import Bands, Entries, Table
 from kinmul.client.transfer import Progress, in_parallel
 from kinmul.errors import Refused
 from kinmul.genotypes.tables import compress_chunk, expand_chunk
@@ -122,16 +122,16 @@ def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
 
 def _save_zarr(table: Table, path: Path, progress: Progress | None) -> None:
     places = table.places(table.bands)
+
+    def arrange(number: int, stored: bytes) -> dict[Bands, bytes]:
+        return {bands: zarr_chunk(table, stored, table.locate(bands)[1]) for bands in places[number]}
+
     with whole(path) as draft:
-
-        def write(number: int, stored: bytes) -> None:
-            for bands in places[number]:
-                file = draft / "c" / str(bands[0]) / str(bands[1])
-                file.parent.mkdir(exist_ok=True)
-                file.write_bytes(zarr_chunk(table, stored, table.locate(bands)[1]))
-
-        (draft / "c").mkdir(parents=True)
-        list(table.each_chunk(list(places), write, progress))
+        # Written by this thread alone: after a failure, no other may add files while the draft is removed.
+        for arranged in table.each_chunk(list(places), arrange, progress):
+            for (row, column), data in arranged.items():
+                (draft / "c" / str(row)).mkdir(parents=True, exist_ok=True)
+                (draft / "c" / str(row) / str(column)).write_bytes(data)
         (draft / ZARR_METADATA).write_text(json.dumps(zarr_metadata(table), indent=1))
 
 

@@ -57,11 +57,8 @@ class Service:
     def __init__(self, url: str, token: str, *, ca: str | os.PathLike | None, patience_s: float) -> None:
         self.url = url
         self.patience_s = patience_s
-        self.http = httpx.Client(
-            verify=_trust(ca),
-            timeout=SILENCE_S,
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=4),
-        )
+        self._trust = _trust(ca)
+        self._http, self._pid = self._connections(), os.getpid()
         self.gateways = Gateways()
         self._urls = _coordinators(url)
         self._token, self._ca = token, ca
@@ -72,6 +69,12 @@ class Service:
     def __reduce__(self) -> tuple:
         """Connections do not travel: a process that is sent a table (by Dask, say) makes its own."""
         return _reconnect, (self.url, self._token, self._ca, self.patience_s)
+
+    @property
+    def http(self) -> httpx.Client:
+        if self._pid != os.getpid():  # a forked child on its parent's sockets would be given others' answers
+            self._http, self._pid = self._connections(), os.getpid()
+        return self._http
 
     def call(
         self,
@@ -109,6 +112,10 @@ class Service:
         except RefusedOnRepeat as refusal:
             if refusal.reason != "not-found" or self._exists(path):
                 raise
+
+    def _connections(self) -> httpx.Client:
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=4)
+        return httpx.Client(verify=self._trust, timeout=SILENCE_S, limits=limits)
 
     def _exists(self, path: str) -> bool:
         try:

@@ -40,9 +40,12 @@ class CohortRecord(msgspec.Struct, frozen=True):
     size_bytes: int
     label_digests: dict[str, str]
     created_at: datetime
+    revision: int
 
 
-_RECORD = "facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at"
+_RECORD = (
+    "facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at, revision"
+)
 VISIBLE = "state = 'ready' AND (user_name = %(user)s OR shared)"
 _OWN = "id = %(id)s AND user_name = %(user)s"
 _OPEN = "(SELECT count(*) FROM cohorts WHERE user_name = %(user)s AND state = 'staging')"
@@ -142,13 +145,16 @@ class Cohorts:
         return next(iter(await self._database.read(PackedLabels, sql, {"user": user, "id": cohort_id})), None)
 
     async def change(
-        self, user: str, cohort_id: str, name: str | None, shared: bool | None
+        self, user: str, cohort_id: str, name: str | None, shared: bool | None, revision: int | None = None
     ) -> CohortRecord | None:
+        """None also if a `revision` is given and the cohort is no longer at it."""
         sql = f"""
             UPDATE cohorts SET name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared),
-                shared_at = CASE WHEN %(name)s IS NULL AND shared THEN shared_at ELSE clock_timestamp() END
-            WHERE {_OWN} AND state = 'ready' RETURNING {_RECORD}"""
-        values = {"user": user, "id": cohort_id, "name": name, "shared": shared}
+                shared_at = CASE WHEN %(name)s IS NULL AND shared THEN shared_at ELSE clock_timestamp() END,
+                revision = revision + 1
+            WHERE {_OWN} AND state = 'ready' AND revision = coalesce(%(revision)s, revision)
+            RETURNING {_RECORD}"""
+        values = {"user": user, "id": cohort_id, "name": name, "shared": shared, "revision": revision}
         return next(iter(await self._database.read(CohortRecord, sql, values)), None)
 
     async def delete(self, user: str, cohort_id: str) -> bool:

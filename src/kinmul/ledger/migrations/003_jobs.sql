@@ -16,6 +16,7 @@ CREATE TABLE cohorts (
     samples       integer NOT NULL,
     markers       integer NOT NULL,
     size_bytes    bigint NOT NULL,
+    revision      integer NOT NULL DEFAULT 0,  -- counts changes of name and sharing
     facts         json,   -- what the workers found, as plans hold it
     label_digests json,
     sample_labels bytea,
