@@ -29,11 +29,6 @@ def cluster():
         yield started
 
 
-@pytest.fixture(autouse=True)
-def own_cache(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-
-
 @pytest.fixture
 def sent(monkeypatch):
     """The numbers of the chunks that reach the store."""
