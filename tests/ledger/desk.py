@@ -36,7 +36,7 @@ class Server:
             str(root / "ledger"),
         ]
         root.chmod(0o711)
-        self.node = Node("ledger-0", "ledger", root / "ledger", [], argv, psutil.Popen(argv))
+        self.node = Node("ledger-0", "ledger", root / "ledger", [], argv, psutil.Popen(argv), {})
         self.node.output.parent.mkdir()
 
     def start(self) -> None:
