@@ -20,7 +20,9 @@ def client(cluster):
 def stored(client, tmp_path_factory):
     """A cohort called york, and its table."""
     cohort = client.upload(write_bed(tmp_path_factory.mktemp("good") / "york.bed", GOOD), "york")
-    return client.submit(cohort, cohort)
+    job = client.submit(cohort, cohort)
+    job.wait(120)
+    return job
 
 
 @pytest.fixture
@@ -54,7 +56,9 @@ def test_a_value_that_is_no_genotype(client, refused, value):
 def test_a_bad_value_that_is_met_after_chunks_were_sent(client, refused):
     calls = genotypes(130_000, 30, seed=2)
     calls[-1, 29] = 7
+    before = client.me().stored_bytes
     refused(lambda: client.upload(calls, "york"), "has 7", "row 129999, column 29")
+    assert client.me().stored_bytes == before
 
 
 def test_missing_calls_with_their_count(client, refused, tmp_path):

@@ -8,13 +8,22 @@ from tests.cluster import running
 SMALL = genotypes(30, 20, seed=1)
 
 
+class Endless:
+    """2 GB once packed. Random, since the store compresses what it can."""
+
+    shape = (400_000, 20_000)
+    _rows = genotypes(4096, 20_000, seed=2)
+
+    def __getitem__(self, rows):
+        return self._rows[: rows.stop - rows.start]
+
+
 def test_a_full_store_refuses_uploads_and_still_serves_tables():
-    endless = np.broadcast_to(np.int8(1), (400_000, 20_000))  # 2 GB once packed
     with running(workers=2, settings={"store.capacity_bytes": 50_000_000}) as cluster:
         client = cluster.connect()
         table = kinmul.multiply(SMALL, client=client)
         with pytest.raises(kinmul.Refused, match="the store is full") as refusal:
-            client.upload(endless)
+            client.upload(Endless())
         assert refusal.value.reason == "no-room"
         assert len(client.cohorts()) == 1
         assert np.array_equal(table, exact(SMALL, SMALL))

@@ -5,13 +5,13 @@ import os
 import time
 import uuid
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from kinmul import wire
 from kinmul.client.service import Service, ask
 from kinmul.client.transfer import Progress, Transfer, in_parallel
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import KinmulError, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.genotypes.sources import Source
 
@@ -41,8 +41,13 @@ class _Upload:
         if upload.cohort:  # the earlier run got further than it knew, and its cohort is not this call's
             self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
             upload = self._look()
-        self._send(upload, range(upload.chunks), set(upload.staged), progress)
-        return self._complete(upload, completion)
+        try:
+            self._send(upload, range(upload.chunks), set(upload.staged), progress)
+            return self._complete(upload, completion)
+        except Refused:
+            with suppress(KinmulError):  # left alone, it would hold space and quota until it is collected
+                self._service.delete(f"/cohorts/{upload.id}")
+            raise
 
     def _look(self) -> wire.Upload:
         return self._service.call(wire.Upload, "POST", "/uploads", self._request)
