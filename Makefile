@@ -11,8 +11,9 @@ $(BIN)/uv:
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet uv
 
-.venv/installed: $(BIN)/uv pyproject.toml requirements.txt
+.venv/installed: $(BIN)/uv pyproject.toml requirements.txt $(wildcard src/kinmul/kernel/c/*)
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python -r requirements.txt
+	rm -f src/kinmul/kernel/_compiled.*
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps --reinstall --editable .
 	touch $@
 

@@ -1,8 +1,33 @@
+"""Every path that this machine can run, and every way that each has of multiplying."""
+
+from dataclasses import replace
+
 import pytest
 
-from kinmul.kernel import portable
+from kinmul.kernel import chosen
+from kinmul.kernel.forms import Form
+from kinmul.kernel.native import Native
+
+FREE, DEAR = 1e-9, 1e9
 
 
-@pytest.fixture(scope="session", params=[portable], ids=lambda kernel: kernel.name())
+def ways(kernel):
+    """Left to choose by price, a path would never reach some of its forms in a small test."""
+    if not isinstance(kernel, Native):
+        return [pytest.param(kernel, id=kernel.name())]
+    free = dict.fromkeys(kernel.prices, FREE)
+    prices = {
+        "lists": free | {Form.LISTS: 1, Form.QUADS: DEAR},
+        "quads": free | {Form.LISTS: DEAR, Form.QUADS: 1},
+    }
+    return [pytest.param(replace(kernel, prices=prices[way]), id=f"{kernel.name()}-{way}") for way in prices]
+
+
+@pytest.fixture(scope="session", params=chosen.usable(), ids=lambda kernel: kernel.name())
 def kernel(request):
+    return request.param
+
+
+@pytest.fixture(scope="session", params=[way for kernel in chosen.usable() for way in ways(kernel)])
+def way(request):
     return request.param

@@ -1,7 +1,7 @@
 """Exact products of packed genotypes. Each call uses one core and lets other threads run."""
 
+from kinmul.kernel.chosen import combine, cost, count_codes, name, product, sketch
 from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, Stopped, residue_type
-from kinmul.kernel.portable import combine, count_codes, name, product, sketch
 from kinmul.kernel.trial import WrongAnswer, prove, rate
 
 __all__ = [
@@ -13,6 +13,7 @@ __all__ = [
     "Stopped",
     "WrongAnswer",
     "combine",
+    "cost",
     "count_codes",
     "name",
     "product",

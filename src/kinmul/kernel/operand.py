@@ -48,6 +48,14 @@ class Share:
         """Whether this is one block as it is, so that its entries are tiny."""
         return len(self.weights) == 1 and self.weights[0] == 1
 
+    def centred_weights(self, prime: int) -> list[int]:
+        """The numbers nearest to zero that the weights stand for."""
+        return [int(weight) - prime * (2 * int(weight) > prime) for weight in self.weights]
+
+    def reach(self, prime: int) -> int:
+        """How far from zero its entries can be, once they are centred on it."""
+        return 2 if self.raw else min(prime // 2, 2 * sum(map(abs, self.centred_weights(prime))))
+
 
 class Stopped(Exception):
     """The product was no longer wanted."""
@@ -70,3 +78,8 @@ class Stop:
 def residue_type(prime: int) -> np.dtype:
     """The narrowest unsigned type that holds every residue."""
     return np.min_scalar_type(prime - 1)
+
+
+def usual_reach(blocks: int, prime: int) -> int:
+    """`Share.reach` as a plan foresees it: one block is raw, and the weights of more are anything."""
+    return 2 if blocks == 1 else prime // 2

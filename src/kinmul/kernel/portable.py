@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, height, residue_type
+from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, height, residue_type, usual_reach
 
 SLAB = 2048  # markers at a time
 _CODES = (np.arange(256)[:, None] >> np.array([0, 2, 4, 6])) & 3  # the four codes in each byte
@@ -15,13 +15,15 @@ def name() -> str:
     return "numpy"
 
 
+def cost(left_blocks: int, right_blocks: int, prime: int) -> float:
+    """The price of a multiply-add between shares of so many blocks, encoding apart. Raw x raw costs 1."""
+    largest = usual_reach(left_blocks, prime) * usual_reach(right_blocks, prime)
+    return 1.0 if SLAB * largest < 1 << 24 else 2.0
+
+
 def product(left: Share, right: Share, markers: int, prime: int, stop: Stop | None = None) -> NDArray:
     """left · rightᵀ modulo `prime`, as (left.height, right.height) residues."""
-    # A slab's sums stay within SLAB · largest, which must be a whole number that the float type holds.
-    largest = _reach(left, prime) * _reach(right, prime)
-    if SLAB * largest >= 1 << 53:
-        raise ValueError(f"the prime {prime} is too large for coded shares")
-    dtype: type = np.float32 if SLAB * largest < 1 << 24 else np.float64
+    dtype = _float_type(left.reach(prime) * right.reach(prime), prime)
     total = np.zeros((left.height, right.height), np.int64)
     for count, start in enumerate(range(0, markers, SLAB), start=1):
         if stop:
@@ -74,23 +76,28 @@ def count_codes(packed: Packed) -> NDArray[np.int64]:
     return np.stack([4 * packed.shape[1] - ones - twos - threes, ones, twos, threes], axis=1)
 
 
-def _reach(share: Share, prime: int) -> int:
-    return 2 if share.raw else prime // 2
+def _float_type(largest: int, prime: int) -> type:
+    """The narrowest that holds a slab's sums, which stay within SLAB · largest, as whole numbers."""
+    if SLAB * largest >= 1 << 53:
+        raise ValueError(f"the prime {prime} is too large for coded shares")
+    return np.float32 if SLAB * largest < 1 << 24 else np.float64
 
 
 def _encode(share: Share, span: slice, prime: int) -> NDArray[np.int32]:
     """One slab of a share, with residues centred on zero."""
-    if not share.raw and len(share.blocks) * (prime - 1) + prime // 2 >= 1 << 31:
+    weights = share.centred_weights(prime)
+    largest = 2 * sum(map(abs, weights))
+    wraps = largest > share.reach(prime)
+    if wraps and largest + prime >= 1 << 31:
         raise ValueError(f"{len(share.blocks)} blocks modulo {prime} would overflow")
     out = np.zeros((share.height, span.stop - span.start, 4), np.int32)
-    for block, weight in zip(share.blocks, share.weights, strict=True):
-        values = np.array(share.lens) if share.raw else np.array(share.lens) * weight % prime
-        table = values.astype(np.int32)[_CODES]
+    for block, weight in zip(share.blocks, weights, strict=True):
+        table = (np.array(share.lens, np.int32) * weight)[_CODES]
         top = 0
         for part in block:
             if not isinstance(part, int):
                 out[top : top + len(part)] += table.take(part[:, span], axis=0)
             top += height([part])
-    if not share.raw:
+    if wraps:
         out -= (out + prime // 2) // prime * prime
     return out.reshape(share.height, 4 * out.shape[1])

@@ -5,8 +5,8 @@ import time
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.kernel.chosen import combine, count_codes, name, product, sketch
 from kinmul.kernel.operand import DOSAGE, Packed, Share
-from kinmul.kernel.portable import combine, count_codes, name, product, sketch
 
 _MARKERS = 8400  # more than two slabs of any kernel, and a ragged end
 _LARGEST_PRIME = (1 << 31) - 1
@@ -22,13 +22,16 @@ def prove() -> None:
     Ordinary genotypes would not do: some CPUs' byte products saturate, but only on full-range bytes.
     """
     packed, values = _extreme_rows()
-    raw = Share([[packed]], [1])
-    _expect("raw x raw", product(raw, raw, _MARKERS, _LARGEST_PRIME), values @ values.T)
+    # Kernels go one way when the first rows are mostly 0, and another when they are not.
+    for order in (slice(None), slice(None, None, -1)):
+        raw = Share([[packed[order]]], [1])
+        _expect("raw x raw", product(raw, raw, _MARKERS, _LARGEST_PRIME), values[order] @ values[order].T)
     for prime in (251, 1021, 65521):
-        weights = [prime // 2, prime - 1]
-        coded = Share([[packed], [packed[::-1].copy()]], weights)
-        share = weights[0] * values + weights[1] * values[::-1]
-        _expect(f"raw x coded mod {prime}", product(raw, coded, _MARKERS, prime), values @ share.T % prime)
+        # Enough blocks that they are encoded, and not multiplied one by one.
+        coded = Share([[packed], [packed[::-1]], *[[len(packed)]] * 14], [prime // 2] + [prime - 1] * 15)
+        share = prime // 2 * values - values[::-1]
+        wanted = values[::-1] @ share.T % prime
+        _expect(f"raw x coded mod {prime}", product(raw, coded, _MARKERS, prime), wanted)
         _expect(f"coded x coded mod {prime}", product(coded, coded, _MARKERS, prime), share @ share.T % prime)
         matrix = np.repeat([[prime // 2], [prime // 2 + 1], [prime - 1]], 600, axis=1)
         pieces = np.tile(np.repeat(matrix[:, 0], 23), (600, 1))
@@ -39,22 +42,29 @@ def prove() -> None:
 
 
 def rate() -> float:
-    """Raw multiply-adds a second of CPU time on one core, unpacking included. Takes about 20 ms."""
-    rows, markers = 384, 3584
-    share = Share([[np.random.default_rng(0).integers(0, 256, (rows, markers // 4), np.uint8)]], [1])
-    times: list[float] = []
-    while sum(times) < 0.02:
-        start = time.thread_time()
+    """Raw multiply-adds a second of CPU time on one core, unpacking included. Takes about 20 ms.
+
+    It is for the usual mean dosage of 0.25. The C kernel takes up to 2.5 times as long where it is higher.
+    """
+    bits = np.frombuffer(np.random.default_rng(0).bytes(2 << 20), np.uint8).reshape(2, 1024, 1024)
+    packed = bits[0] & bits[1] & 0x55
+    first = _time(packed[:256])
+    return _time(packed) if first > 1e11 else first  # large enough to be typical, if there is the time
+
+
+def _time(packed: Packed) -> float:
+    share, markers = Share([[packed]], [1]), 4 * packed.shape[1]
+    start, runs = time.thread_time(), 0
+    while (seconds := time.thread_time() - start) < 0.008:
         product(share, share, markers, _LARGEST_PRIME)
-        times.append(time.thread_time() - start)
-    # Where the clock ticks coarsely, a single run can seem to take no time.
-    return rows * rows * markers / (min(times) or sum(times) / len(times))
+        runs += 1
+    return runs * len(packed) ** 2 * markers / seconds
 
 
 def _extreme_rows() -> tuple[Packed, NDArray[np.int64]]:
     """Rows of one code each and random rows, which show misplaced markers; and their dosages."""
     packed = np.random.default_rng(0).integers(0, 256, (8, _MARKERS // 4), np.uint8)
-    packed[[0, 1, 2, 5, 6, 7]] = np.array([0x55, 0xAA, 0x00, 0x55, 0xAA, 0xFF])[:, None]
+    packed[[0, 1, 2, 3, 5, 6, 7]] = np.array([0x00, 0xFF, 0x00, 0x00, 0x55, 0xAA, 0xAA])[:, None]
     codes = (packed[:, :, None] >> np.array([0, 2, 4, 6])) & 3
     return packed, np.array(DOSAGE)[codes].reshape(len(packed), -1)
 

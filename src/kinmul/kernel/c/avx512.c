@@ -1,0 +1,50 @@
+/* The kernel on 64-byte vectors with VNNI's dot products. */
+#include "kernel.h"
+#if defined(__x86_64__)
+#include <immintrin.h>
+
+#define TARGET __attribute__((target("avx512bw,avx512vl,avx512vnni")))
+#define ENTRY(name) TARGET avx512vnni_##name
+#define OP(name) _mm512_##name
+#define HAS_BYTES 1
+#define WIDTH 64
+#define TILE 12
+#define HELD 16
+typedef __m512i vec;
+typedef __m512 floats;
+#include "vectors.h"
+
+/* In assembly because GCC, given the intrinsics, copies every sum to another register and back. */
+INLINE vec dot_bytes(vec sum, vec unsigned_bytes, vec signed_bytes) {
+    __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(unsigned_bytes), "v"(signed_bytes));
+    return sum;
+}
+
+INLINE vec dot_words(vec sum, vec a, vec b) {
+    __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+    return sum;
+}
+
+/* Adds a and b to `sum` bit by bit, and returns the carries. */
+INLINE vec carry_save(vec *sum, vec a, vec b) {
+    *sum = OP(ternarylogic_epi32)(*sum, a, b, 0x96);
+    return OP(ternarylogic_epi32)(a, b, *sum, 0xD4); /* from the new sum, so that no register is copied */
+}
+
+/* Transposes the square of 16-byte lanes in x[0], x[4], x[8] and x[12]. */
+INLINE void transpose_lanes(vec *x) {
+    vec a = OP(shuffle_i32x4)(x[0], x[4], 0x88), b = OP(shuffle_i32x4)(x[0], x[4], 0xDD);
+    vec c = OP(shuffle_i32x4)(x[8], x[12], 0x88), d = OP(shuffle_i32x4)(x[8], x[12], 0xDD);
+    x[0] = OP(shuffle_i32x4)(a, c, 0x88), x[4] = OP(shuffle_i32x4)(b, d, 0x88);
+    x[8] = OP(shuffle_i32x4)(a, c, 0xDD), x[12] = OP(shuffle_i32x4)(b, d, 0xDD);
+}
+
+INLINE vec widen_bytes(const void *from) { return OP(cvtepu8_epi32)(_mm_loadu_si128(from)); }
+INLINE vec widen_words(const void *from) { return OP(cvtepu16_epi32)(_mm256_loadu_si256(from)); }
+INLINE void narrow_to_bytes(void *to, vec x) { _mm_storeu_si128(to, OP(cvtepi32_epi8)(x)); }
+INLINE void narrow_to_words(void *to, vec x) { _mm256_storeu_si256(to, OP(cvtepi32_epi16)(x)); }
+
+#include "combine.h"
+#include "product.h"
+#include "sums.h"
+#endif

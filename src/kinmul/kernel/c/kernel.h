@@ -1,0 +1,49 @@
+/* The C kernel's interface, which native.py mirrors. It knows nothing of Python, and keeps no state.
+ *
+ * The other headers are its body. avx2.c and avx512.c each compile them for their own vectors, and so
+ * each export PATH_product, PATH_sketch, PATH_combine and PATH_count_codes.
+ */
+#pragma once
+#define _DEFAULT_SOURCE
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+
+enum status { DONE, STOPPED, NO_MEMORY };
+
+/* How factors lie in the vectors. forms.py chooses, and proves the bound on `run`. */
+enum form {
+    LISTS, /* each left row lists its non-zero genotypes, and the right's rows at those markers are counted */
+    QUADS, /* two genotypes in each 16-bit word, so that one multiplication makes four products */
+    BYTES, /* unsigned by signed residues; only with VNNI, as other byte products saturate */
+    WORDS, /* 16-bit residues, centred on zero */
+    SPLIT, /* as WORDS, but each left row is two lines: its low and its high bytes */
+};
+
+struct arithmetic {
+    int32_t form;
+    int32_t prime;
+    int32_t run; /* steps, of four bytes a factor, that a 32-bit sum can take between reductions */
+};
+
+struct share {
+    const uint8_t *const *rows;    /* [height][blocks], then 128 more that may be read but do not count */
+    const uint8_t *weights;        /* [limbs][blocks, rounded up to 4 with zeros], the lowest limb first */
+    int64_t height, blocks, limbs; /* a raw share has no limbs */
+    int64_t width;                 /* bytes in a packed row */
+    int8_t lens[4];
+};
+
+struct residues {
+    uint8_t *first;
+    int64_t stride; /* bytes from one row to the next */
+    int64_t size;   /* bytes in a residue: 1, 2 or 4 */
+};
+
+struct pieces {
+    const uint8_t *const *each;
+    int64_t count; /* up to 2,048 */
+    int64_t length;
+    int64_t size; /* bytes in a residue: 1 or 2 */
+};

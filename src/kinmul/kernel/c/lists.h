@@ -1,0 +1,168 @@
+/* Raw x raw with no multiplication, for when most genotypes are 0.
+ *
+ * The right side is turned into *tables* with one vector for each marker: its two bits of many rows. A left
+ * row becomes a *list* that names each marker u times. The row's products are then the sum of the listed
+ * vectors, which carry-save adders make by counting how often each bit is set. The counts are spread over
+ * *planes*: vectors that each hold one binary digit of every bit's count.
+ */
+#pragma once
+#include "side.h"
+
+enum {
+    COLUMNS = 16 * LANES,  /* right rows in a table: bits 2c and 2c + 1 of lane d are row c · LANES + d */
+    LIST_SPAN = 512,       /* packed bytes in a slab: a table of 128 KiB, whose busiest vectors stay in L1 */
+    ZEROS = 4 * LIST_SPAN, /* a last vector in the table, with which lists are padded to a multiple of 16 */
+    UNIT = WIDTH / 8,      /* lists hold offsets in eights of bytes, which an address can scale */
+    LONGEST_LIST = 2 * ZEROS,
+};
+
+/* Transposes squares of 2-bit numbers: place t of each lane of x[c] becomes place c of x[t]. */
+INLINE void transpose_places(vec x[16]) {
+    static const int32_t masks[4] = {0x33333333, 0x0F0F0F0F, 0x00FF00FF, 0x0000FFFF};
+    EACH(stage, 4)
+        EACH(i, 16) {
+            if (i >> stage & 1) continue;
+            vec low = x[i], high = x[i + (1 << stage)], mask = all(masks[stage]);
+            x[i] = (low & mask) | (OP(slli_epi32)(high, 2 << stage) & ~mask);
+            x[i + (1 << stage)] = (OP(srli_epi32)(low, 2 << stage) & mask) | (high & ~mask);
+        }
+}
+
+/* The 16 rows that will be lane d of a table. Marker 16j + t goes to lane j of vector 16d + t for now. */
+INLINE void place_lane(const struct side *side, int64_t top, int d, struct slab slab, vec *table) {
+    vec rows[LIST_SPAN / WIDTH][16];
+    for (int c = 0; c < 16; c++) {
+        int64_t row = top + c * LANES + d, later = c < 12 ? row + 4 * LANES : row - 12 * LANES + 1;
+        if (row < side->share->height) recode_row(side, row, later, slab, rows[0] + c, 16);
+        else
+            for (int v = 0; v < slab.vectors; v++) rows[v][c] = all(0);
+    }
+    for (int v = 0; v < slab.vectors; v++) {
+        vec x[16];
+        EACH(c, 16) x[c] = rows[v][c];
+        transpose_places(x);
+        EACH(t, 16) table[v * COLUMNS + 16 * d + t] = x[t];
+    }
+}
+
+/* The table of the COLUMNS rows that begin at `top`. */
+APART void make_table(const struct side *side, int64_t top, struct slab slab, vec *table) {
+    for (int d = 0; d < LANES; d++) place_lane(side, top, d, slab, table);
+    for (int v = 0; v < slab.vectors; v++)
+        for (int t = 0; t < 16; t++) {
+            vec x[LANES], *first = table + v * COLUMNS + t;
+            EACH(d, LANES) x[d] = first[16 * d];
+            transpose(x);
+            EACH(j, LANES) first[16 * j] = x[j];
+        }
+    table[ZEROS] = all(0);
+}
+
+/* What each byte of four u adds to a list. */
+typedef uint16_t offsets __attribute__((vector_size(16)));
+struct listing {
+    offsets offsets[256];
+    uint8_t counts[256];
+};
+
+static void make_listing(struct listing *listing) {
+    memset(listing, 0, sizeof *listing);
+    for (int byte = 0; byte < 256; byte++)
+        for (int place = 0; place < 4; place++)
+            for (int u = (byte >> 2 * place & 3) % 3; u > 0; u--)
+                listing->offsets[byte][listing->counts[byte]++] = place * UNIT;
+}
+
+INLINE uint16_t *list_by_table(const struct listing *listing, const vec *recoded, int vectors,
+                               uint16_t *end) {
+    offsets first = {0};
+    for (const uint8_t *bytes = (const uint8_t *)recoded; bytes < (const uint8_t *)(recoded + vectors);
+         bytes += 8)
+        EACH(i, 8) {
+            offsets more = first + listing->offsets[bytes[i]];
+            int count = listing->counts[bytes[i]];
+            memcpy(end, &more, sizeof more);
+            end += count, first += 4 * UNIT;
+        }
+    return end;
+}
+
+#if WIDTH == 64
+/* The same, twice as fast. Only the first CPUs with VNNI lack this instruction. */
+static __attribute__((target("avx512bw,avx512vbmi2,popcnt"))) uint16_t *
+list_by_compressing(vec *recoded, int vectors, uint16_t *end) {
+    for (int v = 0; v < vectors; v++) /* so that u bits are set */
+        recoded[v] |= OP(srli_epi16)(recoded[v], 1) & OP(set1_epi8)(0x55);
+    vec offsets = OP(mullo_epi32)(OP(set_epi32)(15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0),
+                                  OP(set1_epi32)(0x10001 * UNIT));
+    for (int v = 0; v < vectors; v++)
+        EACH(lane, LANES) {
+            uint32_t bits;
+            memcpy(&bits, (char *)(recoded + v) + 4 * lane, 4);
+            OP(storeu_si512)(end, OP(mask_compress_epi16)(offsets, bits, offsets));
+            end += __builtin_popcount(bits), offsets = OP(add_epi16)(offsets, OP(set1_epi16)(16 * UNIT));
+        }
+    return end;
+}
+#endif
+
+/* Returns the list's end, and overwrites up to 32 offsets beyond it. */
+APART uint16_t *make_list(const struct side *side, const struct listing *listing, int64_t row,
+                          struct slab slab, uint16_t *list) {
+    vec recoded[LIST_SPAN / WIDTH];
+    recode_row(side, row, row + 4, slab, recoded, 1);
+    uint16_t *end;
+#if WIDTH == 64
+    if (__builtin_cpu_supports("avx512vbmi2")) end = list_by_compressing(recoded, slab.vectors, list);
+    else
+#endif
+        end = list_by_table(listing, recoded, slab.vectors, list);
+    EACH(i, 16) end[i] = ZEROS * UNIT;
+    return list + round_up(end - list, 16);
+}
+
+/* Adds 16 vectors of a table, those listed or else the first, to four planes. Returns their carries. */
+INLINE vec add_sixteen(const vec *table, int listed, const uint16_t *list, vec planes[4]) {
+    vec waiting[4]; /* carries that have no partner yet */
+    EACH(pair, 8) {
+        vec x[2];
+        EACH(i, 2) x[i] = listed ? *(vec *)((uint64_t *)table + list[2 * pair + i]) : table[2 * pair + i];
+        vec carry = carry_save(planes, x[0], x[1]);
+        int level = __builtin_ctz(~pair);
+        EACH(i, 3)
+            if (i < level) carry = carry_save(planes + i + 1, waiting[i], carry);
+        waiting[level] = carry;
+    }
+    return waiting[3];
+}
+
+/* Adds a list to a row's `depth` planes, at least eight. The next row's follow them, and its list this one.
+ */
+APART void add_list(const vec *table, const uint16_t *list, const uint16_t *end, int depth, vec *planes) {
+    vec low[8], sixteens[16];
+    EACH(i, 8) low[i] = planes[i];
+    for (int i = 0; i < depth; i += 64 / WIDTH) __builtin_prefetch(planes + depth + i, 0, 2);
+    while (list < end) {
+        int count = least(16, (end - list) / 16);
+        if (count < 16)
+            EACH(i, 16) sixteens[i] = all(0);
+        for (int i = 0; i < count; i++, list += 16) {
+            __builtin_prefetch(list + 512);
+            sixteens[i] = add_sixteen(table, 1, list, low);
+        }
+        vec carry = add_sixteen(sixteens, 0, NULL, low + 4);
+        for (int i = 8; i < depth; i++) {
+            vec old = planes[i];
+            planes[i] = old ^ carry, carry &= old;
+        }
+    }
+    EACH(i, 8) planes[i] = low[i];
+}
+
+/* The sums for the LANES right rows at `place` in a table. */
+INLINE vec counted(const vec *planes, int depth, int place) {
+    vec x = all(0);
+    for (int i = depth - 1; i >= 0; i--)
+        x = add(add(x, x), OP(srlv_epi32)(planes[i], all(2 * place)) & all(3));
+    return x;
+}

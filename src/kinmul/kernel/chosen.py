@@ -1,0 +1,44 @@
+"""The fastest kernel that this machine can run, unless KINMUL_KERNEL names another."""
+
+import os
+from collections.abc import Sequence
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.kernel import library, native, portable
+from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop
+
+
+class Kernel(Protocol):
+    """`portable` says what each of these does."""
+
+    def name(self) -> str: ...
+    def cost(self, left_blocks: int, right_blocks: int, prime: int) -> float: ...
+    def product(
+        self, left: Share, right: Share, markers: int, prime: int, stop: Stop | None = None
+    ) -> NDArray: ...
+    def sketch(
+        self, rows: Rows, lens: Lens, weights: NDArray[np.uint8], markers: int
+    ) -> NDArray[np.int32]: ...
+    def combine(self, matrix: NDArray[np.int64], pieces: Sequence[NDArray], prime: int) -> NDArray: ...
+    def count_codes(self, packed: Packed) -> NDArray[np.int64]: ...
+
+
+def usable() -> list[Kernel]:
+    """The fastest first."""
+    return [*(kernel for kernel in native.PATHS if library.usable(kernel.path)), portable]
+
+
+def choose() -> Kernel:
+    kernels = {kernel.name(): kernel for kernel in usable()}
+    wanted = os.environ.get("KINMUL_KERNEL") or next(iter(kernels))
+    if wanted not in kernels:
+        raise ValueError(f"KINMUL_KERNEL is {wanted!r}, but this machine can run only {', '.join(kernels)}")
+    return kernels[wanted]
+
+
+_chosen = choose()
+name, cost, product = _chosen.name, _chosen.cost, _chosen.product
+sketch, combine, count_codes = _chosen.sketch, _chosen.combine, _chosen.count_codes

@@ -1,0 +1,52 @@
+import platform
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from kinmul.kernel import chosen, library
+from kinmul.kernel.operand import Share
+
+
+@pytest.mark.skipif(
+    platform.machine() != "x86_64" or not shutil.which("cc"), reason="needs x86 and a compiler"
+)
+def test_every_path_that_the_cpu_has_was_built():
+    # The build may fail without failing the install, and then the other tests would try numpy alone.
+    flags = set(Path("/proc/cpuinfo").read_text().split())
+    needs = {"avx512vnni": {"avx512bw", "avx512vl", "avx512_vnni"}, "avx2": {"avx2"}, "numpy": set()}
+    assert [kernel.name() for kernel in chosen.usable()] == [name for name in needs if needs[name] <= flags]
+
+
+def test_the_environment_can_name_a_path(monkeypatch, kernel):
+    monkeypatch.setenv("KINMUL_KERNEL", kernel.name())
+    assert chosen.choose() is kernel
+
+
+def test_a_path_that_cannot_run_is_refused(monkeypatch):
+    monkeypatch.setenv("KINMUL_KERNEL", "abacus")
+    with pytest.raises(ValueError, match=r"only .*numpy"):
+        chosen.choose()
+
+
+def test_numpy_serves_where_nothing_was_compiled(monkeypatch):
+    monkeypatch.delenv("KINMUL_KERNEL", raising=False)
+    monkeypatch.setattr(library, "_library", lambda: None)
+    assert chosen.choose().name() == "numpy"
+
+
+def test_raw_products_are_the_unit_of_cost_and_wider_ones_are_dearer(kernel):
+    assert kernel.cost(1, 1, (1 << 31) - 1) == 1
+    assert 1 <= kernel.cost(1, 16, 251) <= kernel.cost(1, 16, 65521) <= kernel.cost(16, 16, 65521)
+
+
+def test_rows_too_short_for_the_markers_are_refused_and_not_read(kernel):
+    short, whole = (Share([[np.zeros((2, width), np.uint8)]], [1]) for width in (10, 100))
+    with pytest.raises(ValueError):
+        kernel.product(short, whole, 400, 251)
+
+
+def test_pieces_of_unequal_length_are_refused_and_not_read(kernel):
+    with pytest.raises(ValueError):
+        kernel.combine(np.ones((1, 2), np.int64), [np.ones(99, np.uint8), np.ones(9, np.uint8)], 251)
