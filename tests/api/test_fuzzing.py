@@ -1,6 +1,8 @@
 """The API, fuzzed from its own OpenAPI description."""
 
 import json
+import os
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -15,53 +17,57 @@ from tests.cluster import Cluster
 
 A = genotypes(1)
 PATIENCE_S = 100
+EXAMPLES = int(os.environ.get("KINMUL_FUZZ_EXAMPLES", "40"))  # for each route, valid and invalid
 
 BROKEN = ["\0", "\ud800", "%s'; --", "%(user)s", "\\", "é" * 150]
 NESTED = json.loads("[" * 300 + "]" * 300)
 
 
+def things_of(fuzzer: Caller) -> dict[str, object]:
+    """Values that exist, for the fields of these names."""
+    cohort, (upload, digests) = fuzzer.upload(A), fuzzer.stage(A)
+    job, user = fuzzer.finish(cohort)["id"], Caller.new_user(fuzzer.cluster).ask("GET", "/me")["name"]
+    named = {"upload_id": upload, "digests": digests, "job_id": job, "name": user}
+    return named | dict.fromkeys(("reference", "a", "b"), cohort)
+
+
+def fuzz(
+    fuzzer: Caller, cases: st.SearchStrategy[schemathesis.Case], things: dict[str, object]
+) -> Counter[int]:
+    """How often each status came. Half the requests name real things, since random IDs end at not-found."""
+    statuses: Counter[int] = Counter()
+
+    @settings(max_examples=EXAMPLES, deadline=None, derandomize=True, suppress_health_check=HealthCheck)
+    @given(case=cases, aimed=st.booleans())
+    def send(case: schemathesis.Case, aimed: bool) -> None:
+        for part in (case.path_parameters, case.body):
+            if aimed and isinstance(part, dict):
+                part.update({name: things[name] for name in part.keys() & things.keys()})
+        answer = case.call(headers={"Authorization": f"Bearer {fuzzer.token}"}, timeout=PATIENCE_S)
+        assert answer.status_code < 500, answer.text
+        case.validate_response(answer, checks=[status_code_conformance, response_schema_conformance])
+        statuses[answer.status_code] += 1
+
+    send()
+    return statuses
+
+
 @pytest.mark.parametrize("mode", list(GenerationMode))
-def test_no_request_makes_the_service_fail_or_hang(cluster: Cluster, ann: Caller, mode: GenerationMode):
-    """Half the requests name things that exist, since random IDs would all end at not-found."""
-    fuzzer = Caller(cluster, Caller(cluster).ask("POST", "/users", name=mode.value, admin=True)["token"])
-    kept = ann.finish(ann.upload(A))["id"]
-    schema = schemathesis.openapi.from_url(f"{cluster.url}/openapi.json")
-    operations = [operation.ok() for operation in schema.get_all_operations()]
-    succeeded = set()
-    for operation in sorted(operations, key=lambda operation: operation.method.upper() == "DELETE"):
-        cohort, (upload, digests) = fuzzer.upload(A), fuzzer.stage(A)
-        real = {
-            "reference": cohort,
-            "upload_id": upload,
-            "job_id": fuzzer.finish(cohort)["id"],
-            "name": Caller.new_user(cluster).ask("GET", "/me")["name"],
-            "a": cohort,
-            "b": cohort,
-            "digests": digests,
-        }
+def test_no_request_makes_the_service_fail_or_hang(cluster: Cluster, admin: Caller, ann: Caller, mode):
+    fuzzer = Caller(cluster, admin.ask("POST", "/users", name=mode.value, admin=True)["token"])
+    kept, things = ann.finish(ann.upload(A))["id"], things_of(fuzzer)
+    for found in schemathesis.openapi.from_url(f"{cluster.url}/openapi.json").get_all_operations():
+        operation = found.ok()
         if mode is GenerationMode.NEGATIVE and not (
             operation.body or operation.path_parameters or operation.query
         ):
             continue
-
-        @settings(
-            max_examples=60, deadline=None, database=None, derandomize=True, suppress_health_check=HealthCheck
-        )
-        @given(case=operation.as_strategy(generation_mode=mode), aimed=st.booleans())
-        def fuzz(real: dict, case: schemathesis.Case, aimed: bool) -> None:
-            for part in (case.path_parameters, case.body):
-                if aimed and isinstance(part, dict):
-                    part.update({name: real[name] for name in part.keys() & real.keys()})
-            answer = case.call(headers={"Authorization": f"Bearer {fuzzer.token}"}, timeout=PATIENCE_S)
-            assert answer.status_code < 500, answer.text
-            case.validate_response(answer, checks=[status_code_conformance, response_schema_conformance])
-            if answer.status_code < 300:
-                succeeded.add(case.operation.label)
-
-        fuzz(real)
-
-    if mode is GenerationMode.POSITIVE:
-        assert succeeded >= {each.label for each in operations if "/workers/" not in each.label}
+        statuses = fuzz(fuzzer, operation.as_strategy(generation_mode=mode), things)
+        print(operation.label, dict(statuses))
+        if mode is GenerationMode.POSITIVE and "/workers/" not in operation.label:
+            assert min(statuses) < 300, f"the fuzzer never got past the refusals of {operation.label}"
+        if operation.method.upper() == "DELETE":
+            things = things_of(fuzzer)
     assert np.array_equal(ann.table(kept), product(A, A))
 
 

@@ -42,21 +42,27 @@ class Database:
         self._abandoned: set[asyncio.Task[Any]] = set()
 
     async def run(
-        self, sql: str, values: Mapping[str, Any] | None = None, *, confirm: bool = True
+        self,
+        sql: str,
+        values: Mapping[str, Any] | None = None,
+        *,
+        confirm: bool = True,
+        deadline_s: float = DEADLINE_S,
     ) -> list[Row]:
         """The rows of the last statement. It may be sent twice, so it must be safe to repeat.
 
         With `confirm`, all that the call wrote or saw is replicated by the time it returns.
         """
         try:
-            async with asyncio.timeout(DEADLINE_S), self._slots:
+            async with asyncio.timeout(deadline_s), self._slots:
                 return await self._detached(self._run(sql, values, confirm))
         except TimeoutError:
             self.close()
-            raise Unavailable(f"the ledger did not answer within {DEADLINE_S:g} s") from None
+            raise Unavailable(f"the ledger did not answer within {deadline_s:g} s") from None
         except _OUTAGES as error:
             self.close()
-            raise Unavailable(f"the ledger is unavailable: {str(error).splitlines()[0]}") from None
+            why = str(error).partition("\n")[0]
+            raise Unavailable(f"the ledger is unavailable: {why}") from None
 
     async def read(self, kind: type[T], sql: str, values: Mapping[str, Any] | None = None) -> list[T]:
         return [msgspec.convert(row, kind) for row in await self.run(sql, values)]

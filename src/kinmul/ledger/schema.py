@@ -9,6 +9,8 @@ from psycopg.errors import UniqueViolation
 from kinmul.errors import KinmulError
 from kinmul.ledger.database import Database
 
+MIGRATION_S = 600  # a script may rewrite a long history
+
 _LOCK = "SELECT pg_advisory_xact_lock(hashtext('kinmul migrations'));"
 _APPLIED = f"""{_LOCK}
     CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, applied_at timestamptz DEFAULT now());
@@ -33,4 +35,5 @@ async def migrate(database: Database) -> None:
     for name, script in known.items():
         if name not in applied:
             with contextlib.suppress(UniqueViolation):  # another coordinator was first
-                await database.run(f"{_LOCK} INSERT INTO migrations VALUES ({sql.quote(name)});\n{script}")
+                record = f"INSERT INTO migrations VALUES ({sql.quote(name)});"
+                await database.run(f"{_LOCK} {record}\n{script}", deadline_s=MIGRATION_S)
