@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 from collections import Counter
 
 import numpy as np
@@ -13,7 +14,6 @@ from schemathesis import GenerationMode
 from schemathesis.specs.openapi.checks import response_schema_conformance, status_code_conformance
 
 from tests.api.caller import Caller, genotypes, product
-from tests.cluster import Cluster
 
 A = genotypes(1)
 PATIENCE_S = 100
@@ -23,12 +23,22 @@ BROKEN = ["\0", "\ud800", "%s'; --", "%(user)s", "\\", "é" * 150]
 NESTED = json.loads("[" * 300 + "]" * 300)
 
 
-def things_of(fuzzer: Caller) -> dict[str, object]:
-    """Values that exist, for the fields of these names."""
+def operations_of(caller: Caller) -> list[schemathesis.APIOperation]:
+    description = caller.http.get(f"{caller.cluster.url}/openapi.json").json()
+    for methods in description["paths"].values():
+        for operation in methods.values():
+            operation.pop("security", None)  # or most invalid requests would merely lack their token
+    return [found.ok() for found in schemathesis.openapi.from_dict(description).get_all_operations()]
+
+
+def furnished(admin: Caller) -> tuple[Caller, dict[str, object]]:
+    """A new administrator, and values that exist for the fields of these names."""
+    told = admin.ask("POST", "/users", name=f"fuzzer-{secrets.token_hex(4)}", admin=True)
+    fuzzer = Caller(admin.cluster, told["token"])
     cohort, (upload, digests) = fuzzer.upload(A), fuzzer.stage(A)
     job, user = fuzzer.finish(cohort)["id"], Caller.new_user(fuzzer.cluster).ask("GET", "/me")["name"]
     named = {"upload_id": upload, "digests": digests, "job_id": job, "name": user}
-    return named | dict.fromkeys(("reference", "a", "b"), cohort)
+    return fuzzer, named | dict.fromkeys(("reference", "a", "b"), cohort)
 
 
 def fuzz(
@@ -38,12 +48,14 @@ def fuzz(
     statuses: Counter[int] = Counter()
 
     @settings(max_examples=EXAMPLES, deadline=None, derandomize=True, suppress_health_check=HealthCheck)
-    @given(case=cases, aimed=st.booleans())
-    def send(case: schemathesis.Case, aimed: bool) -> None:
+    @given(case=cases, astray=st.booleans())
+    def send(case: schemathesis.Case, astray: bool) -> None:
         for part in (case.path_parameters, case.body):
-            if aimed and isinstance(part, dict):
+            if not astray and isinstance(part, dict):
                 part.update({name: things[name] for name in part.keys() & things.keys()})
-        answer = case.call(headers={"Authorization": f"Bearer {fuzzer.token}"}, timeout=PATIENCE_S)
+        answer = case.call(
+            fuzzer.cluster.url, headers={"Authorization": f"Bearer {fuzzer.token}"}, timeout=PATIENCE_S
+        )
         assert answer.status_code < 500, answer.text
         case.validate_response(answer, checks=[status_code_conformance, response_schema_conformance])
         statuses[answer.status_code] += 1
@@ -53,11 +65,9 @@ def fuzz(
 
 
 @pytest.mark.parametrize("mode", list(GenerationMode))
-def test_no_request_makes_the_service_fail_or_hang(cluster: Cluster, admin: Caller, ann: Caller, mode):
-    fuzzer = Caller(cluster, admin.ask("POST", "/users", name=mode.value, admin=True)["token"])
-    kept, things = ann.finish(ann.upload(A))["id"], things_of(fuzzer)
-    for found in schemathesis.openapi.from_url(f"{cluster.url}/openapi.json").get_all_operations():
-        operation = found.ok()
+def test_no_request_makes_the_service_fail_or_hang(admin: Caller, ann: Caller, mode: GenerationMode):
+    kept, (fuzzer, things) = ann.finish(ann.upload(A))["id"], furnished(admin)
+    for operation in operations_of(admin):
         if mode is GenerationMode.NEGATIVE and not (
             operation.body or operation.path_parameters or operation.query
         ):
@@ -66,12 +76,12 @@ def test_no_request_makes_the_service_fail_or_hang(cluster: Cluster, admin: Call
         print(operation.label, dict(statuses))
         if mode is GenerationMode.POSITIVE and "/workers/" not in operation.label:
             assert min(statuses) < 300, f"the fuzzer never got past the refusals of {operation.label}"
-        if operation.method.upper() == "DELETE":
-            things = things_of(fuzzer)
+        if operation.method.upper() == "DELETE" or operation.path == "/v1/uploads":
+            fuzzer, things = furnished(admin)  # the old one has lost its things, or used up its uploads
     assert np.array_equal(ann.table(kept), product(A, A))
 
 
-@pytest.mark.parametrize("text", BROKEN, ids=ascii)
+@pytest.mark.parametrize("text", BROKEN, ids=lambda text: ascii(text[:8]))
 def test_text_that_a_description_cannot_generate_does_no_harm(ann: Caller, text: str):
     def post(path: str, **body: object) -> None:
         answer = ann.http.post(path, content=json.dumps(body), headers={"Content-Type": "application/json"})

@@ -1,5 +1,7 @@
 import asyncio
+from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
 import numpy as np
@@ -14,11 +16,13 @@ from tests.cluster import Cluster, running, wait_until
 
 A, B = genotypes(1), genotypes(2)
 QUOTA = 400_000_000
+QUEUE = 30
 
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
-    settings = {"policy.quota_bytes": QUOTA, "policy.keep_tables_s": 3600, "policy.scrub_every_s": 1800}
+    policy = {"quota_bytes": QUOTA, "queued_jobs_per_user": QUEUE, "keep_tables_s": 3600}
+    settings = {f"policy.{name}": value for name, value in policy.items()}
     with running(workers=3, settings=settings) as started:
         yield started
 
@@ -130,3 +134,21 @@ def test_the_scrub_finds_rot_that_nobody_reported(cluster: Cluster, ann: Caller)
     age(cluster, "chunks", "checked_at", f"job_id = '{job['id']}'")
     ann.job_when(job["id"], lambda now: now["epoch"] > job["epoch"] and not now["repairing"])
     assert ann.ask("POST", f"/jobs/{job['id']}/corrupt", chunk=chunk)["outcome"] == "intact"
+
+
+def test_a_flood_is_refused_at_the_limit_and_what_was_accepted_finishes(
+    cluster: Cluster, ann: Caller, bob: Caller
+):
+    a, away = ann.upload(A), cluster.workers[0]
+    away.freeze()
+    cluster.wait_for_state("down", away)
+    with ThreadPoolExecutor(16) as threads:
+        flood = threads.map(lambda _: ann.send("POST", "/jobs", a=a, p=3, q=1, reuse=False), range(3 * QUEUE))
+        bob.finish(bob.upload(B))
+        answers = [answer.json() for answer in flood]
+    away.thaw()
+    assert Counter(told.get("reason") or told["state"] for told in answers) == {
+        "queued": QUEUE,
+        "no-room": 2 * QUEUE,
+    }
+    wait_until(lambda: len(ann.ask("GET", "/jobs?state=done")) == QUEUE, "the accepted jobs")

@@ -121,7 +121,7 @@ async def dry_run(service: Service, user: str, asked: wire.Submission) -> wire.D
 
 async def _admit(service: Service, wish: Wish) -> JobRecord:
     jobs, policy, key = service.ledger.jobs, service.config.policy, wish.asked.key
-    before = await jobs.precedents(wish.user, key, wish.contents)
+    before = await jobs.precedents(wish.user, key, wish.contents if wish.asked.reuse else [])
     if before.key_taken:
         if job := await jobs.with_key(wish.user, key):
             return job

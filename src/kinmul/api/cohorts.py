@@ -20,7 +20,8 @@ async def begin_upload(asked: wire.NewUpload, user: Caller, service: Served) -> 
     """Begins an upload, or resumes the one with this key."""
     chunks = _chunks_of(asked)
     size = asked.samples * row_bytes(asked.markers)
-    upload = await service.ledger.cohorts.begin(user.name, asked.key, asked.samples, asked.markers, size)
+    async with service.turns.of(user.name):
+        upload = await service.ledger.cohorts.begin(user.name, asked.key, asked.samples, asked.markers, size)
     if (upload.samples, upload.markers) != (asked.samples, asked.markers):
         raise Refused(
             "bad-input",

@@ -24,13 +24,15 @@ log = logging.getLogger(__name__)
 @router.post("/plans")
 async def dry_run(asked: wire.Submission, user: Caller, service: Served) -> wire.DryRun:
     """What the job would take. Nothing is accepted."""
-    return await admission.dry_run(service, user.name, asked)
+    async with service.turns.of(user.name):
+        return await admission.dry_run(service, user.name, asked)
 
 
 @router.post("/jobs")
 async def submit(asked: wire.Submission, user: Caller, service: Served) -> wire.JobInfo:
     """Answers once the job and its plan are durably stored. With a key it is safe to repeat."""
-    return report(service, await admission.submit(service, user.name, asked))
+    async with service.turns.of(user.name):
+        return report(service, await admission.submit(service, user.name, asked))
 
 
 @router.get("/jobs")

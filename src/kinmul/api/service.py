@@ -11,6 +11,7 @@ from kinmul import wire
 from kinmul.api.endings import Endings
 from kinmul.api.examiner import Examiner
 from kinmul.api.metrics import Metrics
+from kinmul.api.turns import Turns
 from kinmul.config import Config
 from kinmul.coordinator.runner import Runner
 from kinmul.errors import Refused
@@ -32,6 +33,7 @@ class Service:
     examiner: Examiner
     endings: Endings = field(default_factory=Endings)
     metrics: Metrics = field(default_factory=Metrics)
+    turns: Turns = field(default_factory=Turns)
     migrated: asyncio.Event = field(default_factory=asyncio.Event)
     warnings: list[str] = field(default_factory=list)
     # Few, because the threads share the interpreter with running jobs.

@@ -12,7 +12,7 @@ from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
 from kinmul.scheduling.plan import Cohort
 
-OPEN_UPLOADS = 200  # for each user
+OPEN_UPLOADS = 1000  # for each user
 LISTED = 10_000
 
 

@@ -252,7 +252,8 @@ class Jobs:
         )
 
     async def _why_not(self, values: dict[str, Any]) -> Exception:
-        sql = f"""SELECT (SELECT count(*) {_UNFINISHED}) AS unfinished, stored_bytes(%(user)s) AS stored,
+        sql = f"""SELECT (SELECT count(*) {_UNFINISHED}) AS unfinished,
+            CASE WHEN %(quota)s > 0 THEN stored_bytes(%(user)s) END AS stored,
             {WITHIN_QUOTA} AS fits, {_COHORTS_HELD} AS there, {_KEY_TAKEN} AS key_taken"""
         [row] = await self._database.run(sql, values)
         if row["key_taken"]:

@@ -35,23 +35,28 @@ class Progress(msgspec.Struct, frozen=True):
     timeline: list[tuple[Any, ...]] | None = None
 
 
+_FREE = "coalesce(lease_until, '-infinity') < clock_timestamp()"
+
 # The lock makes coordinators count a user's running jobs one after another. Jobs already begun come first,
-# and are taken over whatever the pool looks like, so that somebody says what they wait for.
-_CLAIM = """
+# and are taken over whatever the pool looks like, so that somebody says what they wait for. Arrays
+# stand in for joins, which turn quadratic when a burst arrives while the statistics show nothing active.
+_CLAIM = f"""
 SELECT pg_advisory_xact_lock(hashtext('kinmul claims'));
 WITH startable AS (
     SELECT id, state, rank, lease_until,
-           row_number() OVER (PARTITION BY user_name, size_class ORDER BY state = 'queued', rank) AS nth
+        row_number() OVER (PARTITION BY user_name, size_class ORDER BY state = 'queued', rank) AS nth
     FROM jobs WHERE active AND (state <> 'queued' OR needs <= %(live_workers)s)
 ), chosen AS (
-    SELECT id FROM jobs WHERE active AND coalesce(lease_until, '-infinity') < clock_timestamp()
-        AND id IN (SELECT id FROM startable WHERE state <> 'queued' OR nth <= %(per_user)s)
-    ORDER BY state = 'queued', rank LIMIT %(limit)s FOR NO KEY UPDATE SKIP LOCKED
+    SELECT id FROM startable WHERE {_FREE} AND (state <> 'queued' OR nth <= %(per_user)s)
+    ORDER BY state = 'queued', rank LIMIT %(limit)s
+), locked AS (
+    SELECT id FROM jobs WHERE id = ANY (ARRAY(SELECT id FROM chosen)) AND active AND {_FREE}
+    FOR NO KEY UPDATE SKIP LOCKED
 )
 UPDATE jobs SET owner = %(owner)s, epoch = epoch + 1, started_at = coalesce(started_at, clock_timestamp()),
     lease_until = clock_timestamp() + make_interval(secs => %(lease_s)s),
     state = CASE state WHEN 'queued' THEN 'running' ELSE state END
-WHERE id IN (SELECT id FROM chosen)
+WHERE id = ANY (ARRAY(SELECT id FROM locked))
 RETURNING id, epoch
 """
 

@@ -45,7 +45,7 @@ CREATE TABLE jobs (
     work         double precision NOT NULL,
     size_class   integer NOT NULL,
     rank         double precision NOT NULL,
-    table_bytes  bigint NOT NULL,  -- forecast until it is done
+    table_bytes  bigint NOT NULL,  -- forecast until it is done; 0 if it reuses a table
     keep_s       double precision,
     version      text NOT NULL,
     state        text NOT NULL CHECK (state IN ('queued', 'running', 'done', 'failed', 'cancelled')),
@@ -95,9 +95,9 @@ CREATE TABLE graves (prefix text PRIMARY KEY);
 CREATE FUNCTION stored_bytes(who text) RETURNS bigint LANGUAGE sql STABLE AS $$
     SELECT (SELECT coalesce(sum(size_bytes), 0) FROM cohorts
             WHERE user_name = who AND state IN ('staging', 'ready'))
-         + (SELECT coalesce(sum(table_bytes), 0) FROM jobs WHERE id IN (
-                SELECT table_id FROM jobs
-                WHERE user_name = who AND NOT deleted AND state IN ('queued', 'running', 'done')))
+         + (SELECT coalesce(sum(table_bytes), 0) FROM jobs j
+            WHERE user_name = who AND NOT collected AND state IN ('queued', 'running', 'done')
+                AND (NOT deleted OR (SELECT bool_or(NOT deleted) FROM jobs WHERE table_id = j.id)))
 $$;
 
 CREATE FUNCTION announce_end() RETURNS trigger LANGUAGE plpgsql AS $$

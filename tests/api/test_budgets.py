@@ -1,0 +1,20 @@
+from contextlib import ExitStack
+
+import pytest
+
+from kinmul.api.gate import Budget
+from kinmul.errors import Unavailable
+
+
+def test_one_user_cannot_take_the_whole_budget_and_all_of_them_cannot_pass_it():
+    budget = Budget("bytes", per_user=10)
+    with ExitStack() as held:
+        held.enter_context(budget.holding("ann", 10))
+        with pytest.raises(Unavailable):
+            held.enter_context(budget.holding("ann", 1))
+        for user in ("bob", "cy"):
+            held.enter_context(budget.holding(user, 10))
+        with pytest.raises(Unavailable):
+            held.enter_context(budget.holding("di", 1))
+    with budget.holding("ann", 10), budget.holding("di", 10):
+        pass
