@@ -131,3 +131,16 @@ async def test_a_failed_repair_leaves_the_job_done_but_its_table_is_not_reused(d
     job = await ledger.jobs.get("ann", job_id)
     assert (job.state, job.repairing, job.error) == ("done", False, "the store is full")
     assert not (await ledger.jobs.precedents("ann", None, ["c"])).stored
+
+
+async def test_another_coordinator_hears_of_a_jobs_end(desk: Desk):
+    news = desk.open().jobs.endings()
+    heard = asyncio.ensure_future(anext(news))
+    async with asyncio.timeout(60):
+        while not desk.server.sql(
+            "SELECT 1 FROM pg_stat_activity WHERE query = 'LISTEN ended' AND state = 'idle'"
+        ):
+            await asyncio.sleep(0.05)
+        job_id = await desk.finished()
+        assert await heard == (job_id, "done")
+    await news.aclose()
