@@ -9,7 +9,7 @@ def test_the_kernel_in_use_proves_itself_and_has_a_rate():
     assert kernel.rate() > 0
 
 
-@pytest.mark.parametrize("operation", ["product", "sketch", "combine", "count_codes"])
+@pytest.mark.parametrize("operation", ["product", "sketch", "combine", "count_codes", "invert", "reduce"])
 def test_one_wrong_entry_fails_the_proof(monkeypatch, operation):
     honest = getattr(trial, operation)
 

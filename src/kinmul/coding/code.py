@@ -19,6 +19,7 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul import kernel
 from kinmul.coding import field
 
 Basis = Literal["monomial", "lagrange"]
@@ -69,7 +70,7 @@ class Code:
 @lru_cache(maxsize=16)
 def _decoder(code: Code, points: tuple[int, ...], prime: int) -> NDArray[np.int64]:
     vectors = (code.vectors(point, prime) for point in points)
-    inverse = field.invert(np.array([np.outer(v, u).ravel() % prime for u, v in vectors], np.int64), prime)
+    inverse = kernel.invert(np.array([np.outer(v, u).ravel() % prime for u, v in vectors], np.int64), prime)
     inverse.flags.writeable = False
     return inverse
 

@@ -6,7 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul import kernel
-from kinmul.coding import field
 from kinmul.coding.code import Code
 
 
@@ -17,7 +16,7 @@ def decode(code: Code, pieces: Mapping[int, Mapping[int, NDArray]], low: int) ->
     chunk = np.empty((code.p, height, code.q, width), np.int32)
     for index, residues in enumerate(zip(*blocks, strict=True)):
         j, i = divmod(index, code.p)
-        chunk[i, :, j, :] = field.recombine(residues, list(pieces), low)
+        kernel.recombine(residues, list(pieces), low, chunk[i, :, j, :])
     return chunk.reshape(code.p * height, code.q * width)
 
 

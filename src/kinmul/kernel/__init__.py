@@ -1,7 +1,7 @@
 """Exact products of packed genotypes. Each call uses one core and lets other threads run."""
 
-from kinmul.kernel.chosen import combine, cost, count_codes, name, product, sketch
-from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, Stopped, residue_type
+from kinmul.kernel.chosen import combine, cost, count_codes, invert, name, product, recombine, reduce, sketch
+from kinmul.kernel.operand import Lens, Packed, Rows, Share, Singular, Stop, Stopped, residue_type
 from kinmul.kernel.trial import WrongAnswer, prove, rate
 
 __all__ = [
@@ -9,16 +9,20 @@ __all__ = [
     "Packed",
     "Rows",
     "Share",
+    "Singular",
     "Stop",
     "Stopped",
     "WrongAnswer",
     "combine",
     "cost",
     "count_codes",
+    "invert",
     "name",
     "product",
     "prove",
     "rate",
+    "recombine",
+    "reduce",
     "residue_type",
     "sketch",
 ]

@@ -9,9 +9,10 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.kernel.operand import Lens, Rows, Stopped
+from kinmul.kernel.operand import Lens, Rows, Singular, Stopped
 
-_STOPPED, _NO_MEMORY = 1, 2
+_STOPPED, _NO_MEMORY, _SINGULAR = 1, 2, 3
+Argument = ctypes.Structure | ctypes.Array | NDArray | int
 _OVERREAD = 128  # rows that the kernel may read past a share's last
 
 
@@ -86,22 +87,28 @@ def residues_of(array: NDArray) -> CResidues:
     return CResidues(address(array), array.strides[0], array.itemsize)
 
 
+def several(arrays: Sequence[NDArray]) -> ctypes.Array:
+    return (CResidues * len(arrays))(*map(residues_of, arrays))
+
+
 def usable(path: str) -> bool:
     library = _library()
     return library is not None and bool(getattr(library, f"{path}_usable")())
 
 
-def call(path: str, operation: str, *arguments: ctypes.Structure | NDArray | int) -> None:
+def call(path: str, operation: str, *arguments: Argument) -> None:
     """Run one of the library's functions. ctypes lets other threads run meanwhile."""
     status = getattr(_library(), f"{path}_{operation}")(*map(_argument, arguments))
     if status == _STOPPED:
         raise Stopped
+    if status == _SINGULAR:
+        raise Singular("the matrix has no inverse modulo its prime")
     if status == _NO_MEMORY:
         raise MemoryError(f"the kernel could not allocate the scratch space for a {operation}")
 
 
-def _argument(value: ctypes.Structure | NDArray | int) -> object:
-    if isinstance(value, ctypes.Structure):
+def _argument(value: Argument) -> object:
+    if isinstance(value, ctypes.Structure | ctypes.Array):
         return ctypes.byref(value)
     return c_void_p(address(value)) if isinstance(value, np.ndarray) else c_int64(value)
 

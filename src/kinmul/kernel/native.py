@@ -16,6 +16,8 @@ from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, height, resid
 _MOST_LINES = 2048
 _MOST_SUMS = 3 << 20
 _MOST_PIECES = 2048  # a line of words
+_MOST_PRIMES = 8  # as in c/residues.h
+_WORD_PRIMES = range(3, 1 << 16)
 _USUAL_DENSITY = 0.25  # the mean dosage, when minor allele frequencies are log-uniform from 0.01 to 0.5
 _SCALING_PRICE = 4000  # of adding a multiple of one entry to another in numpy
 
@@ -84,6 +86,33 @@ class Native:
         library.call(self.path, "count_codes", np.ascontiguousarray(packed, np.uint8), *packed.shape, out)
         return out
 
+    def invert(self, matrix: NDArray[np.int64], prime: int) -> NDArray[np.int64]:
+        if prime not in _WORD_PRIMES or matrix.shape != (len(matrix),) * 2:
+            return portable.invert(matrix, prime)
+        inverse = np.ascontiguousarray(matrix % prime, np.int64)
+        library.call(self.path, "invert", inverse, len(inverse), prime)
+        return inverse
+
+    def recombine(
+        self, residues: Sequence[NDArray], primes: Sequence[int], low: int, out: NDArray[np.int32]
+    ) -> None:
+        plain = out.ndim == 2 and out.dtype == np.int32 and out.strides[1] == 4
+        plain = plain and all(each.shape == out.shape for each in residues)
+        if not plain or len(primes) > _MOST_PRIMES or any(prime not in _WORD_PRIMES for prime in primes):
+            return portable.recombine(residues, primes, low, out)
+        kept = [np.ascontiguousarray(r, residue_type(p)) for r, p in zip(residues, primes, strict=True)]
+        inputs = library.several(kept), np.array(primes, np.int64), len(primes), low
+        return library.call(self.path, "recombine", *inputs, library.residues_of(out), *out.shape)
+
+    def reduce(self, residues: NDArray, modulus: int, prime: int) -> NDArray:
+        if max(modulus, prime) >= 1 << 31:
+            return portable.reduce(residues, modulus, prime)
+        flat = np.ascontiguousarray(residues, residue_type(modulus)).reshape(-1)
+        out = np.empty(len(flat), residue_type(prime))
+        arguments = library.residues_of(flat), modulus, prime, library.residues_of(out), len(out)
+        library.call(self.path, "reduce", *arguments)
+        return out.reshape(residues.shape)
+
     def _for_residues(self, reaches: tuple[int, int], blocks: int, prime: int) -> Arithmetic | None:
         return forms.for_residues(reaches, blocks, prime, exact_bytes=Form.BYTES in self.prices)
 
@@ -123,7 +152,7 @@ class Native:
             term = self._multiply(how, a, b, markers, stop)
             for band in _even(len(out), max(1, (1 << 15) // right.height)):  # which stays in the cache
                 sums = term[band] * np.int64(u * v % how.prime) + out[band]
-                out[band] = sums - sums // how.prime * how.prime
+                out[band] = portable.remainder(sums, how.prime)
         return out
 
 

@@ -61,6 +61,10 @@ class Stopped(Exception):
     """The product was no longer wanted."""
 
 
+class Singular(ArithmeticError):
+    """The matrix has no inverse."""
+
+
 class Stop:
     """A flag that another thread raises to end a product early."""
 

@@ -1,11 +1,12 @@
 """Exact integer arithmetic on floating-point BLAS. It runs wherever numpy does."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, height, residue_type, usual_reach
+from kinmul.kernel.operand import Lens, Packed, Rows, Share, Singular, Stop, height, residue_type, usual_reach
 
 SLAB = 2048  # markers at a time
 _CODES = (np.arange(256)[:, None] >> np.array([0, 2, 4, 6])) & 3  # the four codes in each byte
@@ -74,6 +75,58 @@ def count_codes(packed: Packed) -> NDArray[np.int64]:
         np.bitwise_count(bits).sum(axis=1, dtype=np.int64) for bits in (low & ~high, high & ~low, low & high)
     )
     return np.stack([4 * packed.shape[1] - ones - twos - threes, ones, twos, threes], axis=1)
+
+
+def invert(matrix: NDArray[np.int64], prime: int) -> NDArray[np.int64]:
+    """The inverse of a square matrix of residues, by Gauss-Jordan elimination."""
+    size = len(matrix)
+    # Only the pivot's row and column are reduced at each step, so an entry gathers up to size · prime².
+    if size * prime**2 >= 1 << 63:
+        raise ValueError(f"inverting {size} rows modulo {prime} would overflow")
+    work = np.concatenate([matrix, np.eye(size, dtype=np.int64)], axis=1)
+    for step in range(size):
+        column = work[:, step] % prime
+        candidates = np.flatnonzero(column[step:])
+        if not len(candidates):
+            raise Singular(f"the matrix has no inverse modulo {prime}")
+        pivot = step + candidates[0]
+        if pivot != step:
+            work[[step, pivot]] = work[[pivot, step]]
+            column[[step, pivot]] = column[[pivot, step]]
+        work[step] = work[step] % prime * pow(int(column[step]), -1, prime) % prime
+        column[step] = 0
+        others = np.flatnonzero(column)  # few, when most replies are raw blocks
+        work[others, step:] -= column[others, None] * work[step, step:]
+    return work[:, size:] % prime
+
+
+def recombine(residues: Sequence[NDArray], primes: Sequence[int], low: int, out: NDArray[np.int32]) -> None:
+    """Fill `out` with the numbers in [low, low + Π primes) that have these residues, by Garner's method.
+
+    Those that do not fit in 32 bits wrap round. Only wrong residues give any, and the check sees to those.
+    """
+    if math.prod(primes) >= 1 << 62:
+        raise ValueError(f"the product of the primes {primes} would overflow")
+    # The largest intermediate is below Π primes or below the square of a prime.
+    dtype: type = np.int32 if max(math.prod(primes) - low, max(primes) ** 2) < 1 << 31 else np.int64
+    value: NDArray = residues[0].astype(dtype)
+    modulus = primes[0]
+    for residue, prime in zip(residues[1:], primes[1:], strict=True):
+        gap = remainder(residue.astype(dtype) - value, prime)
+        value += remainder(gap * pow(modulus, -1, prime), prime) * modulus
+        modulus *= prime
+    out[...] = remainder(value - low, modulus) + low if low else value
+
+
+def reduce(residues: NDArray, modulus: int, prime: int) -> NDArray:
+    """The numbers nearest to zero that have these residues modulo `modulus`, as residues of `prime`."""
+    values = residues.astype(np.int64)
+    return remainder(values - (values > modulus // 2) * modulus, prime).astype(residue_type(prime))
+
+
+def remainder(values: NDArray, modulus: int) -> NDArray:
+    """`values % modulus`. numpy vectorises division by a constant, but not the remainder."""
+    return values - values // modulus * modulus
 
 
 def _float_type(largest: int, prime: int) -> type:

@@ -5,7 +5,7 @@ import time
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.kernel.chosen import combine, count_codes, name, product, sketch
+from kinmul.kernel.chosen import combine, count_codes, invert, name, product, recombine, reduce, sketch
 from kinmul.kernel.operand import DOSAGE, Packed, Share
 
 _MARKERS = 8400  # more than two slabs of any kernel, and a ragged end
@@ -36,9 +36,21 @@ def prove() -> None:
         matrix = np.repeat([[prime // 2], [prime // 2 + 1], [prime - 1]], 600, axis=1)
         pieces = np.tile(np.repeat(matrix[:, 0], 23), (600, 1))
         _expect(f"combine mod {prime}", combine(matrix, list(pieces), prime), matrix @ pieces % prime)
+    _prove_residues()
     trials = np.full((2, len(packed)), 255, np.uint8)
     _expect("sketch", sketch([packed], DOSAGE, trials, _MARKERS), trials @ values)
     _expect("count", count_codes(packed)[:, 1:3] @ [1, 2], values.sum(axis=1))
+
+
+def _prove_residues() -> None:
+    primes = 65521, 251
+    numbers = np.array([[-8_000_000, -1, 0, 32760, 32761, 8_000_000]] * 2)
+    residues = [reduce(numbers % _LARGEST_PRIME, _LARGEST_PRIME, prime) for prime in primes]
+    out = np.empty(numbers.shape, np.int32)
+    recombine(residues, primes, -8_000_000, out)
+    _expect("reducing and recombining", out, numbers)
+    matrix = np.triu(np.full((20, 20), 32760))[::-1]
+    _expect("invert", invert(matrix, 65521) @ matrix % 65521, np.eye(20))
 
 
 def rate() -> float:

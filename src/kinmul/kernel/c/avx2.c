@@ -52,5 +52,6 @@ INLINE void narrow_to_words(void *to, vec x) { _mm_storeu_si128(to, words_of(x))
 
 #include "combine.h"
 #include "product.h"
+#include "residues.h"
 #include "sums.h"
 #endif

@@ -46,5 +46,6 @@ INLINE void narrow_to_words(void *to, vec x) { _mm256_storeu_si256(to, OP(cvtepi
 
 #include "combine.h"
 #include "product.h"
+#include "residues.h"
 #include "sums.h"
 #endif

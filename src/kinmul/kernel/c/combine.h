@@ -8,12 +8,9 @@ enum { STRIP = 8 }; /* panels */
 /* LANES residues of a piece, centred on zero. Past its end, and past the last piece, are zeros. */
 INLINE vec read_piece(const struct pieces *pieces, int64_t index, int64_t column, int32_t prime) {
     if (index >= pieces->count || column >= pieces->length) return all(0);
-    const void *from = pieces->each[index] + column * pieces->size;
-    vec end = all(0);
-    if (column + LANES > pieces->length) from = memcpy(&end, from, (pieces->length - column) * pieces->size);
-    else if (index + 8 < pieces->count) __builtin_prefetch(pieces->each[index + 8] + column * pieces->size);
-    vec x = pieces->size == 1 ? widen_bytes(from) : widen_words(from);
-    return subtract(x, OP(srai_epi32)(subtract(all(prime / 2), x), 31) & all(prime));
+    if (index + 8 < pieces->count) __builtin_prefetch(pieces->each[index + 8] + column * pieces->size);
+    struct residues piece = {pieces->each[index], 0, pieces->size};
+    return centre(load_residues(&piece, 0, column, pieces->length - column), prime);
 }
 
 INLINE void read_strip(struct pieces pieces, int64_t column, int32_t prime, vec *panels) {

@@ -20,8 +20,24 @@ INLINE vec lift(vec x, struct field field) { return add(x, OP(srai_epi32)(x, 31)
 
 INLINE vec residue(vec x, struct field field) { return lift(shrink(shrink(x, field), field), field); }
 
+/* The number nearest to zero that a residue stands for. */
+INLINE vec centre(vec x, int32_t modulus) {
+    return subtract(x, OP(srai_epi32)(subtract(all(modulus / 2), x), 31) & all(modulus));
+}
+
 /* The number that two limbs stand for. */
 INLINE vec join(vec low, vec high) { return add(low, OP(slli_epi32)(high, 8)); }
+
+/* LANES residues, or `count` and then zeros if that is fewer. */
+INLINE vec load_residues(const struct residues *in, int64_t row, int64_t column, int64_t count) {
+    const void *from = in->first + row * in->stride + column * in->size;
+    vec x, end;
+    if (count < LANES) end = all(0), from = memcpy(&end, from, count * in->size);
+    if (in->size == 1) return widen_bytes(from);
+    if (in->size == 2) return widen_words(from);
+    memcpy(&x, from, WIDTH);
+    return x;
+}
 
 /* Stores the first `count` of x, or all of it if that is less. */
 INLINE void store_residues(const struct residues *out, int64_t row, int64_t column, vec x, int64_t count) {

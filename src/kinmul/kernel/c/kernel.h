@@ -1,7 +1,7 @@
 /* The C kernel's interface, which native.py mirrors. It knows nothing of Python, and keeps no state.
  *
  * The other headers are its body. avx2.c and avx512.c each compile them for their own vectors, and so
- * each export PATH_product, PATH_sketch, PATH_combine and PATH_count_codes.
+ * each export every function marked ENTRY, under the name of their path: avx2_product, say.
  */
 #pragma once
 #define _DEFAULT_SOURCE
@@ -10,7 +10,7 @@
 #include <string.h>
 #include <sys/mman.h>
 
-enum status { DONE, STOPPED, NO_MEMORY };
+enum status { DONE, STOPPED, NO_MEMORY, SINGULAR };
 
 /* How factors lie in the vectors. forms.py chooses, and proves the bound on `run`. */
 enum form {
@@ -42,7 +42,7 @@ struct residues {
 };
 
 struct pieces {
-    const uint8_t *const *each;
+    uint8_t *const *each;
     int64_t count; /* up to 2,048 */
     int64_t length;
     int64_t size; /* bytes in a residue: 1 or 2 */
