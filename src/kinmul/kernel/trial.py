@@ -56,18 +56,22 @@ def _prove_residues() -> None:
 def rate() -> float:
     """Raw multiply-adds a second of CPU time on one core, unpacking included. Takes about 20 ms.
 
-    It is for the usual mean dosage of 0.25. The C kernel takes up to 2.5 times as long where it is higher.
+    It is for minor allele frequencies that are log-uniform from 0.01 to 0.5. The C kernel takes up to 2.5
+    times as long on denser genotypes.
     """
-    bits = np.frombuffer(np.random.default_rng(0).bytes(2 << 20), np.uint8).reshape(2, 1024, 1024)
-    packed = bits[0] & bits[1] & 0x55
-    first = _time(packed[:256])
+    rng, markers = np.random.default_rng(0), 16_384
+    alleles = rng.random((2, 16, markers), np.float32) < 0.01 * 50 ** rng.random(markers, np.float32)
+    packed = np.tile(
+        alleles.sum(axis=0, dtype=np.uint8).reshape(16, -1, 4) @ np.array([1, 4, 16, 64], np.uint8), (48, 1)
+    )
+    first = _time(packed[:256, :1024])
     return _time(packed) if first > 1e11 else first  # large enough to be typical, if there is the time
 
 
 def _time(packed: Packed) -> float:
     share, markers = Share([[packed]], [1]), 4 * packed.shape[1]
     start, runs = time.thread_time(), 0
-    while (seconds := time.thread_time() - start) < 0.008:
+    while (seconds := time.thread_time() - start) < 0.005:
         product(share, share, markers, _LARGEST_PRIME)
         runs += 1
     return runs * len(packed) ** 2 * markers / seconds
