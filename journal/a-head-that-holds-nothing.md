@@ -31,6 +31,7 @@ Single runs on a busy 32-core machine.
 | head frozen for 450 s | every worker still live at its end; a worker restarted afterwards joined in 4.5 s |
 | coordinator frozen for 450 s | all workers live 3 s after the thaw |
 | worker frozen for 120 s, for 480 s | live 0.2 s and 0.3 s after the thaw |
+| worker frozen for 23 minutes | written off by Ray; live with a new actor 3.5 s after the thaw |
 
 By default Ray writes off a node that is frozen for a minute. We allow 60 failed checks, 10 s apart, because
 coordinators judge liveness themselves, within seconds. A node that is written off all the same loses its raylet, and its

@@ -35,6 +35,10 @@ actor and the worker inside it:
 3.3 s in a pool of 10 and 4.5 s in the pool of 300. The idle head took 136 MB and 5% of a core. Most of the actor's
 idle CPU is its main thread, which Ray wakes 100 times a second; none of the settings we tried changed that.
 
+The head tells every raylet of every join, so its CPU for starting a pool grows faster than the pool: 10 s for 150 workers
+and 35 s for 300. Batching its broadcasts of resources brought the first down to 8.5 s. By extrapolation 1,000 take some
+minutes of CPU, spread over several threads, so the head of a large pool should have several cores.
+
 The price is that these flags, and the way a driver attaches, are private to Ray. So Ray is pinned to 2.61, and
 `tests/launch` has to pass before that changes.
 

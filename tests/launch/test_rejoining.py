@@ -37,6 +37,21 @@ def comes_back(cluster: Cluster, worker: Node, old_actor: str) -> None:
     cluster.wait_for_state("live", worker)
 
 
+def test_a_worker_starts_without_the_help_of_any_other_node_but_the_head(cluster):
+    """Placing its actor must not pass through another raylet, which may be frozen."""
+    worker, *others = *cluster.workers, cluster["coordinator-0"]
+    for node in others:
+        node.freeze()
+    try:
+        for _ in range(4):
+            old = actors(cluster)[worker.name]
+            worker.restart()
+            wait_until(lambda old=old: actors(cluster)[worker.name] != old, "a new actor", timeout_s=45)
+    finally:
+        for node in others:
+            node.thaw()
+
+
 def test_a_worker_comes_back_after_each_of_many_quick_kills(cluster):
     """Ray refuses ports on which connections of the killed process still linger."""
     worker = cluster.workers[0]

@@ -56,6 +56,8 @@ _SETTINGS = {
     "debug_dump_period_milliseconds": 0,
     "raylet_report_resources_period_milliseconds": 5000,
     "ray_syncer_message_refresh_interval_ms": 600_000,
+    "gcs_resource_broadcast_max_batch_size": 1000,
+    "gcs_resource_broadcast_max_batch_delay_ms": 60_000,
     "gcs_pull_resource_loads_period_milliseconds": 600_000,
     "raylet_check_gc_period_milliseconds": 60_000,
     "object_manager_timer_freq_ms": 5000,
