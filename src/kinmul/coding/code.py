@@ -53,10 +53,17 @@ class Code:
         """uₙ and vₙ modulo one of the primes."""
         return _vectors(self.basis, self.p, self.q, point, prime)
 
-    def raw_sides(self, point: int) -> tuple[bool, bool]:
-        """Whether this point's share of A, and of B, is one block as it is."""
-        systematic = self.basis == "lagrange" and point < self.p * self.q
-        return self.p == 1 or (systematic and self.q == 1), self.q == 1 or systematic
+    def blocks_mixed(self, point: int) -> tuple[int, int]:
+        """How many blocks go into this point's share of A, and of B. One is a raw block, as it is."""
+        if self.basis == "lagrange" and point < self.p * self.q:
+            return (1 if self.q == 1 else self.p), 1
+        return self.p, self.q
+
+    def is_small(self, point: int) -> bool:
+        """Whether its weights are the same small integers under every prime, so one product serves all."""
+        return self.blocks_mixed(point) == (1, 1) or (
+            self.basis == "lagrange" and self.blocks_mixed(point) == (2, 1) and self.q > 1
+        )
 
     def decoder(self, points: Sequence[int], prime: int) -> NDArray[np.int64]:
         """The matrix that turns the replies at these pq points into the blocks, Cᵢⱼ at row j·p + i."""
@@ -84,9 +91,14 @@ def _vectors(basis: Basis, p: int, q: int, point: int, prime: int) -> tuple[tupl
         v = tuple(pow(x, p * j, prime) for j in range(q))
     else:
         coset, root = divmod(point, p)
-        x = pow(field.generator(prime), coset + root * (prime - 1) // p, prime)
+        x = _leader(p, coset, prime) * pow(field.generator(prime), root * (prime - 1) // p, prime) % prime
         v = _lagrange_weights(p, q, coset, prime)
     return tuple(pow(x, i, prime) for i in range(p)), v
+
+
+def _leader(p: int, coset: int, prime: int) -> int:
+    """One point of this coset. For p = 2 they are ±1, ±2, …: the same small numbers under every prime."""
+    return coset + 1 if p <= 2 else pow(field.generator(prime), coset, prime)
 
 
 @lru_cache(maxsize=1024)
@@ -95,12 +107,12 @@ def _lagrange_weights(p: int, q: int, coset: int, prime: int) -> tuple[int, ...]
     if coset < q:
         return tuple(int(j == coset) for j in range(q))
     nodes, scales = _lagrange_nodes(p, q, prime)
-    y = pow(field.generator(prime), p * coset, prime)
+    y = pow(_leader(p, coset, prime), p, prime)
     whole = math.prod(y - node for node in nodes) % prime
     return tuple(whole * pow((y - n) * s, -1, prime) % prime for n, s in zip(nodes, scales, strict=True))
 
 
 @lru_cache(maxsize=64)
 def _lagrange_nodes(p: int, q: int, prime: int) -> tuple[list[int], list[int]]:
-    nodes = [pow(field.generator(prime), p * j, prime) for j in range(q)]
+    nodes = [pow(_leader(p, j, prime), p, prime) for j in range(q)]
     return nodes, [math.prod(node - other for other in nodes if other != node) % prime for node in nodes]

@@ -1,13 +1,18 @@
 """A point's two shares, and their product."""
 
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from kinmul import kernel
+from kinmul.coding import field
 from kinmul.coding.code import Code
 from kinmul.kernel import Lens, Rows, Share, Stop
 
+WIDE = 2**31 - 1  # a prime under which small products are simply integers
 Blocks = Callable[[int, int], Rows]  # the rows of (side, block); side 0 is A
 
 
@@ -28,8 +33,29 @@ def reply(
 ) -> list[NDArray]:
     """The product of the point's shares, modulo each of `primes`."""
 
-    def share(side: int, prime: int) -> Share:
-        terms = {block: weight for block, weight in enumerate(code.vectors(point, prime)[side]) if weight}
-        return Share([blocks(side, block) for block in terms], list(terms.values()), lenses[side])
+    def product(vectors: Sequence[Sequence[int]], prime: int) -> NDArray:
+        terms = [
+            {block: weight % prime for block, weight in enumerate(vector) if weight}
+            for vector in vectors
+        ]
+        left, right = (
+            Share([blocks(side, block) for block in terms[side]], list(terms[side].values()), lenses[side])
+            for side in (0, 1)
+        )
+        return kernel.product(left, right, markers, prime, stop)
 
-    return [kernel.product(share(0, prime), share(1, prime), markers, prime, stop) for prime in primes]
+    if len(primes) > 1 and code.is_small(point):
+        vectors = [
+            [_centred(weight, primes[0]) for weight in each] for each in code.vectors(point, primes[0])
+        ]
+        if (
+            4 * markers * math.prod(sum(abs(weight) for weight in vector) for vector in vectors)
+            <= WIDE // 2
+        ):
+            exact = product(vectors, WIDE)
+            return [kernel.reduce(exact, WIDE, prime) for prime in primes]
+    return [product(code.vectors(point, prime), prime) for prime in primes]
+
+
+def _centred(residue: int, prime: int) -> int:
+    return residue - (residue > prime // 2) * prime

@@ -11,10 +11,15 @@ from kinmul.scheduling.plan import Cohort, Plan
 from kinmul.scheduling.pool import WorkerView
 
 # In raw multiply-adds, so that they scale with the worker's kernel.
-UNPACK = 60.0  # a genotype of a raw share
-ENCODE = 100.0  # a genotype that goes into a coded share
+BYTES = 4.2  # a multiply-add of residues under 2⁸
+WORDS = 8.4  # under 2¹⁴, or under 2¹⁶ with genotypes
+SPLIT_WORDS = 18.0  # under 2¹⁶
+FLOATS = 40.0  # any larger
+UNPACK = 100.0  # an entry of a share, each time it is laid out for the kernel
+ENCODE = 70.0  # a genotype that goes into a coded share
 SKETCH = 100.0  # a genotype of a band that is checked
-COMBINE = 2.0  # a term of an interpolation
+COMBINE = 18.0  # a term of an interpolation
+DEAR = 3.0  # times the cheapest point's price, above which a point only insures a job's end
 # In seconds of one core.
 ENTRY_S = 25e-9  # to place, compress, store, read back and test an entry
 CHUNK_S = 0.012  # whatever its size
@@ -65,18 +70,37 @@ class Capacity:
         return min(workers * self.slots, self.cores)
 
 
-def unit_price(left_raw: bool, right_raw: bool, prime: int) -> float:
-    """One multiply-add of shares, in raw ones."""
-    return 1.0 if left_raw and right_raw else 2.0
+def unit_price(plan: Plan, point: int) -> float:
+    """What this point pays for an entry and a marker in all its layers, in raw multiply-adds."""
+    left, right = plan.code.blocks_mixed(point)
+    if plan.code.is_small(point):
+        return left * right * len(plan.products)
+    return sum(min(left * right, _residue_price(min(left, right) == 1, prime)) for _, prime in plan.layers)
+
+
+def _residue_price(one_raw: bool, prime: int) -> float:
+    if prime < 1 << 8:
+        return BYTES
+    if prime < 1 << 16:
+        return WORDS if one_raw or prime < 1 << 14 else SPLIT_WORDS
+    return FLOATS
+
+
+def band_prices(plan: Plan, point: int) -> tuple[float, float]:
+    """To read and encode a row of this point's share of A, and of B, for each marker."""
+    mixed = plan.code.blocks_mixed(point)
+    if plan.code.is_small(point):
+        passes = len(plan.products) * math.prod(mixed)
+        return UNPACK * passes, UNPACK * passes
+    left, right = (len(plan.layers) * (UNPACK + ENCODE * blocks * (blocks > 1)) for blocks in mixed)
+    return left, right
 
 
 def price(plan: Plan, point: int) -> float:
-    """The raw multiply-adds that a point pays for each entry and marker of its pieces."""
-    raw = plan.code.raw_sides(point)
-    tile = [grain * bands for grain, bands in zip(plan.grain, plan.stripe_bands, strict=True)]
-    left = (UNPACK if raw[0] else ENCODE * plan.p) / tile[1]
-    right = (UNPACK if raw[1] else ENCODE * plan.q) / tile[0]
-    return sum(unit_price(*raw, prime) + left + right for _, prime in plan.layers)
+    """The raw multiply-adds that a point pays for each entry and marker of its pieces, encoding included."""
+    tall, wide = (grain * bands for grain, bands in zip(plan.grain, plan.stripe_bands, strict=True))
+    left, right = band_prices(plan, point)
+    return unit_price(plan, point) + left / wide + right / tall
 
 
 def chunk_count(plan: Plan) -> int:
@@ -91,8 +115,8 @@ def piece_bytes(plan: Plan) -> int:
 def chore_seconds(plan: Plan, core_rate: float) -> float:
     """To decode and check one chunk."""
     entries = math.prod(plan.chunk_shape)
-    both_raw = all(plan.code.raw_sides(0))
-    terms = (plan.workers - plan.needed) * (plan.needed > 1) if both_raw else plan.needed
+    both_raw = plan.code.blocks_mixed(0) == (1, 1)
+    terms = 0 if both_raw else plan.needed
     gather = plan.needed * (MESSAGE_S + piece_bytes(plan) * BYTE_S)
     decode = gather + entries * len(plan.layers) * terms * COMBINE / core_rate
     sketch = len(plan.products) * sum(plan.chunk_shape) * plan.markers * SKETCH / core_rate
@@ -102,7 +126,7 @@ def chore_seconds(plan: Plan, core_rate: float) -> float:
 
 def fetch_bytes(plan: Plan) -> dict[str, float]:
     """Of each cohort, what a typical worker of this plan must hold."""
-    raw = plan.code.raw_sides(0)
+    raw = [blocks == 1 for blocks in plan.code.blocks_mixed(0)]
     spares = 1 - plan.needed / plan.workers
     needs: dict[str, float] = {}
     for cohort, blocks, is_raw, bands in zip((plan.a, plan.b), (plan.p, plan.q), raw, plan.grid, strict=True):
@@ -136,12 +160,17 @@ def predict(plan: Plan, capacity: Capacity) -> Forecast:
     slots = workers * capacity.slots
     piece_s = math.prod(plan.grain) * plan.markers / capacity.core_rate
     first, last = price(plan, 0), price(plan, workers - 1)
-    mean_price = workers / (needed / first + (workers - needed) / last)  # each works at its own speed
     stripes = max(1, chunks / math.prod(plan.stripe_bands))
     task_s = piece_s * chunks / stripes * first + TASK_S
 
-    useful_s = chunks * needed * piece_s * mean_price + stripes * needed * TASK_S
-    surplus_s = 0 if plan.scheme == "uncoded" else (workers - needed) * min(stripes, capacity.slots) * task_s
+    # The spares' part of the work, and how much of it is wasted: see `stripes`.
+    useful_s = stripes * needed * task_s
+    spares = 0 if plan.scheme == "uncoded" else workers - needed
+    ending_s = spares * min(stripes, capacity.slots) * task_s
+    throughout_s = useful_s * spares / needed * (1 - first / last)
+    surplus_s = max(
+        ending_s, min(throughout_s, ending_s * last / first) if last > DEAR * first else throughout_s
+    )
     chore_s = chore_seconds(plan, capacity.core_rate)
     cold = {digest: max(0, 1 - held / workers) for digest, held in capacity.holding.items()}
     fetched = sum(size * cold[digest] for digest, size in fetch_bytes(plan).items())

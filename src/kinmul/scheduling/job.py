@@ -46,7 +46,7 @@ class Job:
         todo = {index: {c for c in each.chunks if c not in done} for index, each in enumerate(plan.stripes)}
         todo = {index: chunks for index, chunks in todo.items() if chunks}
         product_s, chore_s = costs.first_guesses(plan, workers)
-        self._stripes = Stripes(plan, todo, self.crew, product_s)
+        self._stripes = Stripes(plan, todo, self.crew, workers[0].slots, product_s)
         self._chunks = Chunks(plan, todo, self.crew, self._stripes, chore_s)
         self._errors: Counter[Seat] = Counter()
         self._first_error = 0.0

@@ -14,8 +14,8 @@ from kinmul.scheduling.plan import Plan
 
 SIDES = (4096, 2048, 1024, 512, 256, 64, 16, 1)  # of a chunk, in entries
 SIDES_TRIED = 3
-LONGEST_TASK_S = 0.6  # a small job waits for one task of a large one
-SHORTEST_TASK_S = 0.08
+LONGEST_TASK_S = 0.3  # a small job waits for one task of a large one
+SHORTEST_TASK_S = 0.04
 ROUNDS = 12  # tasks for each slot, so that the ragged end is a small part of the job
 
 
@@ -72,19 +72,16 @@ def _product_bytes(plan: Plan, tall: int, wide: int) -> int:
 
 def _stripe_shapes(plan: Plan, capacity: Capacity, budget: Budget) -> set[tuple[int, int]]:
     """Stripes whose tasks take a good time, as found by growing whichever side saves the most encoding."""
-    raw = plan.code.raw_sides(0)
-    units = sum(costs.unit_price(*raw, prime) for _, prime in plan.layers)
+    units = costs.unit_price(plan, 0)
     piece_s = math.prod(plan.grain) * plan.markers * units / capacity.core_rate
     slot_s = costs.chunk_count(plan) * plan.needed * piece_s / (plan.workers * capacity.slots)
     task_s = min(slot_s, max(SHORTEST_TASK_S, min(LONGEST_TASK_S, slot_s / ROUNDS)))
-    # What a band costs to prepare, for the spares too, since they do a part of the work.
-    spare = plan.code.raw_sides(plan.workers - 1)
-    spares = 1 - plan.needed / plan.workers
-    tall_cost, wide_cost = (
-        grain
-        * (costs.UNPACK if is_raw else costs.ENCODE * blocks * (spares if first_raw else 1) + costs.UNPACK)
-        for grain, blocks, is_raw, first_raw in zip(plan.grain, (plan.p, plan.q), spare, raw, strict=True)
+    # What a band costs to prepare, for the spares too, in proportion to the stripes that they answer.
+    spares = (plan.workers / plan.needed - 1) * units / costs.unit_price(plan, plan.workers - 1)
+    prices = zip(
+        plan.grain, costs.band_prices(plan, 0), costs.band_prices(plan, plan.workers - 1), strict=True
     )
+    tall_cost, wide_cost = (grain * (usual + spares * spare) for grain, usual, spare in prices)
     shapes = set()
     for area in (task_s / piece_s, min(3 * task_s, slot_s) / piece_s):
         while True:

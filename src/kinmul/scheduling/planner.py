@@ -25,8 +25,9 @@ SPARE_FRACTION = 0.12
 OVERRUN_ODDS = 0.01  # that such a loss exceeds the spares
 # Other jobs share the pool, so a second of all of it is worth this many seconds of one job's turnaround.
 SHARING = 2.0
-PRIME_BITS = (8, 10, 16, 20)
-FAMILIES: tuple[tuple[Basis, int], ...] = (("monomial", 10),)
+PRIME_BITS = (8, 10, 14, 16, 20)
+# The winners of journal/race-of-the-codes.md.
+FAMILIES: tuple[tuple[Basis, int], ...] = (("lagrange", 16), ("lagrange", 8), ("monomial", 8))
 
 
 def plan(request: Request, pool: Sequence[WorkerView]) -> Plan:
@@ -202,7 +203,10 @@ def _splits(most: int, least: int, request: Request) -> list[tuple[int, int]]:
     nearby = range(max(2, root - 3), root + 1)
     even = [max(nearby, key=lambda few: (few * (most // few), few))] if nearby else []
     pairs = [(few, most // few) for few in {least, *even}]
-    return pairs if request.a.samples <= request.b.samples else [(many, few) for few, many in pairs]
+    # A code with p = 2 is cheap and one with q = 2 is not, whichever cohort is the larger.
+    return (
+        pairs if request.a.samples <= request.b.samples else [*pairs, *((many, few) for few, many in pairs)]
+    )
 
 
 @cache

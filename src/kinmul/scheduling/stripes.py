@@ -3,14 +3,18 @@
 Each stripe needs any pq points. A worker with room takes the first stripe that still lacks some, so spares
 are not idle and do not repeat the others: a worker that a stripe has no need of starts on the next one. Only
 at the end, with nothing new left, do the idle join the open stripes, which then end with their fastest pq.
+
+Where most points multiply raw genotypes, a spare point is many times dearer than they are. Its worker then
+begins with the job's *last* stripes, where a straggler would hold everything up, and once those are insured
+it helps out at cheap points. A straggler earlier on is passed while there is other work to do.
 """
 
 import math
-from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from kinmul.scheduling import costs
+from kinmul.scheduling.backlog import Backlog
 from kinmul.scheduling.crew import Crew, Pace, Run, Seat
 from kinmul.scheduling.messages import Holders, Multiply
 from kinmul.scheduling.plan import Plan
@@ -25,6 +29,8 @@ class OpenStripe:
     shelved: dict[int, Seat] = field(default_factory=dict)  # of workers that may come back
     promised: dict[int, Run] = field(default_factory=dict)  # by point; runs that are not late
     runs: dict[Run, int] = field(default_factory=dict)  # all of them, with their points
+    insured: set[int] = field(default_factory=set)  # dear points under way, which nobody waits for
+    early: bool = False  # opened only to be insured
     barred: dict[Seat, float] = field(default_factory=dict)
 
     @property
@@ -32,7 +38,10 @@ class OpenStripe:
         return len(self.replies) + len(self.promised)
 
     def lacks(self, point: int) -> bool:
-        return point not in self.replies and point not in self.promised
+        return point not in self.replies and point not in self.promised and point not in self.insured
+
+    def admits(self, seat: Seat, now: float) -> bool:
+        return not self.early and self.barred.get(seat, 0) <= now
 
     def holders(self) -> Holders:
         return tuple(sorted((point, seat.index) for point, seat in self.replies.items()))
@@ -42,12 +51,15 @@ Choice = tuple[OpenStripe, int] | None
 
 
 class Stripes:
-    def __init__(self, plan: Plan, todo: Iterable[int], crew: Crew, unit_s: float) -> None:
+    def __init__(self, plan: Plan, todo: Iterable[int], crew: Crew, slots: int, unit_s: float) -> None:
         self._plan = plan
         self._needed = plan.needed
         self._crew = crew
-        self._unopened = deque(todo)
+        self._unopened = Backlog(plan, todo)
+        self._slots = slots
+        self._last = self._unopened.last(slots)
         self._prices = [costs.price(plan, point) for point in range(plan.workers)]
+        self._dear = [price > costs.DEAR * min(self._prices) for price in self._prices]
         self._to_feed: dict[Seat, None] = {}  # a set that keeps its order, so that runs can be replayed
         self._feed_all = True
         self.open: dict[int, OpenStripe] = {}
@@ -58,7 +70,9 @@ class Stripes:
 
     @property
     def unanswered(self) -> int:
-        return len(self._unopened) + sum(len(each.replies) < self._needed for each in self.open.values())
+        return len(self._unopened) + sum(
+            len(s.replies) < self._needed and not s.early for s in self.open.values()
+        )
 
     def replied(self, run: Run, now: float) -> None:
         stripe = self.open[run.task.stripe]
@@ -85,7 +99,8 @@ class Stripes:
         """All its chunks are checked, so its replies can go."""
         for run in list(self.open[index].runs):
             self._end(run, "passed", now)
-        del self.open[index]
+        if self.open.pop(index).early:
+            self._unopened.discard(index)
         self._feed_all |= bool(self._unopened)
 
     def seat_down(self, seat: Seat, now: float, *, for_good: bool) -> None:
@@ -112,17 +127,19 @@ class Stripes:
                 self._crew.lag(seat)
                 self._give_up_on(seat, late, now)
         # Rests and bars end with time alone.
-        self._feed_all |= any(stripe.covered < self._needed for stripe in self.open.values()) or not self.open
+        self._feed_all |= bool(self._unopened) or any(s.covered < self._needed for s in self.open.values())
 
     def feed(self, now: float) -> None:
         """Gives work to all who have room: first what is needed, and only then what may be."""
         seats = self._crew.seats if self._feed_all else self._to_feed
         ready = [s for s in seats if s.takes_work(now) and not any(run.late for run in s.products.values())]
         self._to_feed, self._feed_all = {}, False
-        # One product waits behind those that run, so that its inputs are fetched meanwhile.
+        self._deal(ready, self._insurance, now, waiting=0)
         self._deal(ready, self._own_point, now, waiting=0)
-        self._deal([seat for seat in ready if not seat.lagging], self._own_point, now, waiting=1)
         self._deal(ready, self._borrowed_point, now, waiting=0)
+        if self._unopened:
+            # One product waits behind those that run, so that its inputs are fetched meanwhile.
+            self._deal([seat for seat in ready if not seat.lagging], self._own_point, now, waiting=1)
         if self._plan.scheme != "uncoded" and not self._unopened:
             self._deal(ready, self._spare_point, now, waiting=0)
 
@@ -138,39 +155,64 @@ class Stripes:
             size = len(self._plan.stripes[stripe.index].chunks) * self._prices[point]
             started = now if len(seat.products) < seat.slots else None
             run = self._crew.issue(seat, Multiply(self._crew.next_id(), stripe.index, point), size, started)
-            stripe.promised[point], stripe.runs[run] = run, point
+            stripe.runs[run] = point
+            if self._dear[point] and point == seat.point:
+                stripe.insured.add(point)
+            else:
+                stripe.promised[point] = run
         return bool(choice)
 
-    def _own_point(self, seat: Seat, now: float) -> Choice:
-        if seat.point is None:
+    def _insurance(self, seat: Seat, now: float) -> Choice:
+        if seat.point is None or not self._dear[seat.point]:
             return None
-        for stripe in self.open.values():
+        for index in self._last:
+            if index not in self.open and index in self._unopened:
+                self.open[index] = OpenStripe(index, early=True)
+            stripe = self.open.get(index)
             if (
-                stripe.covered < self._needed
+                stripe
                 and stripe.lacks(seat.point)
-                and stripe.barred.get(seat, 0) <= now
+                and not self.is_answered(index)
+                and seat not in stripe.barred
             ):
                 return stripe, seat.point
-        if self._unopened and len(self.open) < self._most_open():
-            index = self._unopened.popleft()
-            self.open[index] = OpenStripe(index)
-            self._feed_all = True  # it may be the last, which the idle should join
-            return self.open[index], seat.point
         return None
+
+    def _own_point(self, seat: Seat, now: float) -> Choice:
+        if seat.point is None or self._dear[seat.point]:
+            return None
+        for stripe in self.open.values():
+            if stripe.covered < self._needed and stripe.lacks(seat.point) and stripe.admits(seat, now):
+                return stripe, seat.point
+        return (
+            (stripe, seat.point) if (stripe := self._open_next(seat)) and stripe.lacks(seat.point) else None
+        )
 
     def _borrowed_point(self, seat: Seat, now: float) -> Choice:
         """Another's point, for a worker that would idle while a stripe waits for lost or slower ones."""
-        for stripe in self.open.values():
-            if stripe.covered < self._needed and stripe.barred.get(seat, 0) <= now:
-                return stripe, min(filter(stripe.lacks, range(self._plan.workers)), key=self._reluctance)
+        wanting = (
+            each for each in self.open.values() if each.covered < self._needed and each.admits(seat, now)
+        )
+        if stripe := next(wanting, None) or self._open_next(seat):
+            point = min(filter(stripe.lacks, range(self._plan.workers)), key=self._reluctance, default=None)
+            return None if point is None else (stripe, point)
         return None
 
-    def _reluctance(self, point: int) -> tuple[bool, float]:
+    def _open_next(self, seat: Seat) -> OpenStripe | None:
+        if not self._unopened or len(self.open) >= self._most_open():
+            return None
+        index = self._unopened.take(seat.index)
+        stripe = self.open.setdefault(index, OpenStripe(index))
+        stripe.early = False
+        self._feed_all |= not self._unopened  # the idle should join the last
+        return stripe
+
+    def _reluctance(self, point: int) -> tuple[bool, bool, float]:
         home = self._crew.home[point]
-        return home is not None and home.up and not home.lagging, self._prices[point]
+        return self._dear[point], home is not None and home.up and not home.lagging, self._prices[point]
 
     def _spare_point(self, seat: Seat, now: float) -> Choice:
-        if (point := seat.point) is None:
+        if (point := seat.point) is None or self._dear[point]:
             return None
         wanting = [
             stripe
@@ -183,7 +225,7 @@ class Stripes:
 
     def _most_open(self) -> int:
         """Bounds the replies that a worker holds, however far decoding falls behind."""
-        return 3 * math.ceil(len(self._crew.seats) * (self._crew.seats[0].slots + 1) / self._needed) + 8
+        return 3 * math.ceil(len(self._crew.seats) * (self._slots + 1) / self._needed) + self._slots + 8
 
     def _newly_late(self, run: Run, now: float) -> bool:
         return not run.late and run.started is not None and now - run.started > self.pace.limit(run.size)
@@ -203,8 +245,10 @@ class Stripes:
 
     def _unpromise(self, run: Run) -> None:
         stripe = self.open[run.task.stripe]
-        if stripe.promised.get(stripe.runs[run]) is run:
-            del stripe.promised[stripe.runs[run]]
+        if stripe.promised.get(point := stripe.runs[run]) is run:
+            del stripe.promised[point]
+        else:
+            stripe.insured.discard(point)
 
     def _end(self, run: Run, how: str, now: float) -> None:
         self._unpromise(run)
