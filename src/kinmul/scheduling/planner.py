@@ -26,8 +26,6 @@ OVERRUN_ODDS = 0.01  # that such a loss exceeds the spares
 # Other jobs share the pool, so a second of all of it is worth this many seconds of one job's turnaround.
 SHARING = 2.0
 PRIME_BITS = (8, 10, 14, 16, 20)
-# The winners of journal/race-of-the-codes.md.
-FAMILIES: tuple[tuple[Basis, int], ...] = (("lagrange", 16), ("lagrange", 8), ("monomial", 8))
 
 
 def plan(request: Request, pool: Sequence[WorkerView]) -> Plan:
@@ -154,13 +152,17 @@ def _drafts(request: Request, capacity: Capacity) -> Iterator[Plan]:
             yield msgspec.structs.replace(draft, workers=workers)
         return
     for p, q, workers in sorted(set(_codes(request, capacity))):
-        for basis, bits in _families(request):
+        for basis, bits in _families(request, p, q):
             if primes := _primes(span, workers, root_order(basis, p, q), bits, request.prime_bits is None):
                 yield msgspec.structs.replace(draft, basis=basis, p=p, q=q, workers=workers, primes=primes)
 
 
-def _families(request: Request) -> set[tuple[Basis, int]]:
-    return {(request.basis or basis, request.prime_bits or bits) for basis, bits in FAMILIES}
+def _families(request: Request, p: int, q: int) -> list[tuple[Basis, int]]:
+    """Winners of journal/race-of-the-codes.md. Primes of a byte pay only when both sides are mixed."""
+    families: list[tuple[Basis, int]] = [("lagrange", 16)]
+    if p > 2 and q > 1:
+        families.append(("monomial", 8))
+    return sorted({(request.basis or basis, request.prime_bits or bits) for basis, bits in families})
 
 
 def _pool_sizes(request: Request, capacity: Capacity) -> list[int]:
@@ -198,15 +200,12 @@ def _codes(request: Request, capacity: Capacity) -> Iterator[tuple[int, int, int
 
 
 def _splits(most: int, least: int, request: Request) -> list[tuple[int, int]]:
-    """Ways to have nearly `most` blocks: the larger cohort alone, and both about evenly."""
+    """Ways to have nearly `most` blocks."""
+    if least == 1:  # everybody holds the smaller cohort whole
+        return [(1, most) if request.a.samples <= request.b.samples else (most, 1)]
     root = math.isqrt(most)
-    nearby = range(max(2, root - 3), root + 1)
-    even = [max(nearby, key=lambda few: (few * (most // few), few))] if nearby else []
-    pairs = [(few, most // few) for few in {least, *even}]
-    # A code with p = 2 is cheap and one with q = 2 is not, whichever cohort is the larger.
-    return (
-        pairs if request.a.samples <= request.b.samples else [*pairs, *((many, few) for few, many in pairs)]
-    )
+    even = max(range(max(2, root - 3), root + 1), key=lambda few: (few * (most // few), few))
+    return [(2, most // 2), (even, most // even), (most // 2, 2)]
 
 
 @cache

@@ -184,9 +184,8 @@ class Stripes:
         for stripe in self.open.values():
             if stripe.covered < self._needed and stripe.lacks(seat.point) and stripe.admits(seat, now):
                 return stripe, seat.point
-        return (
-            (stripe, seat.point) if (stripe := self._open_next(seat)) and stripe.lacks(seat.point) else None
-        )
+        fresh = self._open_next(seat)
+        return (fresh, seat.point) if fresh and fresh.lacks(seat.point) else None
 
     def _borrowed_point(self, seat: Seat, now: float) -> Choice:
         """Another's point, for a worker that would idle while a stripe waits for lost or slower ones."""
