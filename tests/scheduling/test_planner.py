@@ -96,8 +96,8 @@ def test_placement_avoids_the_dead_and_slow_prefers_the_warm_and_spreads_over_ma
     for n, change in {0: {"live": False}, 4: {"slow": True}, 9: {"cached": frozenset("ab")}}.items():
         workers[n] = msgspec.structs.replace(workers[n], **change)
     plan = planner.plan(Request(a=cohort(9000), b=cohort(9000, name="b"), p=2, q=3, workers=10), workers)
-    chosen = placement.choose(plan, workers, 10, "job")
-    assert chosen[0].name == "w9"
+    chosen = placement.choose(plan, workers, 10)
+    assert workers[9] in chosen
     assert not {"w0", "w4"} & {worker.name for worker in chosen}
     assert len({worker.machine for worker in chosen}) == 10
 

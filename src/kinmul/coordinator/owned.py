@@ -108,7 +108,7 @@ class OwnedJob:
         if wanted <= 0 or (job and self._pool.live_count <= sum(seat.up for seat in job.crew.seats)):
             return
         crew = self._pool.views(job.crew.by_name) if job else []
-        if not (workers := placement.choose(claim.plan, self._pool.views(), wanted, claim.job_id, crew)):
+        if not (workers := placement.choose(claim.plan, self._pool.views(), wanted, crew)):
             return
         if job:
             job.recruit(workers, now)

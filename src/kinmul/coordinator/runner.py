@@ -72,8 +72,8 @@ class Runner:
             job.tick()
 
     async def _renew(self) -> None:
-        # A job that has no worker here is let go: this coordinator may be the one that is cut off.
-        if not self._pool.live_count:
+        # Jobs that cannot go on here are let go: this coordinator may be the one that is cut off.
+        if self._pool.live_count < 2:
             for _, task in self._owned.values():
                 task.cancel()
         elif held := dict(self._owned):

@@ -55,13 +55,14 @@ class Capacity:
 
     @classmethod
     def of(cls, pool: Sequence[WorkerView], cohorts: Sequence[Cohort]) -> "Capacity":
+        slots = statistics.median_low(worker.slots for worker in pool)
         return cls(
             workers=len(pool),
             machines=len({worker.machine for worker in pool}),
             cores=sum(worker.cores for worker in pool),
-            slots=statistics.median_low(worker.slots for worker in pool),
+            slots=slots,
             core_rate=statistics.median(worker.rate / worker.cores for worker in pool),
-            memory_bytes=min(worker.memory_bytes for worker in pool),
+            memory_bytes=min(worker.memory_bytes * slots // worker.slots for worker in pool),
             holding={each.digest: sum(each.digest in worker.cached for worker in pool) for each in cohorts},
         )
 

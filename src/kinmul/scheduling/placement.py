@@ -1,11 +1,12 @@
 """Which of the live workers a job gets."""
 
-import zlib
 from collections import Counter
 from collections.abc import Collection, Iterable
 
+import xxhash
+
 from kinmul.scheduling import costs
-from kinmul.scheduling.plan import Plan
+from kinmul.scheduling.plan import Cohort, Plan
 from kinmul.scheduling.pool import WorkerView
 
 SLOW_S = 3.0  # the price put on a worker that was late a moment ago
@@ -14,26 +15,34 @@ NEIGHBOUR_S = 5.0  # workers of one machine fail together, so a second one there
 
 
 def choose(
-    plan: Plan, pool: Iterable[WorkerView], count: int, job_id: str, crew: Collection[WorkerView] = ()
+    plan: Plan, pool: Iterable[WorkerView], count: int, crew: Collection[WorkerView] = ()
 ) -> list[WorkerView]:
-    """Up to `count` more workers for a job, the best first."""
+    """Up to `count` more workers for a job, in the order in which they take points."""
     seated = {worker.name for worker in crew}
     live = [worker for worker in pool if worker.live and worker.name not in seated]
     shared_load: Counter[str] = Counter()
     for worker in live:
         if worker.cores < 1:
             shared_load[worker.machine] += worker.backlog_s * worker.cores  # type: ignore[assignment]
+    whole, split = (plan.a, plan.b) if plan.p <= plan.q else (plan.b, plan.a)
     fetch_s = costs.fetch_seconds(plan)
 
     def delay(worker: WorkerView) -> float:
         cold = sum(seconds for digest, seconds in fetch_s.items() if digest not in worker.cached)
         backlog = worker.backlog_s + shared_load[worker.machine]
-        tie = zlib.crc32(f"{job_id}{worker.name}".encode()) / 2**32 / 1000
-        return cold + BUSY_S * backlog / (BUSY_S + backlog) + SLOW_S * worker.slow + tie
+        return (
+            cold + BUSY_S * backlog / (BUSY_S + backlog) + SLOW_S * worker.slow + _lot(whole, worker) / 1000
+        )
 
     taken = Counter(worker.machine for worker in crew)
     priced = []
     for seconds, worker in sorted(((delay(worker), worker) for worker in live), key=lambda pair: pair[0]):
         priced.append((seconds + NEIGHBOUR_S * taken[worker.machine], worker))
         taken[worker.machine] += 1
-    return [worker for _, worker in sorted(priced, key=lambda pair: pair[0])[:count]]
+    chosen = [worker for _, worker in sorted(priced, key=lambda pair: pair[0])[:count]]
+    # The same crew takes the same points for the same cohort, and so finds its blocks in its caches.
+    return sorted(chosen, key=lambda worker: (worker.slow, _lot(split, worker)))
+
+
+def _lot(cohort: Cohort, worker: WorkerView) -> float:
+    return xxhash.xxh3_64_intdigest(f"{cohort.digest}{worker.name}".encode()) / 2**64
