@@ -150,8 +150,6 @@ class OwnedJob:
         for name, reason in instructions.quarantine:
             log.warning("%s is quarantined: it %s", name, reason, extra={"job": job.id})
             self._pool.ban(name)
-        for name in instructions.overdue:
-            self._pool.suspect(name)
         for name in instructions.changed:
             self._pool.send(name)
 

@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import secrets
+import statistics
 import time
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -23,6 +25,7 @@ MOST_CALLS = 2  # unanswered, to one worker; more would pile up for a frozen one
 GRACE_S = 0.8  # beyond when an answer is due, on a pool that is answering promptly
 CALL_S = 45.0
 SLOW_FOR_S = 8.0
+SLOW_FACTOR = 2.5  # times as long as most workers take to get a second of CPU
 IDLE_CALLS_S = 150  # to the whole pool, which sets how long a large pool's reports may be held
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -70,6 +73,7 @@ class Pool:
         self._banned: dict[str, float] = {}  # until the ledger says so too
         self._ticked_at = time.monotonic()
         self._patience = Patience()
+        self._stretches: deque[float] = deque([1.0] * 5, maxlen=63)
 
     @property
     def live_count(self) -> int:
@@ -119,15 +123,10 @@ class Pool:
             self._judge(line)
 
     def send(self, name: str) -> None:
-        """Has this worker's orders sent as soon as they can be."""
+        """Has this worker's orders sent soon. It then answers its last ones at once, which shows it alive."""
         if line := self.lines.get(name):
             line.stale = True
             self._pump(line)
-
-    def suspect(self, name: str) -> None:
-        if line := self.lines.get(name):
-            line.slow_until = time.monotonic() + SLOW_FOR_S
-            self.send(name)  # new orders make a worker answer its last ones at once
 
     def tick(self) -> None:
         now = time.monotonic()
@@ -201,9 +200,17 @@ class Pool:
                 line.tenants[job].briefed(name, -1)
                 line.stale = True
         self._judge(line)
+        self._gauge(line, report.outcomes)
         for outcome in report.outcomes:
             if outcome.job in line.tenants:
                 line.tenants[outcome.job].reported(name, outcome)
+
+    def _gauge(self, line: Line, outcomes: Sequence[Outcome]) -> None:
+        """Slow means short of CPU. A late task says less: it may only have waited for its inputs."""
+        if (cpu_s := sum(each.cpu_s for each in outcomes)) > 0.02:
+            self._stretches.append(stretch := sum(each.wall_s for each in outcomes) / cpu_s)
+            slow = stretch > SLOW_FACTOR * statistics.median(self._stretches)
+            line.slow_until = time.monotonic() + SLOW_FOR_S if slow else 0
 
     def _judge(self, line: Line) -> None:
         member = line.member
@@ -211,6 +218,8 @@ class Pool:
         live = line.answering and not (banned or member.draining or line.leaving)
         if live != line.live:
             line.live = live
+            if live and line.tried:  # back from a silence, which may well come again
+                line.slow_until = time.monotonic() + SLOW_FOR_S / 4
             log.info("%s is %s", member.name, "live" if live else "not live")
             for tenant in list(line.tenants.values()):
                 tenant.worker_changed(member.name, up=live, for_good=banned)

@@ -72,7 +72,6 @@ class Crew:
         self.home: list[Seat | None] = [None] * points  # whose point each is
         self.machines: set[str] = set()
         self.changed: set[str] = set()  # workers whose orders must be sent again
-        self.overdue: set[str] = set()  # workers that may have stalled
         self.timeline: deque[tuple[str, str, int, float, float, str]] = deque(maxlen=TIMELINE_ROWS)
         self._began = now
         self._ids = itertools.count()
@@ -110,4 +109,4 @@ class Crew:
 
     def lag(self, seat: Seat) -> None:
         seat.lagging = True
-        self.overdue.add(seat.name)
+        self.changed.add(seat.name)  # sending its orders again shows whether it is alive

@@ -21,7 +21,6 @@ FATAL_AFTER_S = 15.0
 @dataclass(frozen=True)
 class Instructions:
     changed: set[str]  # send these workers their orders
-    overdue: set[str]  # find out whether these are alive, and place nothing new on them for a while
     verified: list[Verified]  # commit these
     quarantine: list[tuple[str, str]]  # who, and why
 
@@ -113,8 +112,8 @@ class Job:
             self._trouble = None
         self._chunks.feed(now)
         self._stripes.feed(now)
-        instructions = Instructions(self.crew.changed, self.crew.overdue, self._chunks.verified, quarantine)
-        self.crew.changed, self.crew.overdue = set(), set()
+        instructions = Instructions(self.crew.changed, self._chunks.verified, quarantine)
+        self.crew.changed = set()
         self._chunks.verified, self._chunks.accused = [], []
         return instructions
 

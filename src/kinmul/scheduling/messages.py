@@ -74,6 +74,7 @@ class Outcome(Message, frozen=True):
     task: int
     status: Status
     cpu_s: float = 0
+    wall_s: float = 0  # that it took to get so much CPU
     digest: str = ""
     size: int = 0
     used: Holders = ()

@@ -9,7 +9,7 @@ from kinmul.scheduling import costs
 from kinmul.scheduling.plan import Cohort, Plan
 from kinmul.scheduling.pool import WorkerView
 
-SLOW_S = 3.0  # the price put on a worker that was late a moment ago
+SLOW_S = 3.0  # the price put on a worker that was short of CPU a moment ago
 BUSY_S = 2.0  # a longer backlog than this belongs to a large job, which others pass
 NEIGHBOUR_S = 5.0  # workers of one machine fail together, so a second one there is worth little as a spare
 

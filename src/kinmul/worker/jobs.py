@@ -53,7 +53,9 @@ class JobTasks:
             log.exception("%s failed", type(task).__name__, extra={"job": job})
             result = Result(status="error", detail=f"{self.context.equipment.name}: {error!r}")
         if task.id in self._running:
-            self.outcomes[task.id] = Outcome(job, self.context.epoch, task.id, cpu_s=effort.cpu_s, **result)
+            self.outcomes[task.id] = Outcome(
+                job, self.context.epoch, task.id, cpu_s=effort.cpu_s, wall_s=effort.wall_s, **result
+            )
             self._finished()
 
     async def _perform(self, task: Task, effort: Effort) -> Result:

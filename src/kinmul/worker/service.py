@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import os
 import resource
 import time
@@ -13,7 +14,7 @@ from typing import Any
 import msgspec
 
 from kinmul import kernel, tls
-from kinmul.config import Config, Node
+from kinmul.config import MIB, Config, Node
 from kinmul.mesh import lanes
 from kinmul.scheduling.memory import Budget
 from kinmul.scheduling.messages import PROTOCOL, Brief, Confirm, JobOrders, Orders, Report
@@ -32,6 +33,7 @@ ORPHAN_S = 30.0  # a coordinator that has been silent this long has lost its lea
 DRAIN_S = 5.0
 STORE_DEADLINE_S = 20.0
 COHORTS_REPORTED = 64
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 _decode_orders = msgspec.msgpack.Decoder(Orders).decode
 
@@ -59,6 +61,7 @@ class Worker:
         self._draining = False
 
     async def start(self) -> None:
+        _reuse_freed_memory()
         kernel.prove()
         self._rate = kernel.rate() * self._cores
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -166,6 +169,17 @@ class Worker:
                     for job in self._jobs_of(name):
                         self._jobs.pop(job).drop()
                     del self._callers[name]
+
+
+def _reuse_freed_memory() -> None:
+    """By default glibc maps each chunk afresh, and the page faults cost more than hashing it does."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        for option, value in (
+            (_M_MMAP_THRESHOLD, 32 * MIB),
+            (_M_TRIM_THRESHOLD, 96 * MIB),
+            (_M_ARENA_MAX, 1),
+        ):
+            mallopt(option, value)
 
 
 def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment:

@@ -57,6 +57,7 @@ class Effort:
 
     rank: float
     cpu_s: float = 0
+    wall_s: float = 0  # spent getting that much CPU
     stop: Stop = field(default_factory=Stop)
 
 
@@ -70,11 +71,12 @@ class Threads:
         """When cancelled, it stops the work and waits for that, so that its core is really free."""
 
         def timed() -> T:
-            began = time.thread_time()
+            began, wall = time.thread_time(), time.monotonic()
             try:
                 return work()
             finally:
                 effort.cpu_s += time.thread_time() - began
+                effort.wall_s += time.monotonic() - wall
 
         running = asyncio.get_running_loop().run_in_executor(self._pool, timed)
         try:
