@@ -2,13 +2,10 @@
 
 import math
 from collections.abc import Callable, Sequence
-from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from kinmul import kernel
-from kinmul.coding import field
 from kinmul.coding.code import Code
 from kinmul.kernel import Lens, Rows, Share, Stop
 
@@ -35,8 +32,7 @@ def reply(
 
     def product(vectors: Sequence[Sequence[int]], prime: int) -> NDArray:
         terms = [
-            {block: weight % prime for block, weight in enumerate(vector) if weight}
-            for vector in vectors
+            {block: weight % prime for block, weight in enumerate(vector) if weight} for vector in vectors
         ]
         left, right = (
             Share([blocks(side, block) for block in terms[side]], list(terms[side].values()), lenses[side])
@@ -48,10 +44,7 @@ def reply(
         vectors = [
             [_centred(weight, primes[0]) for weight in each] for each in code.vectors(point, primes[0])
         ]
-        if (
-            4 * markers * math.prod(sum(abs(weight) for weight in vector) for vector in vectors)
-            <= WIDE // 2
-        ):
+        if 4 * markers * math.prod(sum(abs(weight) for weight in vector) for vector in vectors) <= WIDE // 2:
             exact = product(vectors, WIDE)
             return [kernel.reduce(exact, WIDE, prime) for prime in primes]
     return [product(code.vectors(point, prime), prime) for prime in primes]

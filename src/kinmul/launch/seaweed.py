@@ -130,6 +130,7 @@ class Seaweed:
             "-port.iceberg=0",
             "-port.lance=0",
             "-concurrentFileUploadLimit=1024",
+            "-readerCacheSizeMB=512",  # unbounded, it grew to 5 GB under 160 readers
             *(["-cert.file=public.pem", "-key.file=public.pem"] if self._config.tls else []),
         ]
 
