@@ -85,7 +85,7 @@ class Ledgers:
             until("the streams to end", lambda: not link.execute(end, [names]).fetchall())
 
     def revive(self) -> None:
-        self._wake(self.config.nodes)
+        self.wake(*self.config.nodes)
         self.await_whole()
 
     def revive_and_see_no_primary(self, *, without: Node) -> None:
@@ -101,11 +101,11 @@ class Ledgers:
             return False
 
         before = complaints()
-        self._wake(tuple(node for node in self.config.nodes if node != without))
+        self.wake(*(node for node in self.config.nodes if node != without))
         until("a decision", lambda: has_primary() or complaints() > before)
         assert not has_primary()
 
-    def _wake(self, nodes: tuple[Node, ...]) -> None:
+    def wake(self, *nodes: Node) -> None:
         self.signal(signal.SIGCONT, *(node for node in nodes if node in self.processes))
         self.start(*(node for node in nodes if node not in self.processes))
 
