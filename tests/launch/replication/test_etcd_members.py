@@ -64,3 +64,12 @@ def test_it_makes_no_majority_with_a_member_that_lags(ledgers: Ledgers, disk: st
 
     ledgers.revive()
     assert not ledgers.lost()
+
+
+def test_the_primary_is_replaced_and_rejoins_while_the_first_etcd_node_stays_dead(ledgers: Ledgers) -> None:
+    primary, *_ = ledgers.roles()
+    ledgers.kill(ledgers.etcds[0], primary)
+    ledgers.write()
+    ledgers.start(primary)
+    ledgers.await_whole()
+    assert "patroni exited" not in ledgers.said(primary)

@@ -17,18 +17,18 @@ class Etcd:
     """Each call tries the member that answered last, then the others, and raises `Unavailable`."""
 
     def __init__(self, members: Sequence[Node], credentials: Credentials) -> None:
-        self._members = tuple(members)
+        self.members = tuple(members)
         self._context = credentials.context(server=False)
 
     def call(self, method: str, **request: object) -> Any:
-        members, refusals = self._members, []
+        members, refusals = self.members, []
         for index, member in enumerate(members):
             try:
                 answer = self._ask(member, method, request)
             except (OSError, ValueError, http.client.HTTPException) as error:
                 refusals.append(f"{member.name}: {error}")
             else:
-                self._members = members[index:] + members[:index]
+                self.members = members[index:] + members[:index]
                 return answer
         raise Unavailable(f"etcd did not answer {method} ({'; '.join(refusals)})")
 

@@ -51,7 +51,7 @@ def make_way(etcd: Etcd, leader: str, successor: str) -> bool:
     )
 
 
-def configure(server: Server, credentials: Credentials) -> Path:
+def configure(server: Server, credentials: Credentials, etcd: Etcd) -> Path:
     """Writes the node's file. It has no `bootstrap` section, so Patroni can never start an empty ledger."""
     node, files = server.node, credentials
     api = f"{node.host}:{node.port + 1}"
@@ -69,7 +69,8 @@ def configure(server: Server, credentials: Credentials) -> Path:
         },
         "ctl": {"cacert": files.authority, "certfile": files.certificate, "keyfile": files.key},
         "etcd3": {
-            "hosts": [f"{member.host}:{member.port}" for member in server.config.nodes_of("etcd")],
+            # Patroni does not start unless the first answers, and this one answered last.
+            "hosts": [f"{member.host}:{member.port}" for member in etcd.members],
             "use_proxies": True,  # keeps to this list, which etcd's own shrinks from while a member rejoins
             "protocol": "https",
             "cacert": files.authority,

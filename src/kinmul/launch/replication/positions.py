@@ -34,7 +34,9 @@ class Standby:
 def standby(config: Config, node: Node) -> Standby | None:
     """None unless the node answers, is a standby, and has replayed all that it holds."""
     try:
-        with connect.briefly(_dsn(config, node, replication="database"), _DEADLINE_S) as link:
+        with connect.briefly(
+            _dsn(config, node, replication="database", target_session_attrs="any"), _DEADLINE_S
+        ) as link:
             row = link.execute(_STANDBY).fetchone()
             identity = link.execute("IDENTIFY_SYSTEM").fetchone()
     except psycopg.Error:
@@ -61,10 +63,4 @@ def progress(config: Config, primary: Node, node: Node) -> tuple[int, int] | Non
 
 
 def _dsn(config: Config, node: Node, **options: str) -> str:
-    return make_conninfo(
-        connect.dsn_of(config, (node,)),
-        user=SUPERUSER,
-        dbname="postgres",
-        target_session_attrs="any",
-        **options,
-    )
+    return make_conninfo(connect.dsn_of(config, (node,)), user=SUPERUSER, dbname="postgres", **options)

@@ -17,6 +17,7 @@ log = logging.getLogger(__name__)
 
 _PATIENCE_S = 900
 _POLL_S = 0.5
+_EXITS = 5  # of Patroni, without catching up in between
 _STALLS = 60  # counted in polls, so that time spent frozen is not held against a standby
 
 
@@ -29,14 +30,13 @@ class Replica:
         self._nodes = {node.name: node for node in config.nodes_of("ledger")}
         self._suspect = server.directory / positions.SUSPECT
         self._suspect.touch()
-        files = credentials.issue(config, server.node, server.directory)
+        self._credentials = credentials.issue(config, server.node, server.directory)
         configure.save(config, server.directory / promotion.CONFIG_FILE)
-        self._settings = patroni.configure(server, files)
-        self._etcd = Etcd(config.nodes_of("etcd"), files)
+        self._etcd = Etcd(config.nodes_of("etcd"), self._credentials)
         self._presence = presence.Presence(server, self._etcd)
         self._target: tuple[str, int] | None = None  # a primary, and how far its log reached
         self._replayed = 0
-        self._stalls = 0
+        self._stalls = self._exits = 0
 
     def run(self) -> None:
         self._children.wait_for(
@@ -45,7 +45,8 @@ class Replica:
         while True:
             self._become_standby()
             self._presence.lapsed.clear()
-            argv = postgres.unprivileged(sys.executable, "-m", "patroni", self._settings)
+            settings = patroni.configure(self._server, self._credentials, self._etcd)
+            argv = postgres.unprivileged(sys.executable, "-m", "patroni", settings)
             child = self._children.start("patroni", argv, grace_s=5, death_signal=signal.SIGTERM)
             stuck = self._tend(child)
             child.process.kill()
@@ -111,7 +112,8 @@ class Replica:
         while True:
             self._children.pause(_POLL_S)
             if not child.alive:
-                raise NodeFailed(child.last_words())
+                self._excuse(child)
+                return False
             if not server.has_data:
                 self._suspect.touch()
                 self._target = None
@@ -130,6 +132,14 @@ class Replica:
             if self._is_stuck():
                 log.warning("this standby cannot follow the primary; copying its data anew")
                 return True
+
+    def _excuse(self, child: Child) -> None:
+        """Patroni exits if etcd fails while it starts, which is no reason to give the node up."""
+        self._exits += 1
+        if self._exits > _EXITS:
+            raise NodeFailed(child.last_words())
+        log.warning("%s", child.last_words())
+        self._children.wait_for("etcd", self._can_start, timeout_s=_PATIENCE_S)
 
     def _is_stuck(self) -> bool:
         """Follows our progress behind the primary, and lifts the suspicion once we have caught up."""
@@ -150,6 +160,7 @@ class Replica:
                 log.info("caught up with the primary, %s", leader)
                 self._suspect.unlink()
                 server.ready.touch()
+            self._exits = 0
             self._target, self._stalls = (leader, written), 0
         else:
             self._stalls = 0 if replayed > self._replayed else self._stalls + 1
