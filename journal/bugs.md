@@ -22,3 +22,8 @@
   `test_a_request_to_share_that_arrives_late_does_not_undo_unsharing`.
 - **An upload failed when the store spoilt one staged chunk.** The client sent again only absent chunks and those of an earlier run.
   It now sends all once more as its last resort. Test: `test_chunks_that_the_store_loses_during_an_upload_are_sent_again`.
+- **The ledger had no primary for good after the primary returned on an old disk.** The gate rightly refused it and nominated another, but Patroni saw the nomination while
+  it still held the lock, and began a clean shutdown that never ended; we take it that it waited for followers that were ahead of it. Fix: give up the lock and nominate in one etcd
+  transaction, and kill a PostgreSQL that has been stopping for 30 s. Test: `tests/launch/replication/test_old_disks.py`.
+- **A ledger node exited if the first etcd node was down while it started** (2 of 60 random schedules). Patroni, told to keep to a fixed list, asks only the first for its
+  version. Fix: list first the one that answered last, and start Patroni again if it exits. Tests: `test_random_faults.py`, `test_etcd_members.py`.

@@ -8,8 +8,8 @@ import psycopg
 import pytest
 
 from kinmul.config import MIB
-from tests.store.images import Image, mounted
 from tests.launch.ledgers import Ledgers, configuration, running
+from tests.store.images import Image, mounted
 
 
 def cut_power(ledgers: Ledgers, image: Image) -> None:

@@ -1,14 +1,11 @@
 """Reaching the ledger, and making sure that what it said will outlive it."""
 
 import contextlib
-import hashlib
 import os
 import socket
-import tempfile
 import threading
 from collections.abc import Iterator
 from functools import cache
-from pathlib import Path
 from typing import Any
 
 from psycopg import AsyncConnection, Connection
@@ -54,15 +51,15 @@ def dsn_of(config: Config, nodes: tuple[Node, ...]) -> str:
         target_session_attrs="read-write",
         gssencmode="disable",
         **_DEADLINES,
-        **tls_options(config),
+        **_tls_options(config),
     )
 
 
-def tls_options(config: Config) -> dict[str, str]:
+def _tls_options(config: Config) -> dict[str, str]:
     """Only the cluster's own nodes hold a certificate from its authority, so names need no checking."""
     if config.tls is None:
         return {"sslmode": "disable"}
-    return {"sslmode": "verify-ca", "sslrootcert": _on_disk(config.tls.authority)}
+    return {"sslmode": "verify-ca", "sslrootcert": _as_file(config.tls.authority)}
 
 
 @contextlib.contextmanager
@@ -120,10 +117,8 @@ async def confirm(config: Config, connection: AsyncConnection[Any]) -> None:
 
 
 @cache
-def _on_disk(authority: str) -> str:
-    """libpq reads certificates only from files. This one is public, but nobody else may replace it."""
-    name = f"kinmul-{os.getuid()}-{hashlib.sha256(authority.encode()).hexdigest()[:16]}.crt"
-    descriptor, draft = tempfile.mkstemp()
-    with os.fdopen(descriptor, "w") as file:
-        file.write(authority)
-    return str(Path(draft).replace(Path(draft).with_name(name)))
+def _as_file(authority: str) -> str:
+    """libpq reads certificates only from files. No cleaner of /tmp can take this one away."""
+    descriptor = os.memfd_create("authority")
+    os.write(descriptor, authority.encode())
+    return f"/proc/self/fd/{descriptor}"

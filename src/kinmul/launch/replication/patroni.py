@@ -11,7 +11,6 @@ from kinmul.launch.configure import write_private
 from kinmul.launch.postgres import Server
 from kinmul.launch.replication.credentials import Credentials
 from kinmul.launch.replication.etcd import Etcd
-from kinmul.ledger import connect
 
 PREFIX = "/kinmul/ledger/"
 CONFIG_KEY = PREFIX + "config"
@@ -89,7 +88,9 @@ def configure(server: Server, credentials: Credentials, etcd: Etcd) -> Path:
 def _postgresql(server: Server) -> dict[str, object]:
     config, node = server.config, server.node
     account = {"username": postgres.SUPERUSER, "password": config.secrets.ledger_password}
-    account |= connect.tls_options(config)
+    if config.tls:
+        write_private(authority := server.directory / "authority.crt", config.tls.authority)
+        account |= {"sslmode": "verify-ca", "sslrootcert": str(authority)}
     names = ", ".join(f'"{replica.name}"' for replica in config.nodes_of("ledger"))
     gate = [sys.executable, "-m", "kinmul.launch.replication.promotion", str(server.directory), node.name]
     return {
