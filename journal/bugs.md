@@ -27,3 +27,7 @@
   transaction, and kill a PostgreSQL that has been stopping for 30 s. Test: `tests/launch/replication/test_old_disks.py`.
 - **A ledger node exited if the first etcd node was down while it started** (2 of 60 random schedules). Patroni, told to keep to a fixed list, asks only the first for its
   version. Fix: list first the one that answered last, and start Patroni again if it exits. Tests: `test_random_faults.py`, `test_etcd_members.py`.
+- **One user's flood of submissions delayed another's jobs by up to 5 s and drew 503s.** Most likely their requests filled the ledger's connections while waiting for
+  their own lock. Fix and figures: `a-flood-of-submissions.md`. The delay is a timing, so no test holds it; the limits are held by
+  `tests/api/test_upkeep.py::test_a_flood_is_refused_at_the_limit_and_what_was_accepted_finishes`.
+- **The fuzzer could not read the API's description of a shape**, a JSON Schema tuple. Fix: describe it as an array of two. Test: `tests/api/test_fuzzing.py`.

@@ -11,7 +11,7 @@ An error is a `Problem`, with the status that `STATUS` gives for its reason.
     GET    /v1/cohorts/{id or name}                    -> CohortInfo
     GET    /v1/cohorts/{id or name}/labels             -> Labels
     PATCH  /v1/cohorts/{id or name}       CohortChange -> CohortInfo
-    DELETE /v1/cohorts/{id or name}                    -> 204
+    DELETE /v1/cohorts/{id}                            -> 204
     POST   /v1/plans                      Submission   -> DryRun       accepts nothing
     POST   /v1/jobs                       Submission   -> JobInfo      the same key gives the same job
     GET    /v1/jobs?state=&limit=&before=&everyone=    -> [JobInfo]    newest first; `before` is a job's ID

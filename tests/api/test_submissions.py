@@ -64,6 +64,7 @@ def test_a_key_follows_the_content_and_is_refused_for_anything_else(ann: Caller)
     assert job in ann.refused("bad-input", "POST", "/jobs", a=a, key="k", scheme="uncoded")
     newer = ann.upload(B, name="panel")
     assert job in ann.refused("bad-input", "POST", "/jobs", a="panel", key="k")
+    ann.refused("not-found", "DELETE", "/cohorts/panel")
     for cohort in (a, newer):
         ann.ask("DELETE", f"/cohorts/{cohort}")
     assert ann.submit("panel", key="k")["id"] == job

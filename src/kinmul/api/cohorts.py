@@ -101,9 +101,11 @@ async def change_cohort(
 
 @router.delete("/cohorts/{reference}", status_code=204)
 async def delete_cohort(reference: Reference, user: Caller, service: Served) -> None:
-    """Deletes one of your own cohorts, or an unfinished upload. Jobs already accepted still finish."""
-    cohort = (await service.ledger.cohorts.find(user.name, reference)).get(reference)
-    if not await service.ledger.cohorts.delete(user.name, cohort.facts.id if cohort else reference):
+    """Deletes one of your own cohorts, or an unfinished upload. Jobs already accepted still finish.
+
+    It takes only an ID: repeated with a name, it would go on to the next cohort that bears it.
+    """
+    if not await service.ledger.cohorts.delete(user.name, reference):
         raise not_found("cohort", reference)
 
 
