@@ -1,0 +1,140 @@
+"""The record: one JSON line for each call that a client made, and for each fault that struck."""
+
+import json
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+import kinmul
+
+ENDED = ("done", "failed", "cancelled")
+RECOVERY_S = 60  # for so long after a fault has ended it may still be blamed for a delay
+
+
+@dataclass(frozen=True)
+class Call:
+    """`outcome` is ok, a refusal's reason, job-failed, corrupt, unavailable, timeout or crash."""
+
+    op: str
+    user: str
+    sent: dict[str, Any]
+    start: float
+    end: float
+    outcome: str
+    got: Any
+
+    @property
+    def ok(self) -> bool:
+        return self.outcome == "ok"
+
+    @property
+    def answered(self) -> bool:
+        """If not, it may or may not have taken effect."""
+        return self.outcome not in ("unavailable", "timeout")
+
+    def __str__(self) -> str:
+        got = str(self.got)[:400]
+        return f"{self.user}'s {self.op} {self.sent} at {self.start:.2f}-{self.end:.2f}: {self.outcome} {got}"
+
+
+@dataclass(frozen=True)
+class Fault:
+    """`nodes` maps each one struck to its role. Whoever strikes from outside writes these lines too."""
+
+    kind: str
+    nodes: dict[str, str]
+    start: float
+    end: float
+
+    def named(self, role: str) -> set[str]:
+        return {name for name, its in self.nodes.items() if its == role}
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._lock = threading.Lock()
+
+    def write(self, event: Call | Fault) -> None:
+        with self._lock, self.path.open("a") as file:
+            file.write(json.dumps(asdict(event)) + "\n")
+
+    def call(self, op: str, user: str, sent: dict[str, Any], act: Callable[[], Any]) -> Call:
+        start = time.time()
+        try:
+            outcome, got = "ok", act()
+        except Exception as error:
+            outcome, got = outcome_of(error), repr(error)
+        call = Call(op, user, sent, start, time.time(), outcome, got)
+        self.write(call)
+        return call
+
+
+def outcome_of(error: Exception) -> str:
+    if isinstance(error, kinmul.Refused):
+        return error.reason
+    promised = {
+        kinmul.JobFailed: "job-failed",
+        kinmul.Corrupt: "corrupt",
+        kinmul.Unavailable: "unavailable",
+        TimeoutError: "timeout",
+    }
+    return next((name for kind, name in promised.items() if isinstance(error, kind)), "crash")
+
+
+def read(*paths: Path) -> list[Call | Fault]:
+    lines = (json.loads(line) for path in paths for line in path.read_text().splitlines())
+    return [Call(**line) if "op" in line else Fault(**line) for line in lines]
+
+
+@dataclass
+class Life:
+    """All that its owner asked and heard of one job."""
+
+    id: str
+    submission: Call
+    reports: list[Call] = field(default_factory=list)
+
+    @property
+    def last(self) -> dict[str, Any]:
+        return max(self.reports, key=lambda call: call.start).got
+
+
+class History:
+    """A record, indexed. Jobs and cohorts are known by what was sent, not by what the service says of them."""
+
+    def __init__(self, events: Iterable[Call | Fault]) -> None:
+        events = list(events)
+        self.faults = sorted((one for one in events if isinstance(one, Fault)), key=lambda one: one.start)
+        self.calls = sorted((one for one in events if isinstance(one, Call)), key=lambda one: one.end)
+        self.cohorts = {call.got["id"]: call for call in self.of("upload") if call.ok}
+        self.keys = {call.sent["key"]: call for call in reversed(self.of("submit"))}
+        self.jobs: dict[str, Life] = {}
+        for call in self.of("submit", "status"):
+            if call.ok and (submission := self.keys.get(call.sent.get("key", call.got["key"]))):
+                job = call.sent.get("job", call.got["id"])
+                self.jobs.setdefault(job, Life(job, submission)).reports.append(call)
+        self._asked: dict[tuple[str, str], list[Call]] = defaultdict(list)
+        for call in self.of("cancel", "delete", "delete-cohort"):
+            self._asked[call.op, call.sent.get("job") or call.sent["cohort"]].append(call)
+
+    def of(self, *ops: str) -> list[Call]:
+        return [call for call in self.calls if call.op in ops]
+
+    @property
+    def setting(self) -> dict[str, Any]:
+        """The users, the workers' names and whether the cluster is replicated."""
+        return self.of("begin")[0].got
+
+    def tried(self, op: str, target: str, before: float = float("inf")) -> bool:
+        return any(call.start < before for call in self._asked.get((op, target), ()))
+
+    def confirmed(self, op: str, target: str, before: float) -> bool:
+        return any(call.ok and call.end < before for call in self._asked.get((op, target), ()))
+
+    def faults_during(self, start: float, end: float, recovery_s: float = RECOVERY_S) -> list[Fault]:
+        return [fault for fault in self.faults if fault.start < end and start < fault.end + recovery_s]

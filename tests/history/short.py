@@ -1,0 +1,44 @@
+"""The short form: load, a storm, healing, the audit and the verdict, on this machine."""
+
+import json
+import time
+from pathlib import Path
+
+from tests.cluster import Cluster, running, wait_until
+from tests.history.audit import audit, settle
+from tests.history.faults import storm
+from tests.history.figures import figures
+from tests.history.load import Common, loaded
+from tests.history.promises import broken
+from tests.history.record import Fault, History, Recorder, read
+
+
+def hold_to_the_promises(path: Path, *, replicated: bool, seed: int) -> None:
+    recorder = Recorder(path)
+    with running(workers=6, replicated=replicated) as cluster:
+        absent = cluster.workers[-1]  # stays frozen until every job has ended, so none can be waiting for it
+        with loaded(cluster.url, cluster.token, recorder, replicated=replicated, seed=seed) as load:
+            more_jobs(load)
+            frozen_at = time.time()
+            storm(cluster, recorder, replicated, absent, seed)
+            more_jobs(load)
+        settle(cluster.url, cluster.token, recorder)
+        recorder.write(Fault("freeze", {absent.name: "worker"}, frozen_at, time.time()))
+        forget_caches(cluster)
+        audit(cluster.url, cluster.token, recorder)
+    history = History(read(path))
+    print(json.dumps(figures(history), indent=1))
+    assert not broken(history), f"the record is {path}"
+
+
+def more_jobs(load: Common) -> None:
+    wanted = len(load.jobs) + 20
+    wait_until(lambda: len(load.jobs) >= wanted, "twenty more jobs to be accepted")
+
+
+def forget_caches(cluster: Cluster) -> None:
+    for worker in cluster.workers:
+        worker.wipe()
+    for worker in cluster.workers:
+        worker.restart()
+    cluster.wait_for_state("live")
