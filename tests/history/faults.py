@@ -55,7 +55,9 @@ def caught_up(node: Node) -> bool:
     if not node.alive:
         raise RuntimeError(f"{node.name} gave up:\n{node.output.read_text()[-3000:]}")
     try:
-        return node.role not in HOLDS_DATA or (node.dir / "ready").stat().st_mtime > node.process.create_time()
+        return (
+            node.role not in HOLDS_DATA or (node.dir / "ready").stat().st_mtime > node.process.create_time()
+        )
     except FileNotFoundError:
         return False
 

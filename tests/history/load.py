@@ -131,7 +131,10 @@ class Researcher:
         kinship = missing or self.random.random() < 0.12
         if kinship:
             every_pair = a.recipe.samples * b.recipe.samples < 100_000 and self.random.random() < 0.5
-            options |= {"min": None if every_pair else MINIMUM, "missing": "pairwise" if missing else "refuse"}
+            options |= {
+                "min": None if every_pair else MINIMUM,
+                "missing": "pairwise" if missing else "refuse",
+            }
         return {"kinship": kinship, "options": options}
 
     def some_job(self, own: bool = True) -> Job | None:
@@ -205,7 +208,9 @@ def ask(method: str, url: str, body: Any, token: str) -> int:
     headers = {"Authorization": f"Bearer {token}"}
     try:
         # Whose certificate it is does not matter to a trespasser.
-        answer = httpx.request(method, url, json=body, headers=headers, verify=False, trust_env=False, timeout=2)
+        answer = httpx.request(
+            method, url, json=body, headers=headers, verify=False, trust_env=False, timeout=2
+        )
     except httpx.TransportError as error:
         raise kinmul.Unavailable(repr(error)) from error
     if answer.status_code == 503:
@@ -239,7 +244,9 @@ def loaded(
     workers = [worker.name for worker in admin.client.workers()]
     names = [f"history-{secrets.token_hex(3)}" for _ in range(users)]
     tokens = {name: admin.client.add_user(name) for name in names}
-    recorder.call("begin", "admin", {}, lambda: {"users": names, "workers": workers, "replicated": replicated})
+    recorder.call(
+        "begin", "admin", {}, lambda: {"users": names, "workers": workers, "replicated": replicated}
+    )
     common = Common(url, len(workers), largest)
     people = [User(name, url, tokens[name], recorder, PATIENCE_S) for name in names]
     with ThreadPoolExecutor(users * threads + 1) as pool:

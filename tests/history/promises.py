@@ -23,7 +23,9 @@ def accepted_jobs_end(history: History) -> Iterator[str]:
     last_word = {call.sent["job"]: call for call in history.of("status") if call.start >= audited}
     for life in history.jobs.values():
         call = last_word.get(life.id)
-        if not call or (not history.tried("delete", life.id) and not (call.ok and call.got["state"] in ENDED)):
+        if not call or (
+            not history.tried("delete", life.id) and not (call.ok and call.got["state"] in ENDED)
+        ):
             yield f"{life.id} had not ended when all was healed: {call}"
         for earlier, later in in_order(life, lambda report: report["state"] in ENDED):
             if earlier.got["state"] in ENDED and later.got["state"] != earlier.got["state"]:
@@ -79,7 +81,9 @@ def lost_workers_are_outlived(history: History) -> Iterator[str]:
         waited = max((call.start for call in life.reports if call.got["state"] not in ENDED), default=0)
         if waited - accepted <= STALL_S:
             continue
-        for start, end in pairwise([accepted, *(time for time in changes if accepted < time < waited), waited]):
+        for start, end in pairwise(
+            [accepted, *(time for time in changes if accepted < time < waited), waited]
+        ):
             faults = history.faults_during(start, end, recovery_s=0)
             if end - start > STALL_S and bearable(history, life, faults):
                 yield f"{life.id} stalled from {start:.0f} for {end - start:.0f} s, with only {faults}"
@@ -224,7 +228,9 @@ def data_is_private(history: History) -> Iterator[str]:
             yield f"let in: {call}"
     for call in history.of("inventory"):
         if call.ok:
-            jobs = [job for job, key in call.got["jobs"].items() if history.keys.get(key, call).user != call.user]
+            jobs = [
+                job for job, key in call.got["jobs"].items() if history.keys.get(key, call).user != call.user
+            ]
             known = [cohort for cohort in call.got["cohorts"] if cohort in history.cohorts]
             if shown := jobs + [one for one in known if not may_use(call.user, history.cohorts[one])]:
                 yield f"{call.user} was shown {shown}"

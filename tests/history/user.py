@@ -34,7 +34,9 @@ class User:
 
     def delete_cohort(self, cohort: str) -> Call:
         sent = {"cohort": cohort}
-        return self.recorder.call("delete-cohort", self.name, sent, lambda: self.client.cohort(cohort).delete())
+        return self.recorder.call(
+            "delete-cohort", self.name, sent, lambda: self.client.cohort(cohort).delete()
+        )
 
     def submit(self, sent: dict[str, Any]) -> Call:
         """`sent` has a, b, key, kinship and options."""

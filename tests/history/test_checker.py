@@ -1,0 +1,165 @@
+"""The checker can fail: a real, clean record is doctored in one way at a time."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+import pytest
+
+from tests.cluster import Cluster, wait_until
+from tests.history import promises, truth
+from tests.history.audit import audit
+from tests.history.load import loaded
+from tests.history.record import Call, Fault, History, Recorder, read
+from tests.history.truth import Recipe
+
+
+class Forgery:
+    """A copy of the record, and in it a table job that was computed, read and left alone."""
+
+    def __init__(self, events: list[Call | Fault]) -> None:
+        self.events, history = list(events), History(events)
+        self.job = next(
+            life
+            for life in history.jobs.values()
+            if not (life.last["reused"] or life.submission.sent["kinship"])
+            and not promises.given_up(history, life.id, float("inf"))
+            and not history.tried("delete-cohort", life.submission.sent["a"])
+        )
+        self.submission, self.user = self.job.submission, self.job.submission.user
+        self.cohort = history.cohorts[self.submission.sent["a"]]
+        self.private = next(call for call in history.cohorts.values() if not call.sent["shared"])
+        self.workers = history.setting["workers"]
+        self.accepted, self.after = self.job.reports[0].end, history.calls[-1].end + 1
+
+    def add(self, op: str, sent: dict, outcome: str = "ok", got: Any = None, **more: Any) -> None:
+        """Later than all else, unless `at` says when."""
+        self.after += 1
+        at = more.get("at", self.after)
+        self.events.append(Call(op, more.get("user", self.user), sent, at, at + 0.1, outcome, got))
+
+    def ask(self, op: str, outcome: str = "ok", got: Any = None, **more: Any) -> None:
+        self.add(op, {"job": self.job.id, "block": None}, outcome, got, **more)
+
+    def report(self, **changes: Any) -> None:
+        self.ask("status", got=self.job.last | changes)
+
+    def submit(self, outcome: str = "ok", got: Any = None, **changes: Any) -> None:
+        self.add("submit", self.submission.sent | changes, outcome, got)
+
+    def drop(self, op: str, name: str, value: str) -> None:
+        self.events = [one for one in self.events if (one.op, one.sent.get(name)) != (op, value)]
+
+    def always(self, **changes: Any) -> None:
+        self.events = [
+            replace(one, got=one.got | changes) if one in self.job.reports else one for one in self.events
+        ]
+
+    def one_entry_off(self) -> None:
+        sent = self.submission.sent
+        recipes = History(self.events).cohorts
+        a, b = (Recipe(*recipes[one].sent["recipe"]) for one in (sent["a"], sent["b"] or sent["a"]))
+        table = truth.product(truth.genotypes(a), truth.genotypes(b))
+        table[-1, 0] += 1
+        self.ask("read", got=truth.fingerprint(table))
+
+    def stall(self, down: dict[str, str]) -> None:
+        self.events.append(Fault("freeze", down, self.accepted - 1, self.after + 200))
+        self.ask("status", got=self.job.last | {"state": "running"}, at=self.after + 100)
+
+    def new_job(self, state: str, **options: Any) -> None:
+        got = self.job.last | {"id": "j-new", "key": "new", "state": state, "waiting_for": None}
+        self.submit(got=got, key="new", options={"reuse": False, **options})
+        self.add("status", {"job": "j-new"}, got=got, at=self.after + 30)
+
+
+DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
+    promises.accepted_jobs_end: {
+        "was lost": lambda it: it.ask("status", "not-found"),
+        "had not ended": lambda it: it.always(state="running"),
+        "was done, and then": lambda it: it.report(state="running"),
+        "nobody cancelled": lambda it: it.always(state="cancelled"),
+        "made the jobs": lambda it: it.submit(got=it.job.last | {"id": "j-second"}),
+        "another job was returned": lambda it: it.submit(got=it.job.last, key="other"),
+        "a retry did not": lambda it: it.submit("too-few-workers", "4"),
+        "nobody submitted": lambda it: it.add("inventory", {}, got={"jobs": {"j-x": "x"}, "cohorts": {}}),
+    },
+    promises.tables_are_exact: {"WRONG": Forgery.one_entry_off},
+    promises.lost_workers_are_outlived: {
+        "failed": lambda it: it.always(state="failed"),
+        "stalled": lambda it: it.stall({it.workers[0]: "worker"}),
+    },
+    promises.versions_are_kept_apart: {
+        "several plans": lambda it: it.report(plan=it.job.last["plan"] | {"digest": "other"}),
+        "two owners": lambda it: (it.report(owner="one"), it.report(owner="another")),
+        "epoch fell": lambda it: it.report(epoch=0),
+        "was honest": lambda it: it.add("quarantined", {}, got={it.workers[0]: "wrong reply"}),
+    },
+    promises.nothing_is_half_run: {
+        "afresh": lambda it: (it.new_job("done"), it.add("status", {"job": "j-new"}, got=reused(it), at=2e9)),
+        "asked for": lambda it: it.new_job("done", workers=17),
+        "too few workers": lambda it: it.new_job("running", p=5, q=5),
+        "without a reason": lambda it: it.new_job("queued"),
+        "without cause": lambda it: it.submit("too-few-workers", "4", key="new"),
+        "though it was refused": lambda it: (
+            it.submit("too-few-workers", "4", key="new"),
+            it.add("status", {"job": "j-new"}, got=it.job.last | {"key": "new"}),
+        ),
+    },
+    promises.confirmed_data_stays: {
+        "table was lost": lambda it: it.ask("read", "corrupt"),
+        "no table": lambda it: it.ask("read", "job-failed"),
+        "the table of": lambda it: it.drop("read", "job", it.job.id),
+        "the cohort": lambda it: it.add("upload", it.cohort.sent, got={"id": "c-new"}, at=it.accepted),
+        "cohort was lost": lambda it: it.add("cohort", {"cohort": it.cohort.got["id"]}, "not-found"),
+        "cohort changed": lambda it: it.add("cohort", {"cohort": it.cohort.got["id"]}, got={"digest": "0"}),
+        "deleted job came back": lambda it: (it.ask("delete"), it.report()),
+        "cancelled job went on": lambda it: (it.ask("cancel"), it.report(state="running")),
+        "stripes were committed": lambda it: it.report(stripes_done=0),
+        "nothing was wrong": lambda it: it.ask("status", "unavailable", at=it.accepted),
+        "no fault excuses": lambda it: it.ask("status", "unauthorized"),
+    },
+    promises.data_is_private: {
+        "let in: eve's trespass": lambda it: it.add("trespass", {"forged": False}, got=200, user="eve"),
+        "let in: eve's cohort": lambda it: it.add("cohort", {"cohort": it.private.got["id"]}, user="eve"),
+        "eve was shown": lambda it: it.add(
+            "inventory", {}, got={"jobs": {it.job.id: it.job.last["key"]}, "cohorts": {}}, user="eve"
+        ),
+    },
+}
+
+
+def reused(forgery: Forgery) -> dict[str, Any]:
+    return forgery.job.last | {"key": "new", "reused": True}
+
+
+@pytest.fixture(scope="module")
+def record(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> list[Call | Fault]:
+    recorder = Recorder(tmp_path_factory.mktemp("history") / "record.jsonl")
+    with loaded(cluster.url, cluster.token, recorder, replicated=False, largest=200, pause_s=0.05) as load:
+        wait_until(lambda: len(load.jobs) >= 80, "80 jobs")
+    audit(cluster.url, cluster.token, recorder)
+    return read(recorder.path)
+
+
+def test_the_record_is_clean_before_it_is_doctored(record: list[Call | Fault]) -> None:
+    assert not promises.broken(History(record))
+    assert set(DOCTORED) == set(promises.PROMISES)
+
+
+@pytest.mark.parametrize(("promise", "words"), [(one, words) for one in DOCTORED for words in DOCTORED[one]])
+def test_a_doctored_record_is_found_out(record: list[Call | Fault], promise: Callable, words: str) -> None:
+    forgery = Forgery(record)
+    DOCTORED[promise][words](forgery)
+    assert any(words in evidence for evidence in promise(History(forgery.events)))
+
+
+def test_a_job_may_wait_for_the_only_ledger(record: list[Call | Fault]) -> None:
+    forgery = Forgery(record)
+    forgery.stall({"ledger-0": "ledger"})
+    assert not list(promises.lost_workers_are_outlived(History(forgery.events)))
+
+
+def test_a_record_without_an_audit_does_not_pass(record: list[Call | Fault]) -> None:
+    found = promises.broken(History(one for one in record if one.op != "audit"))
+    assert {"accepted_jobs_end", "confirmed_data_stays"} <= set(found)
