@@ -32,7 +32,7 @@ def figures(history: History) -> dict[str, Any]:
 
 
 def takeovers(history: History) -> Iterator[float]:
-    """From the loss of a coordinator, with the ledger whole, until a client saw a job of its in a new epoch."""
+    """From the loss of a coordinator (the ledger whole) until a client saw its job in a new epoch."""
     for life in history.jobs.values():
         for before, after in pairwise(life.reports):
             if before.got["state"] in ENDED or not 0 < before.got["epoch"] < after.got["epoch"]:

@@ -105,7 +105,7 @@ class Life:
 
 
 class History:
-    """A record, indexed. Jobs and cohorts are known by what was sent, not by what the service says of them."""
+    """A record, indexed. What a job should compute is taken from what was sent, never from its report."""
 
     def __init__(self, events: Iterable[Call | Fault]) -> None:
         events = list(events)
