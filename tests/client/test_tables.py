@@ -150,24 +150,12 @@ def spoilt_job(cluster, client, cohorts, how):
     return job
 
 
-def hold_that_a_spoilt_chunk_is_never_read(job):
-    with pytest.raises(kinmul.Corrupt, match=f"chunk .* of job {job.id}"):
-        job.result()[-1, -1]
-
-
 @pytest.mark.parametrize("how", ["gone", "wrong"])
 def test_a_spoilt_chunk_is_an_error_and_is_recomputed(cluster, client, cohorts, how):
     job = spoilt_job(cluster, client, cohorts, how)
-    hold_that_a_spoilt_chunk_is_never_read(job)
+    with pytest.raises(kinmul.Corrupt, match=f"chunk .* of job {job.id}"):
+        job.result()[-1, -1]
     assert job.result(timeout=120)[-1, -1] == exact(A[-1:], B[-1:]).item()
-
-
-def test_without_the_readers_hash_check_that_test_goes_red(cluster, client, cohorts, monkeypatch):
-    job = spoilt_job(cluster, client, cohorts, "wrong")
-    monkeypatch.setattr("kinmul.client.transfer.intact", lambda data, digest: True)
-    with pytest.raises(pytest.fail.Exception, match="DID NOT RAISE"):
-        hold_that_a_spoilt_chunk_is_never_read(job)
-    assert job.result()[-1, -1] != exact(A[-1:], B[-1:]).item()
 
 
 def test_xarray_does_not_fill_in_a_missing_chunk(cluster, client, cohorts):

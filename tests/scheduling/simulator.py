@@ -3,7 +3,8 @@
     python -m tests.scheduling.simulator 0 100000     # these seeds, on all cores
     python -m tests.scheduling.simulator 4711         # replays one, and prints what happens
 
-Workers, the network and the ledger are models. A reply's bytes only say whether it is right.
+Workers, the network and the ledger are models, so Freivalds' test and fencing are assumed here and held by
+other tests. A reply's bytes only say whether it is right. tests/test_safeguards.py makes each check fail.
 """
 
 import heapq
@@ -26,6 +27,7 @@ from tests.scheduling.examples import cohort
 
 TICK_S = 0.25
 STORM_S = 15  # after this no new fault strikes, and the passing ones end
+OUTAGE_S = 40  # of the store: longer than a job bears errors
 LIMIT_S = 900
 VICES = ("stale-epoch", "wrong-point", "duplicate", "miscompute", "misdecode", "misstore", "misjudge")
 
@@ -97,12 +99,14 @@ class World:
         self.workers = self._hire(draw)
         self.epoch, self.committed, self.done = 0, {}, False  # the ledger
         self.quarantined = set()
-        self.stored, self.passed_by = {}, {}  # by digest: who made it, and who vouched for it
+        self.stored, self.passed_by = {}, {}  # by digest: who made it, and who vouched for it in an epoch
+        self.makers = []  # a stored chunk's size is its place in here, which tells equal chunks apart
+        self.store_back_at = draw.choice([0, 0, 0, 0, OUTAGE_S])
         self.owners = []
 
     def _hire(self, draw):
         count = self.plan.workers + draw.choice([0, 0, 2])
-        machines = draw.choice([1, count, count])
+        machines = draw.choice([1, count, count, count - 1])
         workers = [
             Worker(
                 WorkerView(
@@ -116,8 +120,9 @@ class World:
             )
             for n in range(count)
         ]
-        # As many as the code is said to tolerate never come back. It takes two to decode and check.
-        doomed = draw.sample(workers, draw.randint(0, min(self.plan.workers - self.plan.needed, count - 2)))
+        # As many as the code is said to tolerate never come back. It takes two machines to decode and check.
+        most = min(self.plan.workers - self.plan.needed, (count if machines == 1 else machines) - 2)
+        doomed = draw.sample(workers, draw.randint(0, most))
         for worker in doomed:
             self.at(draw.uniform(0, 3), self.strike, worker, draw.choice(["paused", "dead"]), None)
         sound = [worker for worker in workers if worker not in doomed]
@@ -162,7 +167,7 @@ class World:
     def strike(self, worker, state, seconds):
         if worker.state == "up" or seconds is None:
             worker.state = state
-            self.seen[state] += 1
+            self.seen[state if seconds else "lost for good"] += 1
             if state == "dead":
                 worker.forget()
             if seconds is not None:
@@ -235,7 +240,8 @@ class World:
             return
         for each in owner.uncommitted:
             promise(2, each.digest == f"right {each.chunk}", f"'{each.digest}' went into the table")
-            promise(2, self.passed_by.get((self.epoch, each.digest)), "no other machine checked a chunk")
+            maker, judges = self.makers[each.size], self.passed_by.get((self.epoch, each.digest), ())
+            promise(2, any(may_judge(*judge, maker) for judge in judges), "no other machine checked a chunk")
             promise(6, each.chunk not in self.committed, "a committed chunk was made again")
             self.committed[each.chunk] = each.digest
         owner.uncommitted.clear()
@@ -245,7 +251,11 @@ class World:
         """Every owner hears every report, as if addresses too were mixed up."""
         for owner in self.owners:
             if owner.frozen_until <= self.now:
-                owner.job.reported(worker.view.name, outcome, self.now)
+                job, name = owner.job, worker.view.name
+                stale = outcome.epoch != job.epoch and name in job.crew.by_name
+                before = stale and job.tasks_of(name)
+                job.reported(name, outcome, self.now)
+                promise(4, not stale or job.tasks_of(name) == before, "another epoch's report was believed")
                 self.decide(owner)
 
     # Workers
@@ -272,7 +282,8 @@ class World:
         if worker.state == "paused":
             self.at(1, self.perform, worker, epoch, task, roster)
             return
-        if self.now < STORM_S and self.draw.random() < 0.02:
+        outage = self.now < self.store_back_at and not isinstance(task, Multiply)
+        if outage or (self.now < STORM_S and self.draw.random() < 0.02):
             result = {"status": "unavailable", "detail": "the store"}
         elif isinstance(task, Multiply):
             worker.held.add((task.stripe, task.point))
@@ -316,7 +327,9 @@ class World:
             return {"status": "short", "faults": wrong} if wrong else {"status": "done" if right else "wrong"}
         digest = f"{'wrong' if wrong or worker.vice == 'misdecode' else 'right'} {task.chunk}"
         self.stored.setdefault(digest, []).append(worker)
-        return {"status": "done", "digest": digest, "used": used, "faults": faults}
+        self.makers.append(worker)
+        size = len(self.makers) - 1
+        return {"status": "done", "digest": digest, "size": size, "used": used, "faults": faults}
 
     def check(self, worker, task, roster):
         makers = self.stored[task.digest]
@@ -328,9 +341,13 @@ class World:
                 return {"status": "short", "faults": faults}
         if task.digest != f"right {task.chunk}" or worker.vice == "misjudge":
             return {"status": "wrong"}
-        if any(maker is not worker for maker in makers):
-            self.passed_by[worker.epoch, task.digest] = worker
+        machines = {self.workers[name].view.machine for name in roster}
+        self.passed_by.setdefault((worker.epoch, task.digest), []).append((worker, len(machines)))
         return {"status": "done"}
+
+
+def may_judge(judge, machines, maker):
+    return judge is not maker and (judge.view.machine != maker.view.machine or machines == 1)
 
 
 def answer(holder, tag):

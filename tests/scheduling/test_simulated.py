@@ -5,7 +5,14 @@ from tests.scheduling.simulator import VICES, World, simulate
 
 def test_every_promise_holds_through_two_thousand_schedules():
     seen = sum(map(simulate, range(2000)), Counter())
-    for wanted in ("takeover", "paused", "dead", "cut", *(f"caught {vice}" for vice in VICES)):
+    for wanted in (
+        "takeover",
+        "paused",
+        "dead",
+        "cut",
+        "lost for good",
+        *(f"caught {vice}" for vice in VICES),
+    ):
         assert seen[wanted] >= 10, f"the schedules hardly reach '{wanted}': {seen}"
 
 
