@@ -17,7 +17,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
-from typing import Any, get_args
+from typing import get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,7 +29,6 @@ from benchmarks.on_dask import open_dask
 from benchmarks.on_kinmul import open_kinmul
 from benchmarks.service import Service, Uploaded, say
 from benchmarks.spells import Impairment, Spell
-from benchmarks.traffic import SYSTEMS
 
 _CORES = len(os.sched_getaffinity(0))
 _NUMPY_THREADS = {"numpy": _CORES, "numpy-1": 1}
@@ -61,7 +60,7 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     options.add_data(parser)
     parsed = parser.parse_args(argv)
     for name in parsed.contenders:
-        if name not in (*SYSTEMS, *_NUMPY_THREADS, "self") and "=" not in name:
+        if name not in (*options.SYSTEMS, *_NUMPY_THREADS, "self") and "=" not in name:
             parser.error(f"there is no contender {name!r}")
     if parsed.impair and (parsed.url or parsed.dask_scheduler):
         parser.error("a cluster elsewhere gets its faults from benchmarks.impair")
@@ -69,13 +68,6 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     packed = 2 * (parsed.rows + parsed.columns) * parsed.markers // 4
     parsed.set.insert(0, f"worker.cache_bytes={max(1 << 28, packed * 5 // 4)}")
     return parsed
-
-
-def submit_options(contender: str) -> dict[str, Any]:
-    if "=" not in contender:
-        return SYSTEMS.get(contender, {})
-    pairs = (word.split("=") for word in contender.split(","))
-    return {key: int(value) if value.isdigit() else value for key, value in pairs}
 
 
 def new_cohort(samples: int, asked: argparse.Namespace) -> Cohort:
@@ -128,7 +120,8 @@ def one_impaired(service: Service, asked: argparse.Namespace) -> contextlib.Abst
 
 
 def time_service(service: Service, contender: str, asked: argparse.Namespace) -> Timing:
-    how, alone = submit_options(contender), contender == "self"
+    alone = contender == "self"
+    how = {} if alone else options.for_submit(contender)
     warm = asked.caches == "warm" and contender != "dask"  # whose tasks make their own inputs
     sizes = [asked.rows] if alone else [asked.rows, asked.columns]
     with uploaded(service, sizes * 2 if warm else sizes, asked) as held:

@@ -1,9 +1,25 @@
 """Command-line options that several benchmarks share."""
 
 import argparse
-from typing import get_args
+from typing import Any, get_args
 
 from benchmarks.cohorts import Values
+
+SYSTEMS = {"kinmul": {}, "split-both": {"split_both": True}, "uncoded": {"scheme": "uncoded"}, "dask": {}}
+
+
+def for_submit(system: str) -> dict[str, Any]:
+    """One of `SYSTEMS`, or options spelt out, as in basis=monomial,prime_bits=10,p=4,q=3."""
+    if "=" not in system:
+        return SYSTEMS[system]
+    pairs = (word.split("=") for word in system.split(","))
+    return {key: int(value) if value.isdigit() else value for key, value in pairs}
+
+
+def system(text: str) -> str:
+    if text not in SYSTEMS and "=" not in text:
+        raise ValueError(text)
+    return text
 
 
 def span(text: str) -> tuple[float, float]:

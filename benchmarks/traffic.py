@@ -16,13 +16,14 @@ from benchmarks.on_kinmul import open_kinmul
 from benchmarks.replay import Replay
 from benchmarks.service import Service, say
 
-SYSTEMS = {"kinmul": {}, "split-both": {"split_both": True}, "uncoded": {"scheme": "uncoded"}, "dask": {}}
 _RECORDED = ("seed", "jobs", "seconds", "per_class", "warm_up", "burst", "scale", "markers", "values")
 
 
 def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.traffic", description=__doc__)
-    parser.add_argument("--system", choices=SYSTEMS, default="kinmul")
+    parser.add_argument(
+        "--system", type=options.system, default="kinmul", help=f"{', '.join(options.SYSTEMS)}, or as p=2,q=3"
+    )
     parser.add_argument("--out", type=Path, help="JSON file for every job's result")
     parser.add_argument("--label", help="for plots; by default healthy or impaired")
     parser.add_argument("--describe", action="store_true", help="print what the traffic amounts to, and stop")
@@ -94,7 +95,7 @@ def measure(service: Service, replay: Replay, asked: argparse.Namespace) -> dict
     say(f"the first job is due in {max(0, start - time.time()):.0f} s")
     before = nodes.cpu_by_role(service.nodes)
     with nodes.impairing(machines, faults):
-        replay.play(start, asked.timeout, SYSTEMS[asked.system], check_now=asked.check == "during")
+        replay.play(start, asked.timeout, options.for_submit(asked.system), check_now=asked.check == "during")
         return nodes.cpu_since(before, service.nodes)
 
 

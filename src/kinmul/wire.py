@@ -188,6 +188,8 @@ class PlanInfo(Told):
     q: int
     workers: int
     primes: list[int]
+    grain: tuple[int, int]  # rows in a block of A, and of B
+    stripe_bands: tuple[int, int]  # chunks down and across a stripe
     tolerates: int  # workers that may be lost at once without a point being moved
     digest: str
 

@@ -16,6 +16,8 @@ def plan_info(plan: Plan) -> wire.PlanInfo:
         q=plan.q,
         workers=plan.workers,
         primes=list(plan.primes),
+        grain=plan.grain,
+        stripe_bands=plan.stripe_bands,
         tolerates=plan.workers - plan.needed if plan.scheme == "polynomial" else 0,
         digest=plan.digest,
     )

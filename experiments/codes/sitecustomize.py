@@ -1,0 +1,39 @@
+"""Turns every process of a cluster into one of the designs that lost. README.md says how to run them.
+
+Python imports this file at start-up when its folder is on PYTHONPATH; KINMUL_VARIANT names the design.
+"""
+
+import math
+import os
+
+from kinmul.coding import code
+from kinmul.scheduling import costs, stripes
+
+
+def grid() -> None:
+    """With the monomial basis, the first pq points take one raw block of each cohort."""
+    vectors, blocks_mixed = code._vectors, code.Code.blocks_mixed
+
+    def grid_vectors(basis: code.Basis, p: int, q: int, point: int, prime: int) -> tuple[tuple, tuple]:
+        if basis != "monomial" or point >= p * q:
+            return vectors(basis, p, q, point, prime)
+        column, row = divmod(point, p)
+        return tuple(int(i == row) for i in range(p)), tuple(int(j == column) for j in range(q))
+
+    def grid_blocks_mixed(self: code.Code, point: int) -> tuple[int, int]:
+        return (1, 1) if self.basis == "monomial" and point < self.p * self.q else blocks_mixed(self, point)
+
+    code._vectors, code.Code.blocks_mixed = grid_vectors, grid_blocks_mixed
+
+
+def throughout() -> None:
+    """Spares keep to their own points from the first stripe to the last, however dear."""
+    costs.DEAR = math.inf
+
+
+def never() -> None:
+    """Dear points are never worked at: spares only help out at the cheap ones."""
+    stripes.Stripes._insurance = lambda self, seat, now: None
+
+
+{"grid": grid, "throughout": throughout, "never": never}[os.environ["KINMUL_VARIANT"]]()
