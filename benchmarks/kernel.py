@@ -1,6 +1,6 @@
 """The kernel's rates on one core, each in turns with a yardstick, so that a busy machine slows both alike.
 
-    python -m benchmarks.kernel [--mkl path/to/libmkl_rt.so.2] [word ...]
+    python -m benchmarks.kernel [--mkl path/to/libmkl_rt.so.3] [word ...]
 
 The yardstick is MKL's int8 product (`pip install mkl`) of bytes that are already unpacked, or without
 MKL numpy's float32 product. The words choose the cases whose names hold one. KINMUL_KERNEL picks the path;

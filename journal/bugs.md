@@ -31,3 +31,9 @@
   their own lock. Fix and figures: `a-flood-of-submissions.md`. The delay is a timing, so no test holds it; the limits are held by
   `tests/api/test_upkeep.py::test_a_flood_is_refused_at_the_limit_and_what_was_accepted_finishes`.
 - **The fuzzer could not read the API's description of a shape**, a JSON Schema tuple. Fix: describe it as an array of two. Test: `tests/api/test_fuzzing.py`.
+- **The numpy kernel could overflow while centring a share** (found while writing tests at each limit). Its guard allowed
+  sums up to 2³¹, but centring added half a prime to them. Only primes near 2³⁰ could reach it, and no plan used one. The guard
+  now counts the centring. Test: `test_primes_that_would_overflow_are_refused`.
+- **A fresh process once measured its kernel at 47 G multiply-adds a second, and at 661 G a moment later.** The first run,
+  a fraction of a millisecond of arithmetic, took 6 ms; most likely it paid for its first huge page. A worker would have registered
+  that rate for good. `rate` now takes the better of two runs. No test, since it is a timing.

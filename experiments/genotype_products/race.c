@@ -3,7 +3,7 @@
  *     cc -O3 -march=icelake-server race.c -lm -o race && ./race
  *
  * Each loop issues the instructions and touches the memory that its design needs once the operands are
- * packed. None packs or checks anything, so the rates are ceilings. See journal/four-products-in-a-word.md.
+ * packed. None packs or checks anything, so the rates are ceilings. See journal/multiplying-genotypes.md.
  */
 #include <immintrin.h>
 #include <math.h>

@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 
 from kinmul.kernel.operand import Lens
 
+REDUCTION = 6  # takes about as long as this many steps
 _ROOM = (1 << 31) - (1 << 17)  # in a 32-bit sum that starts from a loosely reduced 16-bit residue
 _LONGEST_RUN = 1024  # a whole slab
-_SHORTEST_RUN = 8  # a reduction costs about as much as this many steps
+_SHORTEST_RUN = 8  # below which splitting one side is cheaper
 _MOST_BLOCKS = 4096  # whose weighted sum in one limb is below 2²¹, and so is reduced in one go
 _MOST_MARKERS = 1 << 27  # so that sums over the integers, and the terms that correct them, fit 32 bits
 

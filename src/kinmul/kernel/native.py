@@ -36,7 +36,7 @@ class Native:
     def cost(self, left_blocks: int, right_blocks: int, prime: int) -> float:
         reaches = usual_reach(left_blocks, prime), usual_reach(right_blocks, prime)
         how = self._for_residues(reaches, max(left_blocks, right_blocks), prime)
-        return min(left_blocks * right_blocks, self.prices[how.form if how else None])
+        return min(left_blocks * right_blocks, self._price(how))
 
     def product(
         self, left: Share, right: Share, markers: int, prime: int, stop: Stop | None = None
@@ -51,7 +51,7 @@ class Native:
                 return self._multiply(Arithmetic(form, prime), left, right, markers, stop)
             # Residues are so much wider than genotypes that a few blocks are cheaper one by one.
             one_by_one = blocks[0] * blocks[1] * (price * markers + _SCALING_PRICE)
-            if one_by_one < self.prices[how.form if how else None] * markers:
+            if one_by_one < self._price(how) * markers:
                 return self._expand(Arithmetic(form, prime), left, right, markers, stop)
         if how:
             return self._multiply(how, left, right, markers, stop)
@@ -113,6 +113,9 @@ class Native:
         library.call(self.path, "reduce", *arguments)
         return out.reshape(residues.shape)
 
+    def _price(self, how: Arithmetic | None) -> float:
+        return self.prices[how.form] * (1 + forms.REDUCTION / how.run) if how else self.prices[None]
+
     def _for_residues(self, reaches: tuple[int, int], blocks: int, prime: int) -> Arithmetic | None:
         return forms.for_residues(reaches, blocks, prime, exact_bytes=Form.BYTES in self.prices)
 
@@ -146,13 +149,10 @@ class Native:
         return out
 
     def _expand(self, how: Arithmetic, left: Share, right: Share, markers: int, stop: Stop | None) -> NDArray:
-        """Σ u·v·(A·Bᵀ) over the two shares' blocks and weights."""
+        """Σ u·v·(A·Bᵀ) over the two shares' blocks and weights. It needs room for a second output."""
         out = np.zeros((left.height, right.height), residue_type(how.prime))
         for (a, u), (b, v) in itertools.product(_terms(left), _terms(right)):
-            term = self._multiply(how, a, b, markers, stop)
-            for band in _even(len(out), max(1, (1 << 15) // right.height)):  # which stays in the cache
-                sums = term[band] * np.int64(u * v % how.prime) + out[band]
-                out[band] = portable.remainder(sums, how.prime)
+            _add_multiple(out, u * v % how.prime, self._multiply(how, a, b, markers, stop), how.prime)
         return out
 
 
@@ -160,9 +160,9 @@ PATHS = (
     Native(
         "avx512vnni",
         256,
-        {Form.LISTS: 1, Form.QUADS: 2.5, Form.BYTES: 4.2, Form.WORDS: 8.4, Form.SPLIT: 17, None: 35},
+        {Form.LISTS: 1, Form.QUADS: 2.5, Form.BYTES: 4.2, Form.WORDS: 8.4, Form.SPLIT: 17, None: 70},
     ),
-    Native("avx2", 128, {Form.LISTS: 1, Form.QUADS: 2.5, Form.WORDS: 9, Form.SPLIT: 19, None: 30}),
+    Native("avx2", 128, {Form.LISTS: 1, Form.QUADS: 2.5, Form.WORDS: 9, Form.SPLIT: 19, None: 50}),
 )
 
 
@@ -184,6 +184,11 @@ def _terms(share: Share) -> list[tuple[Share, int]]:
     """Each block as a raw share, with its weight."""
     pairs = zip(share.blocks, share.weights, strict=True)
     return [(Share([block], [1], share.lens), int(weight)) for block, weight in pairs]
+
+
+def _add_multiple(out: NDArray, weight: int, term: NDArray, prime: int) -> None:
+    for band in _even(len(out), max(1, (1 << 15) // out.shape[1])):  # which stays in the cache
+        out[band] = portable.remainder(term[band] * np.int64(weight) + out[band], prime)
 
 
 def _cut(short: int, tall: int, form: Form) -> Iterator[tuple[slice, slice]]:

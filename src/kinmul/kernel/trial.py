@@ -54,7 +54,7 @@ def _prove_residues() -> None:
 
 
 def rate() -> float:
-    """Raw multiply-adds a second of CPU time on one core, unpacking included. Takes about 20 ms.
+    """Raw multiply-adds a second of CPU time on one core, unpacking included. Takes about 40 ms.
 
     It is for minor allele frequencies that are log-uniform from 0.01 to 0.5. The C kernel takes up to 2.5
     times as long on denser genotypes.
@@ -64,14 +64,15 @@ def rate() -> float:
     packed = np.tile(
         alleles.sum(axis=0, dtype=np.uint8).reshape(16, -1, 4) @ np.array([1, 4, 16, 64], np.uint8), (48, 1)
     )
-    first = _time(packed[:256, :1024])
-    return _time(packed) if first > 1e11 else first  # large enough to be typical, if there is the time
+    # The better of two, since a first run also waits for its memory, which can take ten times as long.
+    small = max(_time(packed[:256, :1024]) for _ in range(2))
+    return max(_time(packed) for _ in range(2)) if small > 1e11 else small  # typical, if there is the time
 
 
 def _time(packed: Packed) -> float:
     share, markers = Share([[packed]], [1]), 4 * packed.shape[1]
     start, runs = time.thread_time(), 0
-    while (seconds := time.thread_time() - start) < 0.005:
+    while (seconds := time.thread_time() - start) < 0.003:
         product(share, share, markers, _LARGEST_PRIME)
         runs += 1
     return runs * len(packed) ** 2 * markers / seconds
