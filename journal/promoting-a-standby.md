@@ -23,6 +23,9 @@ primary, an old standby and an empty standby all go red.
 one small commit, so an old disk that lacks one commit looks *ahead*. With that recovery left to Patroni, the test lost exactly
 that commit, gate and all. The supervisor now replays the log as a standby first, which writes nothing.
 
+92 random schedules of overlapping kills, freezes, and old and empty disks on all six nodes, under load, lost no confirmed commit
+(`test_random_faults.py`, seeds 200 to 222, 300 to 322, 400 to 422 and 500 to 522). They include no network partitions.
+
 ## Speed
 
 Since safety needs no lease, the lease can be short. Patroni allows no less than 20 s, so each supervisor holds one of 4 s of its
