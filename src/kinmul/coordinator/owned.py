@@ -57,6 +57,7 @@ class OwnedJob:
             return
         if now >= self._recruit_at:
             self._recruit_at = now + RECRUIT_EVERY_S
+            self._welcome_back()
             self._recruit(now)
         if self._job:
             self._job.tick(now)
@@ -101,6 +102,13 @@ class OwnedJob:
         if self._job is None:
             raise RuntimeError("a job without workers cannot hear from one")
         return self._job
+
+    def _welcome_back(self) -> None:
+        """A worker that left the pool and has joined it again has a new line, but still its old seat."""
+        for name, line in ((each.name, self._pool.lines.get(each.name)) for each in self._roster):
+            if line and line.live and self.claim.job_id not in line.tenants:
+                line.tenants[self.claim.job_id] = self
+                self.worker_changed(name, up=True, for_good=False)
 
     def _recruit(self, now: float) -> None:
         claim, job = self.claim, self._job

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from kinmul.config import Config
 from kinmul.coordinator.confirming import Confirmer
@@ -99,7 +100,9 @@ class Runner:
             if former := self._owned.get(claim.job_id):  # our own lease had lapsed
                 former[1].cancel()
             job = OwnedJob(claim, self._pool, self._ledger)
-            self._owned[claim.job_id] = job, asyncio.create_task(self._own(job, claim))
+            task = asyncio.create_task(self._own(job, claim))
+            task.add_done_callback(partial(self._disown, job))  # also if it is cancelled before it begins
+            self._owned[claim.job_id] = job, task
 
     async def _own(self, job: OwnedJob, claim: Claim) -> None:
         log.info(
@@ -110,10 +113,11 @@ class Runner:
         except Exception:
             # Its lease lapses, and it starts again from what is committed.
             log.exception("the job's owner failed", extra={"job": claim.job_id})
-        finally:
-            if self._owned[claim.job_id][0] is job:
-                del self._owned[claim.job_id]
-            self.wake()
+
+    def _disown(self, job: OwnedJob, task: asyncio.Task[None]) -> None:
+        if self._owned.get(job.claim.job_id) == (job, task):
+            del self._owned[job.claim.job_id]
+        self.wake()
 
 
 async def _repeat(step: Callable[[], Awaitable[None]], pause_s: Callable[[], float]) -> None:

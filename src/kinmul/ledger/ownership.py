@@ -10,6 +10,7 @@ from kinmul.ledger.database import Database, as_json
 from kinmul.scheduling.plan import Plan
 
 MAX_TIMELINE = 20_000  # rows
+GIVE_WAY_S = 3
 
 
 class Fenced(KinmulError):
@@ -40,12 +41,14 @@ _FREE = "coalesce(lease_until, '-infinity') < clock_timestamp()"
 # The lock makes coordinators count a user's running jobs one after another. Jobs already begun come first,
 # and are taken over whatever the pool looks like, so that somebody says what they wait for. Arrays
 # stand in for joins, which turn quadratic when a burst arrives while the statistics show nothing active.
+# A coordinator with too few workers leaves a lapsed job to the others for a while: it may be cut off.
 _CLAIM = f"""
 SELECT pg_advisory_xact_lock(hashtext('kinmul claims'));
 WITH startable AS (
     SELECT id, state, rank, lease_until,
         row_number() OVER (PARTITION BY user_name, size_class ORDER BY state = 'queued', rank) AS nth
-    FROM jobs WHERE active AND (state <> 'queued' OR needs <= %(live_workers)s)
+    FROM jobs WHERE active AND (state <> 'queued' OR needs <= %(live_workers)s) AND (
+        %(live_workers)s >= 2 OR coalesce(lease_until, '-infinity') < now() - interval '{GIVE_WAY_S} s')
 ), chosen AS (
     SELECT id FROM startable WHERE {_FREE} AND (state <> 'queued' OR nth <= %(per_user)s)
     ORDER BY state = 'queued', rank LIMIT %(limit)s

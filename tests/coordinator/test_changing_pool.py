@@ -1,0 +1,147 @@
+"""Workers that differ, and that come and go while a job runs."""
+
+import contextlib
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import pytest
+
+from kinmul.ledger import members
+from tests import matrices
+from tests.cluster import running, signal_all, wait_until
+
+A, B = matrices.cohort(2500, 20_000, 1), matrices.cohort(3100, 20_000, 2)
+EXACT = matrices.product(A, B)
+
+
+@pytest.fixture(scope="module")
+def service():
+    settings = {"worker.memory_bytes": 96 << 20, "worker.cores": 1}
+    with running(workers=4, coordinators=2, settings=settings) as cluster:
+        client = cluster.connect()
+        yield cluster, client, client.upload(A), client.upload(B)
+
+
+@pytest.fixture
+def cluster(service):
+    for coordinator in (0, 1):
+        service[0].wait_for_state("live", coordinator=coordinator)
+    return service[0]
+
+
+@contextlib.contextmanager
+def held_job(service, **code):
+    """A job that has its workers, and cannot end before the block does, since the store is frozen."""
+    cluster, client, a, b = service
+    store = cluster.role("store")[0]
+    store.freeze()
+    try:
+        job = client.submit(a, b, reuse=False, **code)
+        wait_until(lambda: job.report()["workers"], "a crew")
+        yield job
+    finally:
+        store.thaw()
+    assert (job.result(timeout=100)[:] == EXACT).all()
+
+
+def restart_politely(cluster, worker, *options, env=None):
+    worker.stop()
+    wait_until(lambda: all(worker.name not in cluster.states(at) for at in (0, 1)), "it to leave")
+    worker.argv += options
+    worker.restart(env)
+    for coordinator in (0, 1):
+        cluster.wait_for_state("live", worker, coordinator=coordinator)
+
+
+def worked(job):
+    return {span.worker for span in job.timeline() if span.kind == "multiply" and span.outcome == "done"}
+
+
+def test_a_job_outlives_a_rolling_restart_of_all_its_workers(service, cluster):
+    with held_job(service, p=1, q=3, workers=4):
+        for worker in cluster.workers:
+            restart_politely(cluster, worker)
+
+
+def test_workers_that_join_take_over_from_those_that_drain(service, cluster):
+    client, early, late = service[1], cluster.workers[:2], cluster.workers[2:]
+    for worker in late:
+        worker.stop()
+    with held_job(service, p=1, q=2, workers=2) as job:
+        for worker in late:
+            worker.restart()
+        cluster.wait_for_state("live")
+        for worker in early:
+            client.drain_worker(worker.name)
+        wait_until(lambda: len(job.report()["workers"]) == 4, "the newcomers to be seated")
+    for worker in early:
+        client.release_worker(worker.name)
+    assert worked(job) >= {worker.name for worker in late}
+
+
+def test_a_coordinator_that_reaches_no_worker_leaves_its_job_to_another(service, cluster):
+    with held_job(service) as job:
+        before = job.report()
+        relay = [each for each in cluster[before["owner"]].processes() if "relay" in each.cmdline()]
+        assert relay
+        signal_all(relay, signal.SIGSTOP)
+        try:
+            wait_until(lambda: job.report()["owner"] != before["owner"], "a takeover")
+        finally:
+            signal_all(relay, signal.SIGCONT)
+        assert job.report()["epoch"] == before["epoch"] + 1
+
+
+def test_a_worker_of_another_protocol_gets_no_work_and_the_reason_is_shown(service, cluster):
+    _, client, a, b = service
+    member = members.registered(cluster.config)[0]
+    members.register(
+        cluster.config,
+        msgspec.structs.replace(member, protocol=0, version="0.0.1", actor="older"),
+        restarted=False,
+    )
+    cluster[member.name].process.suspend()  # or its supervisor would soon put the record right
+    try:
+        for coordinator in (0, 1):
+            cluster.wait_for_state("incompatible", cluster[member.name], coordinator=coordinator)
+        [shown] = [worker for worker in client.workers() if worker.name == member.name]
+        assert "0.0.1" in shown.note and "protocol 0" in shown.note
+        job = client.submit(a, b, reuse=False)
+        assert (job.result(timeout=100)[:] == EXACT).all()
+        assert member.name not in job.report()["workers"]
+    finally:
+        cluster[member.name].process.resume()
+        members.register(cluster.config, member, restarted=False)
+
+
+def test_a_small_job_passes_a_large_one_and_a_sweep_starves_nobody(service, cluster):
+    _, client, a, b = service
+    other = cluster.connect(client.add_user("other"))
+    theirs, small = (other.upload(A), other.upload(B)), client.upload(A[:50])
+    with held_job(service), ThreadPoolExecutor(4) as threads:
+        sweep = list(threads.map(lambda _: client.submit(a, b, reuse=False), range(30)))
+        passers = [other.submit(*theirs), client.submit(small)]
+    for job in sweep + passers:
+        job.wait(200)
+    for job in passers:
+        assert sum(each.info.ended_at < job.info.ended_at for each in sweep) < 10
+
+
+def test_workers_of_unequal_size_and_kernel_share_a_job(service, cluster):
+    _, client, a, b = service
+    restart_politely(cluster, cluster.workers[0], env={"KINMUL_KERNEL": "numpy"})
+    restart_politely(
+        cluster, cluster.workers[1], "--set", "worker.cores=3", "--set", "worker.memory_bytes=1e9"
+    )
+    assert {worker.cores for worker in client.workers()} == {1, 3}
+    assert "numpy" in {worker.kernel for worker in client.workers()}
+    for code in ({"p": 2, "q": 2}, {"p": 1, "q": 3}, {"p": 2, "q": 2, "basis": "monomial"}):
+        job = client.submit(a, b, workers=4, reuse=False, **code)
+        assert (job.result(timeout=200)[:] == EXACT).all()
+        assert not job.report()["quarantined"]
+    few = client.upload(A[:300])  # two machines must come to the same bytes, whatever their kernels
+    for _ in range(8):
+        job = client.kinship(few, p=2, q=2, reuse=False)
+        assert len(job.result(timeout=200).read()) == 300 * 299 // 2
+        assert not job.report()["quarantined"]
