@@ -37,6 +37,9 @@ cancel, though never their tables:
     POST   /v1/workers/{name}/drain                    -> 204
     DELETE /v1/workers/{name}                          -> 204          forgets it until it registers again
     GET    /v1/service                                 -> ServiceInfo
+
+Those that name a user or a worker take `?key=`. Of all requests with one key only the first changes anything,
+so a copy that arrives late undoes no later change.
 """
 
 from datetime import datetime
@@ -61,7 +64,7 @@ STATUS: dict[str, int] = {
 
 State = Literal["queued", "running", "done", "failed", "cancelled"]
 ENDED: tuple[State, ...] = ("done", "failed", "cancelled")
-WorkerState = Literal["live", "slow", "down", "draining", "quarantined"]
+WorkerState = Literal["live", "slow", "down", "draining", "quarantined", "incompatible"]
 
 Name = Annotated[str, Field(pattern=r"^[^\x00-\x1f\x7f/]+$", max_length=200)]
 Key = Annotated[str, Field(pattern=r"^[^\x00-\x1f\x7f]+$", max_length=200)]
@@ -309,6 +312,7 @@ class WorkerInfo(Told):
     machine: str
     state: WorkerState
     quarantined: str | None  # why
+    note: str | None = None  # why it is quarantined or incompatible
     cores: float
     rate: float  # byte multiply-adds a second
     memory_bytes: int

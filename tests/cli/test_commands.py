@@ -171,11 +171,12 @@ def loaded_by(*arguments):
     """The packages that the command imports."""
     command = [sys.executable, "-X", "importtime", "-m", "kinmul", *arguments]
     lines = subprocess.run(command, capture_output=True, text=True, check=True).stderr.splitlines()
-    return {line.rpartition("|")[2].strip().partition(".")[0] for line in lines}
+    modules = {line.rpartition("|")[2].strip() for line in lines}
+    return modules | {module.partition(".")[0] for module in modules}
 
 
 def test_nodes_do_not_import_the_client_nor_clients_the_server():
-    assert not loaded_by("node", "--help") & {"numpy", "zarr", "httpx"}
+    assert not loaded_by("node", "--help") & {"numpy", "zarr", "httpx", "kinmul.wire", "kinmul.client"}
     everything = loaded_by("--help")
     assert "httpx" in everything
     assert not everything & {

@@ -237,3 +237,36 @@ def test_a_request_to_share_that_arrives_late_does_not_undo_unsharing(cluster):
     with httpx.Client(timeout=60) as http:
         assert sharing.method == "PATCH" and http.send(sharing).is_success
     assert not client.cohort(cohort.id).info.shared
+
+
+def late_copy_of(client, deed):
+    """Does the deed, and gives a function that makes its request arrive once more."""
+    sent = []
+    client._service.http.event_hooks["request"].append(sent.append)
+    deed()
+    request = sent[-1]
+
+    def arrive():
+        with httpx.Client(timeout=60) as http:
+            assert not http.send(request).is_server_error
+
+    return arrive
+
+
+def test_late_copies_of_an_administrators_requests_undo_nothing(cluster):
+    client, worker = cluster.connect(), cluster.workers[0].name
+    client.add_user("late")
+    replacing = late_copy_of(client, lambda: client.replace_token("late"))
+    revoking = late_copy_of(client, lambda: client.revoke_user("late"))
+    replacing()
+    assert [user.revoked for user in client.users() if user.name == "late"] == [True]
+    token = client.replace_token("late")
+    revoking()
+    assert cluster.connect(token).me().name == "late"
+    releasing = late_copy_of(client, lambda: client.release_worker(worker))
+    draining = late_copy_of(client, lambda: client.drain_worker(worker))
+    releasing()
+    assert cluster.states()[worker] == "draining"
+    client.release_worker(worker)
+    draining()
+    assert cluster.states()[worker] != "draining"

@@ -12,6 +12,7 @@ from kinmul.api.service import Caller, Reference, Served, Service, not_found, re
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.members import Member
 from kinmul.ledger.users import ADMIN, User
+from kinmul.scheduling.messages import PROTOCOL
 from kinmul.scheduling.pool import WorkerView
 
 router = APIRouter(tags=["operation"])
@@ -66,15 +67,19 @@ async def add_user(asked: wire.NewUser, user: Caller, service: Served) -> wire.T
 
 
 @router.post("/v1/users/{name}/token")
-async def replace_token(name: Reference, user: Caller, service: Served) -> wire.Token:
+async def replace_token(
+    name: Reference, user: Caller, service: Served, key: wire.Key | None = None
+) -> wire.Token:
     token = new_token()
-    await _set_token(service, user, name, token_hash(token))
+    await _set_token(service, user, name, token_hash(token), key)
+    if not await service.ledger.users.holder_of(token_hash(token)):
+        raise Refused("bad-input", "a request with this key was served already; choose another key")
     return wire.Token(name=name, token=token)
 
 
 @router.delete("/v1/users/{name}/token", status_code=204)
-async def revoke_token(name: Reference, user: Caller, service: Served) -> None:
-    await _set_token(service, user, name, None)
+async def revoke_token(name: Reference, user: Caller, service: Served, key: wire.Key | None = None) -> None:
+    await _set_token(service, user, name, None, key)
 
 
 @router.get("/v1/workers")
@@ -86,24 +91,24 @@ async def list_workers(service: Served) -> list[wire.WorkerInfo]:
 
 
 @router.post("/v1/workers/{name}/release", status_code=204)
-async def release_worker(name: Reference, user: Caller, service: Served) -> None:
+async def release_worker(name: Reference, user: Caller, service: Served, key: wire.Key | None = None) -> None:
     """Ends quarantine and draining."""
     require_admin(user)
-    _record(user, "released", name, await service.ledger.members.release(name))
+    _record(user, "released", name, await service.ledger.members.release(name, key))
 
 
 @router.post("/v1/workers/{name}/drain", status_code=204)
-async def drain_worker(name: Reference, user: Caller, service: Served) -> None:
+async def drain_worker(name: Reference, user: Caller, service: Served, key: wire.Key | None = None) -> None:
     """Gives the worker no new work."""
     require_admin(user)
-    _record(user, "drained", name, await service.ledger.members.drain(name))
+    _record(user, "drained", name, await service.ledger.members.drain(name, key))
 
 
 @router.delete("/v1/workers/{name}", status_code=204)
-async def forget_worker(name: Reference, user: Caller, service: Served) -> None:
+async def forget_worker(name: Reference, user: Caller, service: Served, key: wire.Key | None = None) -> None:
     """For a machine that is gone for good. A worker that still runs will register again."""
     require_admin(user)
-    _record(user, "forgot", name, await service.ledger.members.forget(name))
+    _record(user, "forgot", name, await service.ledger.members.forget(name, key))
 
 
 def _record(user: User, deed: str, name: str, found: bool) -> None:
@@ -122,13 +127,13 @@ async def _accounts(service: Service, name: str | None) -> list[wire.UserInfo]:
     ]
 
 
-async def _set_token(service: Service, user: User, name: str, hashed: str | None) -> None:
+async def _set_token(service: Service, user: User, name: str, hashed: str | None, key: str | None) -> None:
     require_admin(user)
     if name == ADMIN.name:
         raise Refused(
             "bad-input", f"the token of {name!r} is in the cluster's configuration; change it there"
         )
-    if not await service.ledger.users.set_token(name, hashed):
+    if not await service.ledger.users.set_token(name, hashed, key):
         raise not_found("user", name)
     log.info("%s %s the token of %s", user.name, "replaced" if hashed else "revoked", name)
 
@@ -139,6 +144,7 @@ def _worker(member: Member, view: WorkerView | None) -> wire.WorkerInfo:
         machine=member.machine,
         state=_state(member, view),
         quarantined=member.quarantined,
+        note=_incompatibility(member) or member.quarantined,
         cores=member.cores,
         rate=member.rate,
         memory_bytes=member.memory_bytes,
@@ -148,7 +154,18 @@ def _worker(member: Member, view: WorkerView | None) -> wire.WorkerInfo:
     )
 
 
+def _incompatibility(member: Member) -> str | None:
+    if member.protocol == PROTOCOL:
+        return None
+    return (
+        f"it runs kinmul {member.version} with protocol {member.protocol}, and this coordinator "
+        f"{kinmul.__version__} with protocol {PROTOCOL}; upgrade the older"
+    )
+
+
 def _state(member: Member, view: WorkerView | None) -> wire.WorkerState:
+    if _incompatibility(member):
+        return "incompatible"
     if member.quarantined:
         return "quarantined"
     if member.draining:

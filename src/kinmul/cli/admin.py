@@ -78,7 +78,7 @@ def list_workers(context: typer.Context, json: options.Json = False) -> None:
 def _worker_row(worker: wire.WorkerInfo) -> tuple:
     power = f"{worker.cores:.3g}", f"{worker.rate / 1e9:,.0f}", worker.kernel
     backlog = facts.duration(worker.backlog_s)
-    return worker.name, worker.machine, worker.state, *power, backlog, worker.quarantined or ""
+    return worker.name, worker.machine, worker.state, *power, backlog, worker.note or ""
 
 
 @workers.command()

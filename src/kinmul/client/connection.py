@@ -140,21 +140,25 @@ class Client:
             return self.replace_token(name)  # the first try made the user, but its answer was lost
 
     def replace_token(self, name: str) -> str:
-        return self._service.call(wire.Token, "POST", _path("users", name) + "/token").token
+        path = _path("users", name) + "/token"
+        try:
+            return self._service.call(wire.Token, "POST", path, query=_fresh_key()).token
+        except RefusedOnRepeat:  # another try of this very call may have made a token that nobody saw
+            return self._service.call(wire.Token, "POST", path, query=_fresh_key()).token
 
     def revoke_user(self, name: str) -> None:
         """The token stops working. The user's cohorts and tables stay."""
-        self._service.call(type(None), "DELETE", _path("users", name) + "/token")
+        self._service.call(type(None), "DELETE", _path("users", name) + "/token", query=_fresh_key())
 
     def drain_worker(self, name: str) -> None:
-        self._service.call(type(None), "POST", _path("workers", name) + "/drain")
+        self._service.call(type(None), "POST", _path("workers", name) + "/drain", query=_fresh_key())
 
     def release_worker(self, name: str) -> None:
         """Ends its quarantine or draining."""
-        self._service.call(type(None), "POST", _path("workers", name) + "/release")
+        self._service.call(type(None), "POST", _path("workers", name) + "/release", query=_fresh_key())
 
     def forget_worker(self, name: str) -> None:
-        self._service.call(type(None), "DELETE", _path("workers", name))
+        self._service.call(type(None), "DELETE", _path("workers", name), query=_fresh_key())
 
 
 def connect(
@@ -198,6 +202,10 @@ def _submission(a: Named, b: Named | None, **fields: Any) -> wire.Submission:
     if not all(isinstance(name, str | None) for name in names):
         raise Refused("bad-input", "a job takes cohorts; upload the data first, or call kinmul.multiply")
     return ask(wire.Submission, a=names[0], b=names[1], **fields)
+
+
+def _fresh_key() -> dict[str, str]:
+    return {"key": uuid.uuid4().hex}
 
 
 def _path(kind: str, name: str) -> str:

@@ -3,6 +3,7 @@
 import msgspec
 
 from kinmul.ledger.database import Database
+from kinmul.ledger.deeds import once
 from kinmul.ledger.members import Member
 
 
@@ -21,14 +22,19 @@ class Members:
             {"name": name, "reason": (f"{reason} (job {job_id})" if job_id else reason).replace("\0", "")},
         )
 
-    async def release(self, name: str) -> bool:
-        return await self._change("UPDATE members SET quarantined = NULL, draining = false", name)
+    async def release(self, name: str, key: str | None = None) -> bool:
+        return await self._change("UPDATE members SET quarantined = NULL, draining = false", name, key)
 
-    async def drain(self, name: str) -> bool:
-        return await self._change("UPDATE members SET draining = true", name)
+    async def drain(self, name: str, key: str | None = None) -> bool:
+        return await self._change("UPDATE members SET draining = true", name, key)
 
-    async def forget(self, name: str) -> bool:
-        return await self._change("DELETE FROM members", name)
+    async def forget(self, name: str, key: str | None = None) -> bool:
+        return await self._change("DELETE FROM members", name, key)
 
-    async def _change(self, change: str, name: str) -> bool:
-        return bool(await self._database.run(f"{change} WHERE name = %(name)s RETURNING 1", {"name": name}))
+    async def _change(self, change: str, name: str, key: str | None) -> bool:
+        """False if there is no such worker. Nothing changes if `key` was used before."""
+        values = {"name": name, "key": key}
+        if not await self._database.run("SELECT 1 FROM members WHERE name = %(name)s", values):
+            return False
+        await self._database.run(once(f"{change} WHERE name = %(name)s"), values)
+        return True

@@ -3,6 +3,7 @@
 import msgspec
 
 from kinmul.ledger.database import Database
+from kinmul.ledger.deeds import once
 
 
 class User(msgspec.Struct, frozen=True):
@@ -37,10 +38,11 @@ class Users:
             await self._database.run(sql, {"name": user.name, "admin": user.admin, "hash": token_hash})
         )
 
-    async def set_token(self, name: str, token_hash: str | None) -> bool:
-        """False if there is no such user."""
-        sql = "UPDATE users SET token_hash = %(hash)s WHERE name = %(name)s RETURNING 1"
-        return bool(await self._database.run(sql, {"name": name, "hash": token_hash}))
+    async def set_token(self, name: str, token_hash: str | None, key: str | None = None) -> bool:
+        """False if there is no such user. Nothing changes if `key` was used before."""
+        sql = once("UPDATE users SET token_hash = %(hash)s WHERE name = %(name)s")
+        sql += "SELECT 1 FROM users WHERE name = %(name)s"
+        return bool(await self._database.run(sql, {"name": name, "hash": token_hash, "key": key}))
 
     async def accounts(self, name: str | None = None) -> list[Account]:
         sql = """

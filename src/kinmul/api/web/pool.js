@@ -2,7 +2,7 @@
 
 import { count, duration, html, legend, metric, note } from "./dom.js";
 
-const STATES = ["live", "slow", "draining", "down", "quarantined"];
+const STATES = ["live", "slow", "draining", "down", "quarantined", "incompatible"];
 const NAMED = 6;
 
 function square(worker) {
@@ -14,8 +14,8 @@ function ailing(workers) {
   const worst = workers
     .filter((worker) => worker.state !== "live")
     .sort((a, b) => STATES.indexOf(b.state) - STATES.indexOf(a.state));
-  const line = ({ name, state, quarantined }) =>
-    html("li", {}, `${name} is ${state}`, quarantined && html("span", { class: "note" }, `: ${quarantined}`));
+  const line = ({ name, state, note }) =>
+    html("li", {}, `${name} is ${state}`, note && html("span", { class: "note" }, `: ${note}`));
   const more = worst.length > NAMED && html("li", { class: "note" }, `and ${worst.length - NAMED} more`);
   return html("ul", { class: "ailing" }, worst.slice(0, NAMED).map(line), more);
 }
