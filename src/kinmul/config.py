@@ -76,6 +76,7 @@ class Policy(Section, frozen=True, kw_only=True):
     quota_bytes: int = 0  # stored for each user; 0 is no limit
     keep_tables_s: float = 0  # 0 keeps them until they are deleted
     abandon_uploads_s: float = 86400
+    erase_within_s: float = 86400  # after which no disk holds the genotypes of a deleted cohort
     scrub_every_s: float = 86400  # how long a table's chunk may go unread before it is checked; 0 is never
 
 

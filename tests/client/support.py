@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.store.client import Store
+from kinmul.store.gateway import Gateway
 from tests.cluster import KINMUL, Cluster
 
 MISSING = -127
@@ -40,7 +41,8 @@ def write_bed(path: Path, calls: NDArray, **properties: list) -> Path:
 
 def overwrite(cluster: Cluster, key: str, data: bytes) -> None:
     """Changes every copy in the store, behind the service's back."""
-    asyncio.run(Store(cluster.config).put(key, data))
+    for node in cluster.config.nodes_of("store"):
+        asyncio.run(Gateway(cluster.config, node).put(key, data))
 
 
 def erase(cluster: Cluster, prefix: str) -> None:

@@ -114,16 +114,7 @@ class Stores:
         shutil.rmtree(self.root / name)
 
     def rot(self, name: str, data: bytes) -> bool:
-        """Flips a bit in the middle of every copy of `data` on this node's disk. False if there is none."""
-        found = False
-        for path in (self.root / name).rglob("*.dat"):
-            content, at = path.read_bytes(), -1
-            while (at := content.find(data, at + 1)) >= 0:
-                with path.open("r+b") as file:
-                    file.seek(at + len(data) // 2)
-                    file.write(bytes([data[len(data) // 2] ^ 1]))
-                found = True
-        return found
+        return flip_on_disk(self.root / name, data)
 
     def bytes_on_disk(self, name: str) -> int:
         total = 0
@@ -134,6 +125,19 @@ class Stores:
 
     async def holdings(self, name: str) -> set[str]:
         return {key async for page in self.gateway(name).pages("") for key in page if keys.is_replicated(key)}
+
+
+def flip_on_disk(directory: Path, data: bytes) -> bool:
+    """Flips a bit in the middle of every copy of `data` on a store node's disk. False if there is none."""
+    found = False
+    for path in directory.rglob("*.dat"):
+        content, at = path.read_bytes(), -1
+        while (at := content.find(data, at + 1)) >= 0:
+            with path.open("r+b") as file:
+                file.seek(at + len(data) // 2)
+                file.write(bytes([data[len(data) // 2] ^ 1]))
+            found = True
+    return found
 
 
 def _holds_files(process: psutil.Process) -> bool:

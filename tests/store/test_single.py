@@ -91,6 +91,14 @@ async def test_a_rotted_object_is_corrupt_until_it_is_put_again(stores: Stores, 
     assert await unreadable(store, objects) == []
 
 
+async def test_a_sound_chunk_is_not_overwritten_by_a_faulty_writer_but_a_bad_one_is(store: Store) -> None:
+    """A chunk may have two decoders, and the second may write long after the first one's was checked."""
+    key, data = chunk("twice")
+    for written, kept in ((b"spoilt", b"spoilt"), (data, data), (b"spoilt", data)):
+        await store.put(key, written)
+        assert await store.get(key) == kept
+
+
 async def test_a_frozen_node_is_unavailable_and_never_missing(stores: Stores, store: Store) -> None:
     objects = await fill(store, "frozen", 1)
     hasty = Store(stores.config, deadline_s=0.5)

@@ -32,6 +32,7 @@ FAILED_PROBES = 3
 # How often volumes are compacted, and from what share of garbage.
 COMPACTION = (30, 0.3)
 COMPACTION_WHEN_FULL = (3, 0.002)
+ANY_GARBAGE = 1e-12
 
 
 class Wedged(Exception):
@@ -53,8 +54,9 @@ def run(config: Config, node: Node, directory: Path) -> None:
         while True:
             servers = seaweed.start()
             warden = _in_background(Warden(config, node, disk, servers, unsynced).run)
+            compactor = Compactor(children, seaweed, disk, config.policy.erase_within_s)
             try:
-                _supervise(children, servers, Compactor(children, seaweed, disk), warden)
+                _supervise(children, servers, compactor, warden)
             except Wedged as error:
                 log.error("restarting SeaweedFS, which takes no writes: %s", error)
                 children.stop(*servers.children)
@@ -64,8 +66,12 @@ def run(config: Config, node: Node, directory: Path) -> None:
 class Compactor:
     """Gives the space of deleted objects back, sooner than the master's own rounds of a quarter hour."""
 
-    def __init__(self, children: Children, seaweed: Seaweed, disk: Disk) -> None:
+    def __init__(self, children: Children, seaweed: Seaweed, disk: Disk, erase_every_s: float) -> None:
         self._children = children
+        self._erase_every_s = erase_every_s
+        self._erased = disk.directory / "erased"  # its time outlasts a restart
+        if not self._erased.exists():
+            self._erased.touch()
         self._seaweed = seaweed
         self._disk = disk
         self._running: Child | None = None
@@ -79,7 +85,11 @@ class Compactor:
                 self._running, self._ended = None, time.monotonic()
             return
         every_s, garbage = COMPACTION_WHEN_FULL if self._disk.is_full() else COMPACTION
-        if (
+        if time.time() > self._erased.stat().st_mtime + self._erase_every_s:
+            # A deleted object's bytes stay in its volume until that is rewritten, and they are personal data.
+            self._running = self._seaweed.compact(ANY_GARBAGE)
+            self._erased.touch()
+        elif (
             time.monotonic() > self._ended + every_s
             and (now := (self._disk.used_bytes(), garbage)) != self._last
         ):

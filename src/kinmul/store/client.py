@@ -1,7 +1,7 @@
 """The store as the service sees it: one bucket, however many independent nodes stand behind it.
 
 Keys outside staging/ are written once: the same key always means the same bytes. So there are no versions to
-reconcile, any copy is as good as any other, and writing one again does no harm.
+reconcile, any copy is as good as any other, and writing one again leaves a sound copy as it is.
 """
 
 import asyncio
@@ -43,7 +43,7 @@ class Store:
         """Returns once two nodes, or the only one, have it on disk. Raises `Refused` if the store is full."""
         gateways = self._ranked(key)
         outcome = await self._puts.gather(
-            gateways, lambda gateway: gateway.put(key, data), self._copies, self._deadline_s
+            gateways, lambda gateway: gateway.add(key, data), self._copies, self._deadline_s
         )
         if len(outcome.values) >= self._copies:
             return

@@ -1,5 +1,6 @@
 """One S3 endpoint: single attempts, each with a deadline, and their failures sorted into kinds."""
 
+import asyncio
 import contextlib
 import os
 from collections.abc import AsyncIterator, Iterator
@@ -9,12 +10,12 @@ from typing import TYPE_CHECKING, Literal
 
 import obstore
 from blake3 import blake3
-from obstore.exceptions import BaseError, PermissionDeniedError
+from obstore.exceptions import AlreadyExistsError, BaseError, PermissionDeniedError
 from obstore.store import S3Store
 
 from kinmul.config import MIB, Config, Node
 from kinmul.errors import Corrupt, Unavailable
-from kinmul.store.keys import STATUS, is_staged
+from kinmul.store.keys import STATUS, digest_of, is_staged
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig
@@ -28,6 +29,7 @@ Data = bytes | bytearray | memoryview
 Identity = Literal["service", "uploader", "keeper"]
 
 ATTEMPT_S = 60
+SOUND_READ_S = 5  # SeaweedFS takes 13 s over a rotted object
 MOST_STAGED_BYTES = 256 * MIB  # a signed URL takes any size, and a worker reads it into memory
 PAGE = 1000  # the most keys that S3 lists or deletes in one request
 _BROKEN_SIGNS = ("<Code>InternalError<", "IncompleteBody")
@@ -81,10 +83,22 @@ class Gateway:
             retry_config={"max_retries": 0},
         )
 
-    async def put(self, key: str, data: Data) -> None:
+    async def add(self, key: str, data: Data) -> None:
+        """As `put`, but a copy that has the digest in its key stays, in case this writer is faulty."""
+        if self._config.external.store_endpoint or not (digest := digest_of(key)):
+            return await self.put(key, data)  # not every S3 has conditional writes
+        with contextlib.suppress(AlreadyExistsError):
+            return await self.put(key, data, mode="create")
+        with contextlib.suppress(Corrupt, _Broken, TimeoutError):
+            async with asyncio.timeout(SOUND_READ_S):
+                if blake3(await self._download(key)).hexdigest() == digest:
+                    return None
+        return await self.put(key, data)
+
+    async def put(self, key: str, data: Data, mode: Literal["create", "overwrite"] = "overwrite") -> None:
         with self._sorting_failures(key):
             try:
-                await obstore.put_async(self._s3, key, data, use_multipart=False)
+                await obstore.put_async(self._s3, key, data, mode=mode, use_multipart=False)
             except PermissionDeniedError as error:
                 if "<Code>AccessDenied<" in str(error) and not self._config.external.store_endpoint:
                     raise Full from error
@@ -148,6 +162,8 @@ class Gateway:
             yield
         except FileNotFoundError as error:
             raise Missing(f"{self.name} does not hold {key}") from error
+        except AlreadyExistsError:
+            raise
         except BaseError as error:
             text = str(error)
             kind = _Broken if any(sign in text for sign in _BROKEN_SIGNS) else Unavailable
