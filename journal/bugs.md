@@ -37,3 +37,21 @@
 - **A fresh process once measured its kernel at 47 G multiply-adds a second, and at 661 G a moment later.** The first run,
   a fraction of a millisecond of arithmetic, took 6 ms; most likely it paid for its first huge page. A worker would have registered
   that rate for good. `rate` now takes the better of two runs. No test, since it is a timing.
+- **One flipped bit in a worker's memory gave a wrong table.** In a systematic code one worker alone multiplies a block. When it was also the chunk's checker, it tested
+  the chunk against the same rotten copy of the input, and passed it. Fix: a checker takes a checksum of every input that it sketches (xxh3: 15% of a sketch's time;
+  BLAKE3 would be 70%). Test: `tests/worker/test_rot.py`, which writes to a real worker's memory.
+- **A miscounted cohort gave wrong kinship in silence.** The number of missing calls rested on one worker's word, and at 0 they counted as genotype 0. Checkers now
+  count too. (A wrong norm only makes every check fail.) Test: `test_a_wrong_count_of_missing_calls_fails_the_job`.
+- **A job never ended after a rolling restart of its workers.** One that left politely came back on a new line, which no job knew of, while its old seat barred
+  recruiting it. Test: `test_a_job_outlives_a_rolling_restart_of_all_its_workers`.
+- **Workers that shared out lost points never finished a stripe** whose replies were large: each dropped one reply to make room for the next. A stripe no longer
+  makes way for itself, nor the most urgent for any. Test: `test_two_workers_can_hold_all_four_points_of_large_replies`.
+- **A coordinator that reached no worker took its own job back four times running** (20 s), since its polls kept step with its lease. It now gives way for 3 s.
+  Test: `test_a_coordinator_that_reaches_no_worker_leaves_its_job_to_another`.
+- **The more cores a worker had, the fewer markers it took:** 490,000 with 8 cores and 2 GiB, 135,000 with 32. Every task had to fit one core's share of the
+  memory. A larger one now takes several shares, which allows a million markers for each GiB. Test: `tests/coordinator/test_shapes.py`.
+- **A faulty second decoder could overwrite a chunk that had passed its check**, in every copy. Writes are now conditional, and replace only a copy that fails its
+  hash. Test: `test_a_sound_chunk_is_not_overwritten_by_a_faulty_writer_but_a_bad_one_is`.
+- **A late copy of a request undid a revocation**, a new token, a drain or a release. They now carry keys.
+  Test: `test_late_copies_of_an_administrators_requests_undo_nothing`.
+- **A worker of another protocol showed only as down.** It now shows as incompatible, with both versions.

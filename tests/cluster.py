@@ -97,6 +97,10 @@ class Node:
     def processes(self) -> list[psutil.Process]:
         return tree(self.process)
 
+    def actor(self) -> psutil.Process:
+        """The process in which a worker does its work."""
+        return next(each for each in self.processes() if each.cmdline()[0].startswith("ray::"))
+
     def freeze(self) -> None:
         freeze_tree(self.process)
 

@@ -59,3 +59,32 @@ def test_only_one_worker_starts_at_the_store_and_none_feeds_many():
     assert len(parents) == 299
     assert max(map(parents.count, parents)) <= 12
     assert sum(len(route) < 3 for route in routes) == 3
+
+
+def test_a_stripe_never_makes_way_for_its_own_replies_nor_the_most_urgent_for_any():
+    held, keys = Held(150), [("a", 1, 0, 0), ("a", 1, 0, 1), ("a", 1, 1, 0), ("a", 1, 2, 0)]
+    for key in keys:
+        held.add(key, Reply(1, {0: seal(Tag("a", "", 1, 0, 0, 0), bytes(100))}))
+    assert [key in held for key in keys] == [True, True, False, True]
+
+
+async def test_a_large_task_waits_for_its_places_and_holds_up_nobody_once_cancelled():
+    gate, entered = Gate(3), []
+
+    async def take(rank, places):
+        async with gate.turn(rank, places):
+            entered.append(rank)
+            await asyncio.Event().wait()
+
+    tasks = [asyncio.create_task(take(*each)) for each in ((1, 2), (2, 9), (3, 1))]
+    await asyncio.sleep(0)
+    assert entered == [1]
+    tasks[1].cancel()
+    async with asyncio.timeout(10):
+        while entered != [1, 3]:
+            await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+    async with asyncio.timeout(10), gate.turn(0, 3):
+        pass

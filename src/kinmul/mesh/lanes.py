@@ -72,7 +72,11 @@ class _Framed(asyncio.BufferedProtocol):
 
     def send(self, number: int, frame: Bytes) -> None:
         if self.transport and not self.transport.is_closing():
-            self.transport.writelines([_HEADER.pack(number, len(frame)), frame])
+            if len(frame) <= LONGEST_REQUEST:
+                self.transport.writelines([_HEADER.pack(number, len(frame)), frame])
+            else:  # joining it to its header would copy it, and so would cutting off what the socket took
+                self.transport.write(_HEADER.pack(number, len(frame)))
+                self.transport.write(memoryview(frame))
 
     def close(self) -> None:
         if self.transport:

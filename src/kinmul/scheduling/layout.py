@@ -5,11 +5,9 @@ from collections.abc import Iterator
 
 import msgspec
 
-from kinmul.coding.check import TRIALS
-from kinmul.genotypes.chunks import chunk_rows, row_bytes
 from kinmul.scheduling import costs
 from kinmul.scheduling.costs import Capacity
-from kinmul.scheduling.memory import Budget
+from kinmul.scheduling.memory import Budget, chore_bytes, product_bytes
 from kinmul.scheduling.plan import Plan
 
 SIDES = (4096, 2048, 1024, 512, 256, 64, 16, 1)  # of a chunk, in entries
@@ -19,9 +17,15 @@ SHORTEST_TASK_S = 0.04
 ROUNDS = 12  # tasks for each slot, so that the ragged end is a small part of the job
 
 
-def layouts(draft: Plan, capacity: Capacity) -> Iterator[Plan]:
-    """A few good ways to cut this plan that fit the workers' memory."""
-    budget = Budget(capacity.memory_bytes, capacity.slots)
+def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
+    """A few good ways to cut this plan that fit the workers' memory, if need be with fewer tasks at once."""
+    slots = capacity.slots
+    while slots and not (found := list(_within(Budget(capacity.memory_bytes, slots), draft, capacity))):
+        slots //= 2
+    return found
+
+
+def _within(budget: Budget, draft: Plan, capacity: Capacity) -> Iterator[Plan]:
     seen: set[tuple[int, int, bool]] = set()
     for side in SIDES:
         for symmetric in {draft.symmetric, False}:
@@ -57,17 +61,7 @@ def _even_share(samples: int, blocks: int, side: int) -> int:
 
 
 def _chunk_fits(plan: Plan, budget: Budget) -> bool:
-    entries = math.prod(plan.chunk_shape)
-    made = 4 * entries * (len(plan.products) + (1 if plan.reducer.kind == "table" else 8))
-    chore = 2 * plan.needed * costs.piece_bytes(plan) + made + 3 * 4 * TRIALS * plan.markers
-    return chore <= budget.one_chore and _product_bytes(plan, 1, 1) <= budget.one_product
-
-
-def _product_bytes(plan: Plan, tall: int, wide: int) -> int:
-    """For a point that reads every block. The chunks at each end of a span are held whole."""
-    rows = tall * plan.chunk_shape[0] + wide * plan.chunk_shape[1] + 4 * chunk_rows(plan.markers)
-    entries = tall * wide * math.prod(plan.grain)
-    return rows * row_bytes(plan.markers) + 16 * entries + tall * wide * costs.piece_bytes(plan)
+    return chore_bytes(plan) <= budget.one_chore and product_bytes(plan, 1, 1) <= budget.one_product
 
 
 def _stripe_shapes(plan: Plan, capacity: Capacity, budget: Budget) -> set[tuple[int, int]]:
@@ -90,7 +84,7 @@ def _stripe_shapes(plan: Plan, capacity: Capacity, budget: Budget) -> set[tuple[
             )
             wide = _even_bands(plan.grid[1], area / tall)
             tall = _even_bands(plan.grid[0], area / wide)
-            if _product_bytes(plan, tall, wide) <= budget.one_product:
+            if product_bytes(plan, tall, wide) <= budget.one_product:
                 break
             area *= 0.7
         shapes.add((tall, wide))

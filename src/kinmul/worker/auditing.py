@@ -18,7 +18,7 @@ from kinmul.worker.turns import Effort
 
 async def audit(context: JobContext, task: Audit, effort: Effort) -> Result:
     await sketching.prefetch_bands(context, task.chunk, effort)
-    async with context.equipment.chore_gate.turn(effort.rank):
+    async with context.chore_turn(effort):
         gathered = await gather(context, task)
         if not gathered.enough:
             return Result(status="short", faults=gathered.faults)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import threading
+import time
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from pathlib import Path
@@ -20,7 +21,7 @@ class Recent(Generic[K, V]):
     def __init__(self, limit: int, evicted: Callable[[K], object] = lambda key: None) -> None:
         self._limit = limit
         self._evicted = evicted
-        self._entries: OrderedDict[K, tuple[V, int]] = OrderedDict()
+        self._entries: OrderedDict[K, tuple[V, int, float]] = OrderedDict()  # with size and last use
         self._size = 0
         self._lock = threading.RLock()
 
@@ -28,18 +29,23 @@ class Recent(Generic[K, V]):
         with self._lock:
             if key not in self._entries:
                 return None
-            self._entries.move_to_end(key)
-            return self._entries[key][0]
+            value, size, _ = self._entries.pop(key)
+            self._entries[key] = value, size, time.time()
+            return value
 
-    def put(self, key: K, value: V, size: int) -> None:
+    def put(self, key: K, value: V, size: int, used_at: float | None = None) -> None:
         with self._lock:
             self.discard(key)
-            self._entries[key] = value, size
+            self._entries[key] = value, size, used_at or time.time()
             self._size += size
             while self._size > self._limit:
-                oldest = next(iter(self._entries))
-                self.discard(oldest)
-                self._evicted(oldest)
+                self._evict_oldest()
+
+    def expire(self, age_s: float) -> None:
+        """Evicts what has not been used for so long."""
+        with self._lock:
+            while self._entries and next(iter(self._entries.values()))[2] < time.time() - age_s:
+                self._evict_oldest()
 
     def discard(self, key: K) -> None:
         with self._lock:
@@ -50,6 +56,11 @@ class Recent(Generic[K, V]):
         with self._lock:
             return list(self._entries)
 
+    def _evict_oldest(self) -> None:
+        oldest = next(iter(self._entries))
+        self.discard(oldest)
+        self._evicted(oldest)
+
 
 class DiskCache:
     """Nothing here is synced or trusted: a file is hashed whenever it is read, and a bad one is a miss."""
@@ -59,7 +70,10 @@ class DiskCache:
         self._directory = directory
         self._files: Recent[str, bool] = Recent(limit, self._remove)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
-            self._files.put(entry.name, True, entry.stat().st_size)
+            self._files.put(entry.name, True, entry.stat().st_size, entry.stat().st_mtime)
+
+    def expire(self, age_s: float) -> None:
+        self._files.expire(age_s)
 
     def has(self, digest: str) -> bool:
         return bool(self._files.get(digest))
@@ -75,7 +89,7 @@ class DiskCache:
         self._remove(digest)
         return None
 
-    def write(self, digest: str, data: bytes | bytearray) -> None:
+    def write(self, digest: str, data: bytes | bytearray | memoryview) -> None:
         """A full disk only means that the chunk will be fetched again."""
         try:
             (self._directory / digest).write_bytes(data)

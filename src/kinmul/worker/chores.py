@@ -36,7 +36,7 @@ async def decode(context: JobContext, task: Decode, effort: Effort) -> Result:
     equipment = context.equipment
     if context.plan.reducer.kind != "table":
         await sketching.prefetch_bands(context, task.chunk, effort)
-    async with equipment.chore_gate.turn(effort.rank):
+    async with context.chore_turn(effort):
         gathered = await gather(context, task)
         if not gathered.enough:
             return Result(status="short", faults=gathered.faults)
@@ -59,7 +59,7 @@ async def verify(context: JobContext, task: Check, effort: Effort) -> Result:
         data = await equipment.store.get_checked(keys.table_chunk(context.job, task.digest), task.digest)
     except Corrupt as error:
         return Result(status="absent" if isinstance(error, Missing) else "garbled", detail=str(error))
-    async with equipment.chore_gate.turn(effort.rank):
+    async with context.chore_turn(effort):
         if plan.reducer.kind == "table":
             products = await equipment.chore_threads.run(effort, lambda: _expand(data, plan.chunk_shape))
         else:

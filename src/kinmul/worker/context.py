@@ -1,11 +1,14 @@
 """What a task has to work with: the worker's equipment, and the job that it belongs to."""
 
 import asyncio
+import math
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 
 from kinmul.coding.check import Sketch
 from kinmul.kernel import Lens
 from kinmul.mesh.lanes import Lanes
+from kinmul.scheduling.memory import Budget, chore_bytes, product_bytes
 from kinmul.scheduling.messages import Address, Brief
 from kinmul.scheduling.plan import Plan
 from kinmul.scheduling.replies import Tag
@@ -15,7 +18,7 @@ from kinmul.worker.cache import Recent
 from kinmul.worker.drills import Drill
 from kinmul.worker.held import Held
 from kinmul.worker.inputs import Input, Inputs
-from kinmul.worker.turns import Gate, Threads
+from kinmul.worker.turns import Effort, Gate, Threads
 
 SketchKey = tuple[str, int, int, int, Lens]  # job, epoch, side, band
 
@@ -23,6 +26,7 @@ SketchKey = tuple[str, int, int, int, Lens]  # job, epoch, side, band
 @dataclass(frozen=True)
 class Equipment:
     name: str
+    budget: Budget
     store: Store
     lanes: Lanes
     inputs: Inputs
@@ -55,6 +59,14 @@ class JobContext:
             cohorts = self.plan.a, self.plan.b
             self._sides = await asyncio.gather(*(self.equipment.inputs.open(c, self._trees) for c in cohorts))
         return self._sides
+
+    def product_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
+        size = product_bytes(self.plan, *self.plan.stripe_bands) / self.equipment.budget.one_product
+        return self.equipment.product_gate.turn(effort.rank, math.ceil(size))
+
+    def chore_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
+        size = chore_bytes(self.plan) / self.equipment.budget.one_chore
+        return self.equipment.chore_gate.turn(effort.rank, math.ceil(size))
 
     def tag(self, stripe: int, chunk: int, point: int) -> Tag:
         return Tag(self.job, self.plan.digest, self.epoch, stripe, chunk, point)

@@ -28,12 +28,19 @@ class Held:
         return key in self._replies
 
     def add(self, key: Key, reply: Reply) -> None:
-        """Over the limit, the least urgent go. Refusing could leave two jobs waiting for each other."""
+        """Over the limit, the least urgent go. Refusing could leave two jobs waiting for each other.
+
+        This reply's stripe and the most urgent one stay whole, even over the limit: a worker that answers
+        several points would otherwise drop one to make room for the next, for ever.
+        """
         self._drop(key)
-        while self._replies and self._size + reply.size > self._limit:
-            self._drop(max(self._replies, key=lambda old: (self._replies[old].rank, old[2])))
         self._replies[key] = reply
         self._size += reply.size
+        if self._size > self._limit:
+            order = sorted(self._replies, key=lambda each: (self._replies[each].rank, each))
+            spare = [each for each in order if each[:3] not in (key[:3], order[0][:3])]
+            while spare and self._size > self._limit:
+                self._drop(spare.pop())
 
     def piece(self, tag: Tag) -> Piece | None:
         reply = self._replies.get((tag.job, tag.epoch, tag.stripe, tag.point))

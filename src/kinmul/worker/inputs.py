@@ -6,10 +6,13 @@ import random
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from typing import Self
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
-from kinmul.errors import KinmulError
+from kinmul import kernel
+from kinmul.errors import Corrupt, KinmulError, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.kernel import Packed, Rows
 from kinmul.mesh.lanes import Lanes, Silent
@@ -21,7 +24,7 @@ from kinmul.worker import requests
 from kinmul.worker.cache import DiskCache, Recent
 from kinmul.worker.turns import Effort, Gate, Threads
 
-Chunk = bytes | bytearray
+Chunk = bytes | bytearray | memoryview
 
 TRANSFERS = 6
 SILENCE_S = 0.7
@@ -55,10 +58,24 @@ class Input:
         return parts
 
 
+@dataclass(frozen=True)
+class Remembered:
+    """A chunk in memory. Its checksum is several times cheaper to take again than its digest."""
+
+    data: Chunk
+    checksum: int
+    uncalled: int  # missing calls, and the codes that fill up its rows
+
+    @classmethod
+    def of(cls, data: Chunk) -> Self:
+        counts = kernel.count_codes(np.frombuffer(data, np.uint8).reshape(1, -1))
+        return cls(data, xxh3_64_intdigest(data), int(counts[0, 3]))
+
+
 class Inputs:
     def __init__(self, disk: DiskCache, memory_bytes: int, lanes: Lanes, store: Store) -> None:
         self._disk = disk
-        self._memory: Recent[str, Chunk] = Recent(memory_bytes)
+        self._memory: Recent[str, Remembered] = Recent(memory_bytes)
         self._lanes = lanes
         self._store = store
         self._threads = Threads(3, niceness=0)
@@ -84,7 +101,7 @@ class Inputs:
 
     async def load(self, source: Input, indices: Sequence[int], effort: Effort) -> dict[int, Packed]:
         digests = [source.digests[index] for index in indices]
-        found = [self._memory.get(digest) for digest in digests]
+        found = [self._recall(digest) for digest in digests]
         if any(data is None for data in found):
             found = await self._threads.run(effort, lambda: [self._read(digest) for digest in digests])
         width = chunks.row_bytes(source.cohort.markers)
@@ -94,12 +111,36 @@ class Inputs:
             loaded[index] = np.frombuffer(data, np.uint8).reshape(-1, width)
         return loaded
 
+    def vouch(self, source: Input, loaded: dict[int, Packed]) -> None:
+        """A check must rest neither on this worker's memory nor on the word of whoever confirmed the cohort.
+
+        This worker may have made a reply from these very bytes, and had they rotted, the two would agree.
+        """
+        cohort = source.cohort
+        for index, packed in loaded.items():
+            digest, data = source.digests[index], packed.ravel().data
+            known = self._memory.get(digest)
+            if not (known and xxh3_64_intdigest(data) == known.checksum):
+                if chunks.digest(data) != digest:
+                    self._memory.discard(digest)
+                    raise Unavailable(f"a chunk of cohort {cohort.id} has rotted in a worker's memory")
+                known = Remembered.of(data)
+            if not cohort.missing and known.uncalled > len(packed) * (-cohort.markers % 4):
+                raise KinmulError(
+                    f"cohort {cohort.id} has missing calls that went uncounted; upload it again"
+                )
+
+    def expire(self, age_s: float) -> None:
+        """Nobody tells a worker that a cohort was deleted, so it keeps none that is not in use."""
+        self._memory.expire(age_s)
+        self._disk.expire(age_s)
+
     async def keep(self, digest: str, data: Chunk) -> None:
-        self._memory.put(digest, data, len(data))
+        self._remember(digest, data)
         await asyncio.to_thread(self._disk.write, digest, data)
 
     async def answer(self, want: requests.WantChunk) -> Chunk:
-        if data := self._memory.get(want.digest):
+        if data := self._recall(want.digest):
             return data
         arrival = self._arrival(want.cohort, want.digest, want.route)
         await asyncio.wait([arrival], timeout=COMING_S)
@@ -111,14 +152,21 @@ class Inputs:
         return self._disk.has(digest) or self._memory.get(digest) is not None
 
     def _read(self, digest: str) -> Chunk | None:
-        data = self._memory.get(digest)
+        data = self._recall(digest)
         if data is None and (data := self._disk.read(digest)):
-            self._memory.put(digest, data, len(data))
+            self._remember(digest, data)
         return data
+
+    def _remember(self, digest: str, data: Chunk) -> None:
+        self._memory.put(digest, Remembered.of(data), len(data))
+
+    def _recall(self, digest: str) -> Chunk | None:
+        known = self._memory.get(digest)
+        return known.data if known else None
 
     async def _get(self, cohort: str, digest: str, trees: Trees) -> Chunk:
         # Shielded, since other tasks and other workers may be waiting for the same chunk.
-        return self._memory.get(digest) or await asyncio.shield(
+        return self._recall(digest) or await asyncio.shield(
             self._arrival(cohort, digest, trees.route(digest))
         )
 
@@ -136,7 +184,12 @@ class Inputs:
         if self._disk.has(digest) and (cached := await asyncio.to_thread(self._read, digest)):
             return cached
         data = await self._from_peers(cohort, digest, route)
-        data = data or await self._store.get_checked(keys.cohort_chunk(cohort, digest), digest)
+        try:
+            data = data or await self._store.get_checked(keys.cohort_chunk(cohort, digest), digest)
+        except Corrupt as error:
+            raise Corrupt(
+                f"the store has lost a part of cohort {cohort}; upload it again ({error})"
+            ) from error
         await self.keep(digest, data)
         return data
 

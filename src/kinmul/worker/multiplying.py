@@ -27,7 +27,7 @@ async def multiply(context: JobContext, task: Multiply, effort: Effort) -> None:
             sides[side].chunks_of(s for b in blocks for s in tiling.block_rows(plan, side, bands, b))
         )
         await equipment.inputs.prefetch(sides[side], needs[side], effort)
-    async with equipment.product_gate.turn(effort.rank):
+    async with context.product_turn(effort):
         loaded = [await equipment.inputs.load(sides[side], needs[side], effort) for side in (0, 1)]
         pieces = await equipment.product_threads.run(
             effort, lambda: _pieces(context, task, sides, loaded, effort.stop)

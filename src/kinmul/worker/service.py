@@ -31,7 +31,7 @@ from kinmul.worker.turns import Gate, Threads
 
 ORPHAN_S = 30.0  # a coordinator that has been silent this long has lost its leases
 DRAIN_S = 5.0
-STORE_DEADLINE_S = 20.0
+STORE_DEADLINE_S = 45.0  # the bundled store takes 27 s to call an object rotten
 COHORTS_REPORTED = 64
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
@@ -61,7 +61,7 @@ class Worker:
         self._draining = False
 
     async def start(self) -> None:
-        _reuse_freed_memory()
+        _reuse_freed_memory(self._config.worker.memory_bytes)
         kernel.prove()
         self._rate = kernel.rate() * self._cores
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -69,7 +69,7 @@ class Worker:
         self._equipment = _equip(self._config, self._node, self._directory, slots_for(self._cores))
         endpoint, key = (self._node.host, self._node.port), self._config.secrets.lane_key.encode()
         self._server = await lanes.serve(endpoint, key, tls.server_context(self._config), self._answer)
-        self._sweeper = asyncio.create_task(self._drop_orphans())
+        self._sweeper = asyncio.create_task(self._sweep())
 
     def member_facts(self) -> dict[str, Any]:
         return {
@@ -155,15 +155,17 @@ class Worker:
         news, caller.cached = (None if cached == caller.cached else cached), cached
         return news
 
-    def _answer(self, frame: bytearray) -> bytes | Awaitable[bytes | bytearray]:
+    def _answer(self, frame: bytearray) -> bytes | Awaitable[lanes.Bytes]:
         want = requests.decode_request(frame)
         if isinstance(want, requests.WantPiece):
             return requests.encode(gathering.own_answer(self._equipment, want.tag))
         return self._equipment.inputs.answer(want)
 
-    async def _drop_orphans(self) -> None:
+    async def _sweep(self) -> None:
         while True:
             await asyncio.sleep(ORPHAN_S / 3)
+            self._cohorts.expire(self._config.policy.erase_within_s)
+            await asyncio.to_thread(self._equipment.inputs.expire, self._config.policy.erase_within_s)
             for name, caller in list(self._callers.items()):
                 if time.monotonic() - caller.called_at > ORPHAN_S:
                     for job in self._jobs_of(name):
@@ -171,11 +173,14 @@ class Worker:
                     del self._callers[name]
 
 
-def _reuse_freed_memory() -> None:
-    """By default glibc maps each chunk afresh, and the page faults cost more than hashing it does."""
+def _reuse_freed_memory(memory_bytes: int) -> None:
+    """By default glibc maps each chunk afresh, and the page faults cost more than hashing it does.
+
+    What is large beside the worker's memory is still mapped, or the holes that it leaves would overrun that.
+    """
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         for option, value in (
-            (_M_MMAP_THRESHOLD, 32 * MIB),
+            (_M_MMAP_THRESHOLD, min(32 * MIB, max(3 * MIB, memory_bytes // 64))),
             (_M_TRIM_THRESHOLD, 96 * MIB),
             (_M_ARENA_MAX, 1),
         ):
@@ -189,6 +194,7 @@ def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment
     disk = DiskCache(directory / "cache", config.worker.cache_bytes)
     return Equipment(
         name=node.name,
+        budget=budget,
         store=store,
         lanes=links,
         inputs=Inputs(disk, budget.recent_inputs, links, store),

@@ -1,6 +1,7 @@
 """Reading the original inputs for a check, a few chunks at a time."""
 
 from collections.abc import AsyncIterator
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -71,9 +72,10 @@ async def code_counts(context: JobContext, side: int, band: int, effort: Effort)
 async def _read(
     context: JobContext, side: int, span: range, effort: Effort
 ) -> AsyncIterator[tuple[range, Rows]]:
-    source = (await context.sides())[side]
+    source, equipment = (await context.sides())[side], context.equipment
     step = CHUNKS_AT_ONCE * chunk_rows(context.plan.markers)
     for start in range(span.start, min(span.stop, source.cohort.samples), step):
         part = range(start, min(start + step, span.stop))
-        loaded = await context.equipment.inputs.load(source, source.chunks_of([part]), effort)
+        loaded = await equipment.inputs.load(source, source.chunks_of([part]), effort)
+        await equipment.chore_threads.run(effort, partial(equipment.inputs.vouch, source, loaded))
         yield part, source.rows([part], loaded)

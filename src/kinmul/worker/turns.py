@@ -18,37 +18,32 @@ T = TypeVar("T")
 
 
 class Gate:
-    """A semaphore that lets the lowest rank in first."""
+    """A semaphore that lets the lowest rank in first. A task too large for one place takes several."""
 
     def __init__(self, width: int) -> None:
-        self._free = width
-        self._waiting: list[tuple[float, int, asyncio.Future[None]]] = []
+        self._width = self._free = width
+        self._waiting: list[tuple[float, int, int, asyncio.Future[None]]] = []
         self._arrivals = itertools.count()
 
     @contextlib.asynccontextmanager
-    async def turn(self, rank: float) -> AsyncIterator[None]:
-        if self._free:
-            self._free -= 1
-        else:
-            admitted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-            heapq.heappush(self._waiting, (rank, next(self._arrivals), admitted))
-            try:
-                await admitted
-            except asyncio.CancelledError:
-                if not admitted.cancelled():
-                    self._release()
-                raise
+    async def turn(self, rank: float, places: int = 1) -> AsyncIterator[None]:
+        places = min(places, self._width)
+        admitted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        heapq.heappush(self._waiting, (rank, next(self._arrivals), places, admitted))
+        self._admit()
         try:
+            await admitted
             yield
         finally:
-            self._release()
+            self._free += 0 if admitted.cancelled() else places
+            self._admit()
 
-    def _release(self) -> None:
-        while self._waiting:
-            if not (admitted := heapq.heappop(self._waiting)[2]).done():
+    def _admit(self) -> None:
+        while self._waiting and (self._waiting[0][3].done() or self._waiting[0][2] <= self._free):
+            *_, places, admitted = heapq.heappop(self._waiting)
+            if not admitted.done():
+                self._free -= places
                 admitted.set_result(None)
-                return
-        self._free += 1
 
 
 @dataclass
