@@ -18,6 +18,7 @@
   `test_a_coordinator_that_could_reach_nobody_opens_new_connections`; the worker's half was only measured.
 - **A compaction outlived its killed store node** and retried the master for ever. It ran in a shell pipeline, beyond the reach of the parent-death signal. Fix: `exec` it.
   Test: `tests/store/test_room.py::test_a_compaction_does_not_outlive_a_killed_supervisor`.
+- **A late request to share undid a later unsharing.** The client sends a late request to a second coordinator, and the
   frozen first one serves its copy when it thaws, after any later change. Changes now name the cohort's revision. Test:
   `test_a_request_to_share_that_arrives_late_does_not_undo_unsharing`.
 - **An upload failed when the store spoilt one staged chunk.** The client sent again only absent chunks and those of an earlier run.
