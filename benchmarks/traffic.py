@@ -87,7 +87,8 @@ def measure(service: Service, replay: Replay, asked: argparse.Namespace) -> dict
     machines = dict(enumerate(workers[first : first + size] for first in range(0, len(workers), size)))
     start = asked.start_at or time.time()
     if start < time.time() - 1:
-        raise SystemExit(f"ready {time.time() - start:.0f} s after --start-at; allow longer for the uploads")
+        say(f"ready only {time.time() - start:.0f} s after --start-at, so this driver starts now")
+        start = time.time()
     end = start + asked.warm_up + asked.seconds + asked.timeout
     faults = spells.changing(len(machines), asked.impair, asked.seed, start, end) if asked.impair else []
     if asked.freeze:

@@ -189,7 +189,8 @@ class PlanInfo(Told):
     basis: str
     p: int
     q: int
-    workers: int
+    workers: int  # N, the code's points
+    teams: int = 1  # of so many workers each, on different stripes
     primes: list[int]
     grain: tuple[int, int]  # rows in a block of A, and of B
     stripe_bands: tuple[int, int]  # chunks down and across a stripe

@@ -84,6 +84,7 @@ def random_plan(draw):
         grain=(100, 100),
         stripe_bands=(draw.randint(1, 2), draw.randint(1, 2)),
         symmetric=symmetric,
+        teams=1 if p * q == 1 else draw.choice([1, 1, 2, 3]),
     )
 
 
@@ -105,7 +106,7 @@ class World:
         self.owners = []
 
     def _hire(self, draw):
-        count = self.plan.workers + draw.choice([0, 0, 2])
+        count = self.plan.seats + draw.choice([0, 0, 2])
         machines = draw.choice([1, count, count, count - 1])
         workers = [
             Worker(
@@ -184,7 +185,7 @@ class World:
             self.seen["takeover"] += 1
         self.epoch += 1
         views = [w.view for name, w in self.workers.items() if name not in self.quarantined]
-        job = Job("job", self.epoch, self.plan, set(self.committed), views[: self.plan.workers], self.now)
+        job = Job("job", self.epoch, self.plan, set(self.committed), views[: self.plan.seats], self.now)
         self.owners.append(Owner(job, {name: worker.life for name, worker in self.workers.items()}))
 
     # Coordinators

@@ -32,7 +32,7 @@ def test_every_plan_is_exact_covers_the_table_and_has_its_spares(n, m, k, norm, 
         Request(a=a, b=b, reducer=reducer, split_both=split and workers > 4), pool(workers, cores)
     )
     assert plan.scheme == "polynomial"
-    assert plan.code.points == plan.workers <= workers
+    assert plan.code.points == plan.workers <= plan.seats <= workers
     assert min(plan.p, plan.q) >= 2 or not (split and workers > 4)
     assert plan.workers - plan.needed >= planner.spares(plan.workers) or (split and workers == 5)
     assert all(math.prod(each.primes_from(plan.primes)) > each.high - each.low for each in plan.products)

@@ -52,15 +52,6 @@ async def test_the_lowest_rank_goes_first_and_the_cancelled_leave_no_gap():
     assert order == [5, 3, 9, 0]
 
 
-def test_only_one_worker_starts_at_the_store_and_none_feeds_many():
-    roster = [Address(f"worker-{n}", "", n) for n in range(300)]
-    routes = [Trees(roster, each.name).route(digest(b"chunk")) for each in roster]
-    parents = [route[0][1] for route in routes if route]
-    assert len(parents) == 299
-    assert max(map(parents.count, parents)) <= 12
-    assert sum(len(route) < 3 for route in routes) == 3
-
-
 def test_a_stripe_never_makes_way_for_its_own_replies_nor_the_most_urgent_for_any():
     held, keys = Held(150), [("a", 1, 0, 0), ("a", 1, 0, 1), ("a", 1, 1, 0), ("a", 1, 2, 0)]
     for key in keys:

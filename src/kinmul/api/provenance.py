@@ -65,7 +65,7 @@ def _arithmetic(plan: Plan) -> str:
         return "The matrix products were computed in exact integer arithmetic."
     return (
         "The matrix products were computed exactly with a polynomial code (Yu, Maddah-Ali and Avestimehr "
-        f"2017) of {plan.p} x {plan.q} blocks on {plan.workers} workers, modulo "
+        f"2017) of {plan.p} x {plan.q} blocks at {plan.workers} points, modulo "
         f"{' and '.join(f'{prime:,}' for prime in plan.primes)}."
     )
 

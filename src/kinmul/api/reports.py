@@ -15,6 +15,7 @@ def plan_info(plan: Plan) -> wire.PlanInfo:
         p=plan.p,
         q=plan.q,
         workers=plan.workers,
+        teams=plan.teams,
         primes=list(plan.primes),
         grain=plan.grain,
         stripe_bands=plan.stripe_bands,

@@ -32,9 +32,10 @@ def extent(shape: tuple[int, int]) -> str:
 
 
 def of_plan(plan: wire.PlanInfo) -> dict[str, str]:
+    teams = f"{plan.teams} teams of " if plan.teams > 1 else ""
     primes = f", modulo {' and '.join(map(str, plan.primes))}" if plan.primes else ""
     return {
-        "code": f"{plan.scheme}, p = {plan.p}, q = {plan.q}, on {plan.workers} workers{primes}",
+        "code": f"{plan.scheme}, p = {plan.p}, q = {plan.q}, on {teams}{plan.workers} workers{primes}",
         "tolerates": f"the loss of any {plan.tolerates} of them",
     }
 

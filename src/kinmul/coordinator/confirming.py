@@ -11,21 +11,25 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.mesh.links import Links
 from kinmul.scheduling.messages import Confirm, Confirmed
+from kinmul.scheduling.patience import Patience
 from kinmul.scheduling.plan import Cohort
 from kinmul.store import keys
 from kinmul.store.client import Store
 
-BATCH = 3
-BATCHES_AT_ONCE = 48
-LATE_S = 0.6
+BATCH = 2
+BATCHES_PER_STORE = 5  # at once, over all uploads: more would only queue in the store, and look late
+LATE_S = 0.4
 DEADLINE_S = 45.0
 
 
 class Confirmer:
-    def __init__(self, pool: Pool, links: Links, store: Store) -> None:
+    def __init__(self, pool: Pool, links: Links, store: Store, stores: int) -> None:
         self._pool = pool
         self._links = links
         self._store = store
+        self._width = BATCHES_PER_STORE * max(2, stores)
+        self._turns = asyncio.Semaphore(self._width)
+        self._patience = Patience()
         self._asked: dict[str, int] = {}  # calls in each worker's hands
 
     async def confirm(self, cohort_id: str, samples: int, markers: int, digests: list[str]) -> Cohort:
@@ -36,10 +40,12 @@ class Confirmer:
 
         async def work() -> None:
             while waiting:
-                results.append(await self._batch(Confirm(cohort_id, markers, waiting.pop())))
+                batch = waiting.pop()
+                async with self._turns:
+                    results.append(await self._batch(Confirm(cohort_id, markers, batch)))
 
         index = chunks.write_index(samples, markers, digests)
-        width = min(BATCHES_AT_ONCE, max(2, self._pool.live_count))
+        width = min(self._width * 2 // 3, 2 * max(1, self._pool.live_count))  # leaves turns for small uploads
         tasks = [asyncio.create_task(work()) for _ in range(width)]
         tasks.append(
             asyncio.create_task(self._store.put(keys.cohort_chunk(cohort_id, chunks.digest(index)), index))
@@ -66,7 +72,8 @@ class Confirmer:
     async def _batch(self, request: Confirm) -> Confirmed:
         payload = msgspec.msgpack.encode(request)
         calls: dict[asyncio.Task[Confirmed], str] = {}
-        deadline, trouble = time.monotonic() + DEADLINE_S, "no worker is answering"
+        began = time.monotonic()
+        deadline, trouble = began + DEADLINE_S, "no worker is answering"
         try:
             while time.monotonic() < deadline:
                 if name := self._choose(set(calls.values())):
@@ -74,13 +81,14 @@ class Confirmer:
                 if not calls:
                     await asyncio.sleep(LATE_S)
                     continue
-                wait_s = LATE_S * 3 ** min(3, len(calls) - 1)
+                wait_s = (LATE_S + self._patience.extra_s / 2) * 2 ** min(3, len(calls) - 1)
                 done, _ = await asyncio.wait(calls, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 for call in done:
                     del calls[call]
                     if (result := call.result()).no_room:
                         raise Refused("no-room", result.no_room)
                     if not result.unavailable:
+                        self._patience.observe(time.monotonic() - began)
                         return result
                     trouble = result.unavailable
                     await asyncio.sleep(0.1)

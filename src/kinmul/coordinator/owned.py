@@ -112,7 +112,7 @@ class OwnedJob:
 
     def _recruit(self, now: float) -> None:
         claim, job = self.claim, self._job
-        wanted = job.vacancies if job else claim.plan.workers
+        wanted = job.vacancies if job else claim.plan.seats
         if wanted <= 0 or (job and self._pool.live_count <= sum(seat.up for seat in job.crew.seats)):
             return
         crew = self._pool.views(job.crew.by_name) if job else []

@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 MOST_CALLS = 2  # unanswered, to one worker; more would pile up for a frozen one and swamp it on thawing
 GRACE_S = 0.8  # beyond when an answer is due, on a pool that is answering promptly
-CALL_S = 45.0
+CALL_S = 20.0
 SLOW_FOR_S = 8.0
 SLOW_FACTOR = 2.5  # times as long as most workers take to get a second of CPU
 IDLE_CALLS_S = 150  # to the whole pool, which sets how long a large pool's reports may be held
@@ -66,10 +66,11 @@ class Line:
 
 
 class Pool:
-    def __init__(self, name: str, links: Links) -> None:
+    def __init__(self, name: str, links: Links, link_bytes_s: float) -> None:
         self.lines: dict[str, Line] = {}
         self._session = f"{name}/{secrets.token_hex(4)}"
         self._links = links
+        self._link_bytes_s = link_bytes_s
         self._banned: dict[str, float] = {}  # until the ledger says so too
         self._ticked_at = time.monotonic()
         self._patience = Patience()
@@ -94,6 +95,7 @@ class Pool:
                 rate=line.member.rate,
                 memory_bytes=line.member.memory_bytes,
                 cores=line.member.cores,
+                link_bytes_s=self._link_bytes_s,
                 live=line.live,
                 slow=line.slow_until > now,
                 backlog_s=line.backlog_s + sum(tenant.remaining_s for tenant in line.tenants.values()),

@@ -31,8 +31,8 @@ class Runner:
         self._policy = config.policy
         self._name = name
         self._ledger = ledger
-        self._pool = Pool(name, links)
-        self._confirmer = Confirmer(self._pool, links, store)
+        self._pool = Pool(name, links, config.worker.link_bytes_s)
+        self._confirmer = Confirmer(self._pool, links, store, len(config.nodes_of("store")))
         self._owned: dict[str, tuple[OwnedJob, asyncio.Task[None]]] = {}
         self._woken = asyncio.Event()
         self._knows_members = False

@@ -28,6 +28,7 @@ OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on th
 START_S = 600  # a volume server reads the index of every volume first
 WRITABLE_VOLUMES = 4  # each takes one synchronous write at a time
 _IDENTITIES_BYTES = 8192
+_MEMORY = {"GOMEMLIMIT": "1GiB"}  # a soft limit; without it a part grew to 5 GB under 160 workers
 
 
 class Admission:
@@ -130,7 +131,7 @@ class Seaweed:
             "-port.iceberg=0",
             "-port.lance=0",
             "-concurrentFileUploadLimit=1024",
-            "-readerCacheSizeMB=512",  # unbounded, it grew to 5 GB under 160 readers
+            "-readerCacheSizeMB=512",
             *(["-cert.file=public.pem", "-key.file=public.pem"] if self._config.tls else []),
         ]
 
@@ -141,7 +142,7 @@ class Seaweed:
         address = [f"-ip={host}", f"-ip.bind={host}", f"-port={port}", f"-port.grpc={port + 1}"]
         argv = [*self._weed(part), *address, *flags]
         return self._children.start(
-            part, argv, cwd=self._run, stop_signal=signal.SIGKILL, pass_fds=descriptors
+            part, argv, cwd=self._run, stop_signal=signal.SIGKILL, pass_fds=descriptors, env=_MEMORY
         )
 
     def _weed(self, command: str) -> list[str]:

@@ -3,12 +3,16 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from kinmul.scheduling import costs
 from kinmul.scheduling.crew import Crew, Pace, Run, Seat
 from kinmul.scheduling.messages import Audit, Check, Decode, Holders, Outcome
 from kinmul.scheduling.plan import Plan
 from kinmul.scheduling.stripes import Stripes
 
 MOST_AT_ONCE = 3  # workers on one step of one chunk, not counting those that are down
+# The share of the crew that may be repeating a step of workers that still answer. When more than that are late,
+# the cause is one they share, such as a busy store, and repeating their work would make it worse.
+REPEATING = 0.1
 PATIENCE_S = 0.5
 
 
@@ -55,7 +59,8 @@ class Chunks:
         self._open: dict[int, OpenChunk] = {}
         self._wanting: dict[OpenChunk, None] = {}  # those that need a worker, in order
         self._begun: set[int] = set()
-        self._checkers: dict[int, list[Seat]] = {}  # by band of B: who has sketched it already
+        # By team, and by band of the cohort that is not read whole: who has fetched and sketched it already.
+        self._checkers: dict[tuple[int, int], list[Seat]] = {}
         self._pace = {step: Pace(guess_s, weight=3) for step in (Decode, Check, Audit)}
         self._cursor = 0
         self.todo = todo  # by stripe
@@ -86,10 +91,14 @@ class Chunks:
                 self._end(run, "lost", now)
 
     def tick(self, now: float) -> None:
+        repeats = sum(run.late and run.seat.up for chunk in self._open.values() for run in chunk.runs)
+        allowed = max(2, REPEATING * len(self._crew.seats))
         for chunk in self._open.values():
             for earlier, run in enumerate(chunk.runs):
-                if not run.late and now - (run.started or now) > self._pace[chunk.step].limit(1) * 2**earlier:
+                overdue = (now - (run.started or now)) / (self._pace[chunk.step].limit(1) * 2**earlier)
+                if not run.late and overdue > (1 if repeats < allowed else 8):
                     run.late = True
+                    repeats += 1
                     self._crew.lag(run.seat)
             if all(run.late for run in chunk.runs):
                 self._wanting[chunk] = None
@@ -195,25 +204,31 @@ class Chunks:
         return Check(*where, holders, patience, chunk.made.digest)
 
     def _choose(self, chunk: OpenChunk, now: float) -> Seat | None:
-        familiar = self._familiar(chunk)
-        seat = self._best(chunk, familiar, now, perfect_only=True) or self._best(chunk, self._in_turn(), now)
+        team = self._stripes.open[chunk.stripe].team
+        familiar = self._familiar(chunk, team)
+        seat = (
+            self._best(chunk, familiar, now, tolerated=0)
+            or self._best(chunk, self._in_turn(self._crew.team(team)), now, tolerated=1)
+            or self._best(chunk, self._in_turn(self._crew.seats), now)
+        )
         if seat and chunk.made and seat not in familiar:
             familiar.append(seat)
         return seat
 
-    def _familiar(self, chunk: OpenChunk) -> list[Seat]:
+    def _familiar(self, chunk: OpenChunk, team: int) -> list[Seat]:
         """Those who have at hand what this step reads."""
         if chunk.made:
-            return self._checkers.setdefault(self._plan.bands_of(chunk.index)[1], [])
+            band = self._plan.bands_of(chunk.index)[costs.reads_whole(self._plan, 0)]
+            return self._checkers.setdefault((team, band), [])
         return list(self._stripes.open[chunk.stripe].replies.values()) if self._plan.needed == 1 else []
 
-    def _in_turn(self) -> Iterable[Seat]:
-        for _ in self._crew.seats:
-            self._cursor += 1
-            yield self._crew.seats[self._cursor % len(self._crew.seats)]
+    def _in_turn(self, seats: list[Seat]) -> list[Seat]:
+        self._cursor += 1
+        first = self._cursor % max(1, len(seats))
+        return seats[first:] + seats[:first]
 
     def _best(
-        self, chunk: OpenChunk, seats: Iterable[Seat], now: float, perfect_only: bool = False
+        self, chunk: OpenChunk, seats: Iterable[Seat], now: float, tolerated: int = 15
     ) -> Seat | None:
         best, least = None, 0.0
         for seat in seats:
@@ -227,7 +242,7 @@ class Chunks:
                 return seat
             if best is None or flaws < least:
                 best, least = seat, flaws
-        return None if perfect_only else best
+        return best if least <= tolerated else None
 
     def _may_judge(self, seat: Seat, made: Made) -> bool:
         """Never the maker, and nobody on its machine unless that is the only one there is."""

@@ -2,10 +2,11 @@
 
 import math
 import statistics
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from kinmul.genotypes.chunks import row_bytes
+from kinmul.genotypes.chunks import chunk_rows, row_bytes
 from kinmul.kernel import residue_type
 from kinmul.scheduling.plan import Cohort, Plan
 from kinmul.scheduling.pool import WorkerView
@@ -25,11 +26,9 @@ ENTRY_S = 25e-9  # to place, compress, store, read back and test an entry
 CHUNK_S = 0.012  # whatever its size
 MESSAGE_S = 0.0003
 TASK_S = 0.002
-BYTE_S = 2e-9  # between workers
 # In seconds of waiting.
 SEAT_S = 0.0006  # the coordinator briefs workers one after another
 JOB_S = 0.06
-LINK_BYTES_S = 300e6
 
 
 @dataclass(frozen=True)
@@ -51,11 +50,13 @@ class Capacity:
     slots: int
     core_rate: float
     memory_bytes: int
-    holding: dict[str, int]  # workers that have each cohort
+    link_bytes_s: float  # a byte moved is also counted as a core's time for that long
+    holding: Counter[str]  # workers that have each cohort, and that have a team's part of it
 
     @classmethod
     def of(cls, pool: Sequence[WorkerView], cohorts: Sequence[Cohort]) -> "Capacity":
         slots = statistics.median_low(worker.slots for worker in pool)
+        names = {name for each in cohorts for name in (each.digest, part_of(each.digest))}
         return cls(
             workers=len(pool),
             machines=len({worker.machine for worker in pool}),
@@ -63,7 +64,8 @@ class Capacity:
             slots=slots,
             core_rate=statistics.median(worker.rate / worker.cores for worker in pool),
             memory_bytes=min(worker.memory_bytes * slots // worker.slots for worker in pool),
-            holding={each.digest: sum(each.digest in worker.cached for worker in pool) for each in cohorts},
+            link_bytes_s=pool[0].link_bytes_s,
+            holding=Counter(name for worker in pool for name in names & worker.cached),
         )
 
     def cores_for(self, workers: int) -> float:
@@ -113,42 +115,58 @@ def piece_bytes(plan: Plan) -> int:
     return math.prod(plan.grain) * sum(residue_type(prime).itemsize for _, prime in plan.layers)
 
 
-def chore_seconds(plan: Plan, core_rate: float) -> float:
+def chore_seconds(plan: Plan, core_rate: float, link_bytes_s: float) -> float:
     """To decode and check one chunk."""
     entries = math.prod(plan.chunk_shape)
     both_raw = plan.code.blocks_mixed(0) == (1, 1)
     terms = 0 if both_raw else plan.needed
-    gather = plan.needed * (MESSAGE_S + piece_bytes(plan) * BYTE_S)
+    gather = plan.needed * (MESSAGE_S + piece_bytes(plan) / link_bytes_s)
     decode = gather + entries * len(plan.layers) * terms * COMBINE / core_rate
     sketch = len(plan.products) * sum(plan.chunk_shape) * plan.markers * SKETCH / core_rate
     decodes = 1 if plan.reducer.kind == "table" else 2
     return decodes * decode + sketch + entries * ENTRY_S + CHUNK_S
 
 
+def reads_whole(plan: Plan, side: int) -> bool:
+    """Whether every point reads all of A (side 0), or of B."""
+    return plan.needed > 1 and plan.code.blocks_mixed(0)[side] == (plan.p, plan.q)[side]
+
+
+def part_of(digest: str) -> str:
+    """How a worker lists a cohort of which it has read only its team's rows."""
+    return f"{digest}/part"
+
+
+def warm_names(plan: Plan, digest: str) -> set[str]:
+    """A worker that lists one of these probably has all that this plan needs of the cohort."""
+    return {digest, part_of(digest)} if plan.teams > 1 else {digest}
+
+
 def fetch_bytes(plan: Plan) -> dict[str, float]:
     """Of each cohort, what a typical worker of this plan must hold."""
-    raw = [blocks == 1 for blocks in plan.code.blocks_mixed(0)]
-    spares = 1 - plan.needed / plan.workers
+    step = chunk_rows(plan.markers)
     needs: dict[str, float] = {}
-    for cohort, blocks, is_raw, bands in zip((plan.a, plan.b), (plan.p, plan.q), raw, plan.grid, strict=True):
-        part = min(1, 2 / blocks + spares) if is_raw else 1.0
+    for side, (cohort, blocks) in enumerate(zip((plan.a, plan.b), (plan.p, plan.q), strict=True)):
+        part = max(1 / plan.teams, plan.stripe_bands[side] / plan.grid[side])
         if plan.needed == 1:
-            part = min(1, chunk_count(plan) / plan.workers / bands)
+            part = min(1, 2 / math.sqrt(plan.workers))  # its region, and what it checks
+        elif not reads_whole(plan, side):
+            # Chunks are fetched whole, so a block that begins within one brings its neighbours' rows along.
+            overlap = step / plan.grain[side] if plan.grain[side] % step else 0
+            checked = 2 / plan.workers
+            insured = (1 - plan.needed / plan.workers) * plan.stripe_bands[side] / plan.grid[side]
+            part = min(1, (1 + overlap) / blocks + checked + insured)
         needs[cohort.digest] = max(
             needs.get(cohort.digest, 0), part * cohort.samples * row_bytes(plan.markers)
         )
     return needs
 
 
-def fetch_seconds(plan: Plan) -> dict[str, float]:
-    return {digest: size / LINK_BYTES_S for digest, size in fetch_bytes(plan).items()}
-
-
 def first_guesses(plan: Plan, workers: Sequence[WorkerView]) -> tuple[float, float]:
     """Generous seconds for a piece at a price of one, and for a step of a chunk, until some are timed."""
     slot_rate = statistics.median(worker.rate / worker.slots for worker in workers)
     cold_s = 0.2 / math.prod(plan.stripe_bands) / price(plan, 0)
-    return 1.5 * math.prod(plan.grain) * plan.markers / slot_rate + cold_s, chore_seconds(plan, slot_rate)
+    return 1.5 * math.prod(plan.grain) * plan.markers / slot_rate + cold_s, chore_seconds(plan, slot_rate, workers[0].link_bytes_s)
 
 
 def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
@@ -156,30 +174,32 @@ def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
 
 
 def predict(plan: Plan, capacity: Capacity) -> Forecast:
-    workers, needed, chunks = plan.workers, plan.needed, chunk_count(plan)
+    workers, needed, chunks = plan.seats, plan.needed, chunk_count(plan)
     cores = capacity.cores_for(workers)
     slots = workers * capacity.slots
     piece_s = math.prod(plan.grain) * plan.markers / capacity.core_rate
-    first, last = price(plan, 0), price(plan, workers - 1)
+    first, last = price(plan, 0), price(plan, plan.workers - 1)
     stripes = max(1, chunks / math.prod(plan.stripe_bands))
     task_s = piece_s * chunks / stripes * first + TASK_S
 
     # The spares' part of the work, and how much of it is wasted: see `stripes`.
     useful_s = stripes * needed * task_s
-    spares = 0 if plan.scheme == "uncoded" else workers - needed
-    ending_s = spares * min(stripes, capacity.slots) * task_s
+    spares = 0 if plan.scheme == "uncoded" else plan.workers - needed
+    ending_s = spares * min(stripes, capacity.slots * plan.teams) * task_s
     throughout_s = useful_s * spares / needed * (1 - first / last)
     surplus_s = max(
         ending_s, min(throughout_s, ending_s * last / first) if last > DEAR * first else throughout_s
     )
-    chore_s = chore_seconds(plan, capacity.core_rate)
-    cold = {digest: max(0, 1 - held / workers) for digest, held in capacity.holding.items()}
-    fetched = sum(size * cold[digest] for digest, size in fetch_bytes(plan).items())
-    cpu_s = useful_s + surplus_s + chunks * chore_s + workers * (fetched * BYTE_S + TASK_S)
+    chore_s = chore_seconds(plan, capacity.core_rate, capacity.link_bytes_s)
+    held = {c.digest: max(capacity.holding[name] for name in warm_names(plan, c.digest)) for c in (plan.a, plan.b)}
+    # A team with one stripe more than the others keeps them all waiting.
+    uneven = math.ceil(stripes / plan.teams - 0.01) * plan.teams / stripes if plan.teams > 1 else 1
+    fetched = sum(size * max(0, 1 - held[digest] / workers) for digest, size in fetch_bytes(plan).items())
+    cpu_s = useful_s + surplus_s + chunks * chore_s + workers * (fetched / capacity.link_bytes_s + TASK_S)
 
-    crowding = max(1, min(slots, stripes * workers) / cores)
-    busy_s = max(cpu_s / cores + task_s * crowding / 2, task_s * crowding)
-    seconds = JOB_S + workers * SEAT_S + max(busy_s, fetched / LINK_BYTES_S + task_s) + chore_s
+    crowding = max(1, min(slots, stripes * plan.workers) / cores)
+    busy_s = max(uneven * cpu_s / cores + task_s * crowding / 2, task_s * crowding)
+    seconds = JOB_S + workers * SEAT_S + max(busy_s, fetched / capacity.link_bytes_s + task_s) + chore_s
     entries = chunks * math.prod(plan.chunk_shape)
     moved = workers * fetched + chunks * needed * piece_bytes(plan) + 3 * entries
     work = entries * plan.markers * len(plan.products)

@@ -28,6 +28,7 @@ class Seat:
     name: str
     machine: str
     slots: int
+    team: int = 0
     point: int | None = None
     up: bool = True
     lagging: bool = False  # its last task was late
@@ -66,10 +67,10 @@ class Pace:
 
 
 class Crew:
-    def __init__(self, points: int, now: float) -> None:
+    def __init__(self, teams: int, points: int, now: float) -> None:
         self.seats: list[Seat] = []
         self.by_name: dict[str, Seat] = {}
-        self.home: list[Seat | None] = [None] * points  # whose point each is
+        self.home: list[list[Seat | None]] = [[None] * points for _ in range(teams)]  # by team and point
         self.machines: set[str] = set()
         self.changed: set[str] = set()  # workers whose orders must be sent again
         self.timeline: deque[tuple[str, str, int, float, float, str]] = deque(maxlen=TIMELINE_ROWS)
@@ -83,13 +84,18 @@ class Crew:
         self.machines.add(seat.machine)
         return seat
 
-    def vacant_points(self) -> list[int]:
-        return [point for point, seat in enumerate(self.home) if seat is None or not seat.up]
+    def vacancies(self) -> list[tuple[int, int]]:
+        """Teams and points that nobody serves, the cheapest points first."""
+        homes = ((team, point, seat) for team, row in enumerate(self.home) for point, seat in enumerate(row))
+        return sorted(((team, point) for team, point, seat in homes if not (seat and seat.up)), key=lambda at: at[1])
 
-    def move(self, point: int, seat: Seat) -> None:
-        if former := self.home[point]:
+    def team(self, team: int) -> list[Seat]:
+        return [seat for seat in self.home[team] if seat]
+
+    def move(self, team: int, point: int, seat: Seat) -> None:
+        if former := self.home[team][point]:
             former.point = None
-        self.home[point], seat.point = seat, point
+        self.home[team][point], seat.team, seat.point = seat, team, point
 
     def next_id(self) -> int:
         return next(self._ids)

@@ -38,7 +38,7 @@ class Job:
         self.id = job_id
         self.epoch = epoch
         self.plan = plan
-        self.crew = Crew(plan.workers, now)
+        self.crew = Crew(plan.teams, plan.workers, now)
         self.quarantined: dict[str, str] = {}
         self.cpu_s: dict[str, float] = {}
         self.failure: str | None = None
@@ -54,11 +54,11 @@ class Job:
 
     def recruit(self, workers: Sequence[WorkerView], now: float) -> None:
         """Seats newcomers at the points that nobody serves."""
-        vacant = iter(self.crew.vacant_points())
+        vacant = iter(self.crew.vacancies())
         for worker in workers:
             seat = self.crew.add(worker)
-            if (point := next(vacant, None)) is not None:
-                self.crew.move(point, seat)
+            if place := next(vacant, None):
+                self.crew.move(*place, seat)
             self._stripes.seat_up(seat, now)
 
     def worker_down(self, name: str, now: float, *, for_good: bool = False) -> None:
@@ -92,10 +92,10 @@ class Job:
             self._stripes.failed(run, now)
 
     def tick(self, now: float) -> None:
-        if vacant := self.crew.vacant_points():
+        if vacant := self.crew.vacancies():
             returned = (seat for seat in self.crew.seats if seat.up and seat.point is None)
-            for point, seat in zip(vacant, returned, strict=False):
-                self.crew.move(point, seat)
+            for place, seat in zip(vacant, returned, strict=False):
+                self.crew.move(*place, seat)
         self._stripes.tick(now)
         self._chunks.tick(now)
 
@@ -138,14 +138,14 @@ class Job:
         """How many more workers it could use."""
         if self._chunks.lacks_checker:
             return 1
-        return self.plan.workers - sum(seat.up for seat in self.crew.seats) if self._stripes.unanswered else 0
+        return self.plan.seats - sum(seat.up for seat in self.crew.seats) if self._stripes.unanswered else 0
 
     @property
     def remaining_s(self) -> float:
         """Roughly how long each of its workers still has to multiply."""
         chunks = len(self.plan.chunks) * len(self._chunks.todo) / len(self.plan.stripes)
         each = self._stripes.pace.usual(costs.price(self.plan, 0)) * self.plan.needed
-        return chunks * each / (self.plan.workers * self.crew.seats[0].slots)
+        return chunks * each / (self.plan.seats * self.crew.seats[0].slots)
 
     @property
     def waiting_for(self) -> str | None:

@@ -11,7 +11,6 @@ from kinmul.scheduling.memory import Budget, chore_bytes, product_bytes
 from kinmul.scheduling.plan import Plan
 
 SIDES = (4096, 2048, 1024, 512, 256, 64, 16, 1)  # of a chunk, in entries
-SIDES_TRIED = 3
 LONGEST_TASK_S = 0.3  # a small job waits for one task of a large one
 SHORTEST_TASK_S = 0.04
 ROUNDS = 12  # tasks for each slot, so that the ragged end is a small part of the job
@@ -28,8 +27,7 @@ def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
 def _within(budget: Budget, draft: Plan, capacity: Capacity) -> Iterator[Plan]:
     seen: set[tuple[int, int, bool]] = set()
     for side in SIDES:
-        for symmetric in {draft.symmetric, False}:
-            grain = _grain(draft, side, symmetric)
+        for grain, symmetric in _cuts(draft, side):
             plan = msgspec.structs.replace(draft, grain=grain, symmetric=symmetric)
             if symmetric and plan.grid[0] == 1:
                 continue
@@ -41,6 +39,22 @@ def _within(budget: Budget, draft: Plan, capacity: Capacity) -> Iterator[Plan]:
                     yield msgspec.structs.replace(plan, stripe_bands=bands)
         if seen and side <= 512:
             return
+
+
+def _cuts(plan: Plan, side: int) -> Iterator[tuple[tuple[int, int], bool]]:
+    """Grains that give chunks of about side² entries, and whether each is for a triangle."""
+    if plan.symmetric:
+        yield _grain(plan, side, True), True
+    yield _grain(plan, side, False), False
+    # Blocks of whole input chunks, so that a worker fetches no rows of its neighbours'.
+    step = chunk_rows(plan.markers)
+    split = 0 if plan.q == 1 else 1
+    cohorts, blocks = (plan.a, plan.b), (plan.p, plan.q)
+    if plan.needed > 1 and not costs.reads_whole(plan, split) and cohorts[split].samples > blocks[split] * step / 2:
+        aligned = step * max(1, round(side / (blocks[split] * step)))
+        rows = max(256, side * side // (aligned * blocks[split]))
+        other = _even_share(cohorts[1 - split].samples, blocks[1 - split], rows)
+        yield ((aligned, other) if split == 0 else (other, aligned)), False
 
 
 def _grain(plan: Plan, side: int, symmetric: bool) -> tuple[int, int]:
@@ -68,7 +82,7 @@ def _stripe_shapes(plan: Plan, capacity: Capacity, budget: Budget) -> set[tuple[
     """Stripes whose tasks take a good time, as found by growing whichever side saves the most encoding."""
     units = costs.unit_price(plan, 0)
     piece_s = math.prod(plan.grain) * plan.markers * units / capacity.core_rate
-    slot_s = costs.chunk_count(plan) * plan.needed * piece_s / (plan.workers * capacity.slots)
+    slot_s = costs.chunk_count(plan) * plan.needed * piece_s / (plan.seats * capacity.slots)
     task_s = min(slot_s, max(SHORTEST_TASK_S, min(LONGEST_TASK_S, slot_s / ROUNDS)))
     # What a band costs to prepare, for the spares too, in proportion to the stripes that they answer.
     spares = (plan.workers / plan.needed - 1) * units / costs.unit_price(plan, plan.workers - 1)

@@ -25,6 +25,7 @@ class Multiply(Message, frozen=True, tag=True):
     id: int
     stripe: int
     point: int
+    insurance: bool = False  # nobody waits for it, so it leaves the network to others
 
 
 class Decode(Message, frozen=True, tag=True):

@@ -25,10 +25,10 @@ def choose(
         if worker.cores < 1:
             shared_load[worker.machine] += worker.backlog_s * worker.cores  # type: ignore[assignment]
     whole, split = (plan.a, plan.b) if plan.p <= plan.q else (plan.b, plan.a)
-    fetch_s = costs.fetch_seconds(plan)
+    needs = [(costs.warm_names(plan, digest), size) for digest, size in costs.fetch_bytes(plan).items()]
 
     def delay(worker: WorkerView) -> float:
-        cold = sum(seconds for digest, seconds in fetch_s.items() if digest not in worker.cached)
+        cold = sum(size for names, size in needs if names.isdisjoint(worker.cached)) / worker.link_bytes_s
         backlog = worker.backlog_s + shared_load[worker.machine]
         return (
             cold + BUSY_S * backlog / (BUSY_S + backlog) + SLOW_S * worker.slow + _lot(whole, worker) / 1000
@@ -40,8 +40,12 @@ def choose(
         priced.append((seconds + NEIGHBOUR_S * taken[worker.machine], worker))
         taken[worker.machine] += 1
     chosen = [worker for _, worker in sorted(priced, key=lambda pair: pair[0])[:count]]
-    # The same crew takes the same points for the same cohort, and so finds its blocks in its caches.
-    return sorted(chosen, key=lambda worker: (worker.slow, _lot(split, worker)))
+    # By their lots, workers get about the same rows of the same cohort again, and find them in their caches.
+    chosen.sort(key=lambda worker: _lot(whole, worker))
+    teams = [chosen[first : first + plan.workers] for first in range(0, len(chosen), plan.workers)]
+    for team in teams:
+        team.sort(key=lambda worker: (worker.slow, _lot(split, worker)))
+    return [team[point] for point in range(plan.workers) for team in teams if point < len(team)]
 
 
 def _lot(cohort: Cohort, worker: WorkerView) -> float:

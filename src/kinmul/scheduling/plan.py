@@ -90,6 +90,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     primes: tuple[int, ...]
     grain: tuple[int, int]  # rows in a block of A, and of B
     stripe_bands: tuple[int, int]
+    teams: int = 1  # of `workers` each, which use the same code on different stripes
     symmetric: bool = False  # chunks below the diagonal are left out; a table's mirror those above
     pinned: bool = False  # the researcher named the code
 
@@ -105,6 +106,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def needed(self) -> int:
         """Replies that decode a stripe."""
         return self.p * self.q
+
+    @property
+    def seats(self) -> int:
+        """Workers in all."""
+        return self.workers * self.teams
 
     @cached_property
     def layers(self) -> tuple[tuple[Product, int], ...]:

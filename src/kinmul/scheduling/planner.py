@@ -20,6 +20,7 @@ from kinmul.scheduling.plan import Cohort, Plan, Product, Request
 from kinmul.scheduling.pool import WorkerView
 
 MAX_WORKERS = 4096
+SMALLEST_TEAM = 16  # in smaller ones, too many would be spare
 LOSS = 0.05  # of workers, at random
 SPARE_FRACTION = 0.12
 OVERRUN_ODDS = 0.01  # that such a loss exceeds the spares
@@ -151,10 +152,10 @@ def _drafts(request: Request, capacity: Capacity) -> Iterator[Plan]:
         for workers in _pool_sizes(request, capacity):
             yield msgspec.structs.replace(draft, workers=workers)
         return
-    for p, q, workers in sorted(set(_codes(request, capacity))):
+    for p, q, workers, teams in sorted({*_codes(request, capacity), *_teamed_codes(request, capacity)}):
         for basis, bits in _families(request, p, q):
             if primes := _primes(span, workers, root_order(basis, p, q), bits, request.prime_bits is None):
-                yield msgspec.structs.replace(draft, basis=basis, p=p, q=q, workers=workers, primes=primes)
+                yield msgspec.structs.replace(draft, basis=basis, p=p, q=q, workers=workers, primes=primes, teams=teams)
 
 
 def _families(request: Request, p: int, q: int) -> list[tuple[Basis, int]]:
@@ -176,13 +177,14 @@ def _pool_sizes(request: Request, capacity: Capacity) -> list[int]:
     return sorted(size for size in sizes if least <= size <= most)
 
 
-def _codes(request: Request, capacity: Capacity) -> Iterator[tuple[int, int, int]]:
-    """Candidates for (p, q, N)."""
+def _codes(request: Request, capacity: Capacity) -> Iterator[tuple[int, int, int, int]]:
+    """Candidates for (p, q, N, teams), with one team."""
     if request.p and request.q:
         yield (
             request.p,
             request.q,
             request.workers or min(workers_for(request.p * request.q), capacity.workers),
+            1,
         )
         return
     least = 2 if request.split_both else 1
@@ -193,16 +195,31 @@ def _codes(request: Request, capacity: Capacity) -> Iterator[tuple[int, int, int
         elif request.q:
             splits = [(most // request.q, request.q)]
         else:
-            splits = _splits(most, least, request)
+            splits = _splits(most, least, request, capacity)
         for p, q in splits:
             # Workers that the split leaves over are more spares, unless they are many.
-            yield p, q, request.workers or min(workers, workers_for(p * q) + 1)
+            yield p, q, request.workers or min(workers, workers_for(p * q) + 1), 1
 
 
-def _splits(most: int, least: int, request: Request) -> list[tuple[int, int]]:
+def _teamed_codes(request: Request, capacity: Capacity) -> Iterator[tuple[int, int, int, int]]:
+    """Teams divide the cohort that would be read whole, so that a worker fetches about as much of each."""
+    if request.p or request.q or request.workers:
+        return
+    for seats in _pool_sizes(request, capacity):
+        for p, q in _splits(SMALLEST_TEAM, 1 + request.split_both, request, capacity)[:1]:
+            whole, split = (request.a, request.b) if p <= q else (request.b, request.a)
+            teams = min(seats // SMALLEST_TEAM, round(math.sqrt(seats * whole.samples / split.samples / 2)))
+            if teams > 1:
+                workers = seats // teams
+                many = (workers - spares(workers)) // min(p, q)
+                yield (p, many, workers, teams) if p <= q else (many, q, workers, teams)
+
+
+def _splits(most: int, least: int, request: Request, capacity: Capacity) -> list[tuple[int, int]]:
     """Ways to have nearly `most` blocks."""
-    if least == 1:  # everybody holds the smaller cohort whole
-        return [(1, most) if request.a.samples <= request.b.samples else (most, 1)]
+    if least == 1:  # everybody holds one cohort whole: the smaller, or one that they have already
+        ways = sorted([(request.a, (1, most)), (request.b, (most, 1))], key=lambda way: way[0].samples)
+        return [split for at, (whole, split) in enumerate(ways) if not at or capacity.holding[whole.digest] > most]
     root = math.isqrt(most)
     even = max(range(max(2, root - 3), root + 1), key=lambda few: (few * (most // few), few))
     return [(2, most // 2), (even, most // even), (most // 2, 2)]

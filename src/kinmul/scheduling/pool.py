@@ -11,10 +11,11 @@ class WorkerView(msgspec.Struct, frozen=True, kw_only=True):
     rate: float  # byte multiply-adds a second, over all its cores
     memory_bytes: int
     cores: float = 1  # a fraction if it shares one
+    link_bytes_s: float = 500e6
     live: bool = True  # it answers, and is neither quarantined nor draining
     slow: bool = False
     backlog_s: float = 0  # work that it has queued
-    cached: frozenset[str] = frozenset()  # digests of cohorts that it has used lately
+    cached: frozenset[str] = frozenset()  # digests of cohorts that it has lately read whole
 
     @property
     def slots(self) -> int:

@@ -7,10 +7,13 @@ at the end, with nothing new left, do the idle join the open stripes, which then
 Where most points multiply raw genotypes, a spare point is many times dearer than they are. Its worker then
 begins with the job's *last* stripes, where a straggler would hold everything up, and once those are insured
 it helps out at cheap points. A straggler earlier on is passed while there is other work to do.
+
+A large crew is several teams. Each has all the points, and stripes of its own.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
 from kinmul.scheduling import costs
@@ -25,6 +28,7 @@ BAR_S = 5.0  # a worker whose reply could not be fetched leaves that stripe to o
 @dataclass(slots=True, eq=False)
 class OpenStripe:
     index: int
+    team: int
     replies: dict[int, Seat] = field(default_factory=dict)  # by point; only of workers that are up
     shelved: dict[int, Seat] = field(default_factory=dict)  # of workers that may come back
     promised: dict[int, Run] = field(default_factory=dict)  # by point; runs that are not late
@@ -40,8 +44,13 @@ class OpenStripe:
     def lacks(self, point: int) -> bool:
         return point not in self.replies and point not in self.promised and point not in self.insured
 
-    def admits(self, seat: Seat, now: float) -> bool:
-        return not self.early and self.barred.get(seat, 0) <= now
+    def is_open_to(self, owner: Seat, point: int) -> bool:
+        """Also when a borrower has the point, who may still be fetching what its owner has at hand."""
+        return self.lacks(point) or (point in self.promised and self.promised[point].seat is not owner)
+
+    def admits(self, seat: Seat, now: float, teams: Collection[int] = ()) -> bool:
+        ours = self.team == seat.team or self.team in teams
+        return ours and not self.early and self.barred.get(seat, 0) <= now
 
     def holders(self) -> Holders:
         return tuple(sorted((point, seat.index) for point, seat in self.replies.items()))
@@ -57,7 +66,8 @@ class Stripes:
         self._crew = crew
         self._unopened = Backlog(plan, todo)
         self._slots = slots
-        self._last = self._unopened.last(slots)
+        self._last = [self._unopened.last(team, slots) for team in range(plan.teams)]
+        self._weak: set[int] = set()  # teams that have lost half their workers
         self._prices = [costs.price(plan, point) for point in range(plan.workers)]
         self._dear = [price > costs.DEAR * min(self._prices) for price in self._prices]
         self._to_feed: dict[Seat, None] = {}  # a set that keeps its order, so that runs can be replayed
@@ -126,6 +136,8 @@ class Stripes:
             if late := [run for run in seat.products.values() if self._newly_late(run, now)]:
                 self._crew.lag(seat)
                 self._give_up_on(seat, late, now)
+        sound = Counter(seat.team for seat in self._crew.seats if seat.up and not seat.lagging)
+        self._weak = {team for team in range(self._plan.teams) if 2 * sound[team] <= self._plan.workers}
         # Rests and bars end with time alone.
         self._feed_all |= bool(self._unopened) or any(s.covered < self._needed for s in self.open.values())
 
@@ -137,11 +149,14 @@ class Stripes:
         self._deal(ready, self._insurance, now, waiting=0)
         self._deal(ready, self._own_point, now, waiting=0)
         self._deal(ready, self._borrowed_point, now, waiting=0)
-        if self._unopened:
-            # One product waits behind those that run, so that its inputs are fetched meanwhile.
-            self._deal([seat for seat in ready if not seat.lagging], self._own_point, now, waiting=1)
-        if self._plan.scheme != "uncoded" and not self._unopened:
-            self._deal(ready, self._spare_point, now, waiting=0)
+        if self._plan.teams > 1:
+            self._deal(ready, self._other_teams, now, waiting=0)
+        # One product waits behind those that run, so that its inputs are fetched meanwhile.
+        going_on = [seat for seat in ready if self._unopened.has_more_for(seat.team) and not seat.lagging]
+        self._deal(going_on, self._own_point, now, waiting=1)
+        if self._plan.scheme != "uncoded":
+            ending = [seat for seat in ready if not self._unopened.has_more_for(seat.team)]
+            self._deal(ending, self._spare_point, now, waiting=0)
 
     def _deal(
         self, seats: list[Seat], choose: Callable[[Seat, float], Choice], now: float, waiting: int
@@ -154,9 +169,10 @@ class Stripes:
             stripe, point = choice
             size = len(self._plan.stripes[stripe.index].chunks) * self._prices[point]
             started = now if len(seat.products) < seat.slots else None
-            run = self._crew.issue(seat, Multiply(self._crew.next_id(), stripe.index, point), size, started)
+            task = Multiply(self._crew.next_id(), stripe.index, point, self._dear[point] and point == seat.point)
+            run = self._crew.issue(seat, task, size, started)
             stripe.runs[run] = point
-            if self._dear[point] and point == seat.point:
+            if task.insurance:
                 stripe.insured.add(point)
             else:
                 stripe.promised[point] = run
@@ -165,9 +181,9 @@ class Stripes:
     def _insurance(self, seat: Seat, now: float) -> Choice:
         if seat.point is None or not self._dear[seat.point]:
             return None
-        for index in self._last:
+        for index in self._last[seat.team]:
             if index not in self.open and index in self._unopened:
-                self.open[index] = OpenStripe(index, early=True)
+                self.open[index] = OpenStripe(index, seat.team, early=True)
             stripe = self.open.get(index)
             if (
                 stripe
@@ -192,22 +208,40 @@ class Stripes:
         wanting = (
             each for each in self.open.values() if each.covered < self._needed and each.admits(seat, now)
         )
-        if stripe := next(wanting, None) or self._open_next(seat):
-            point = min(filter(stripe.lacks, range(self._plan.workers)), key=self._reluctance, default=None)
-            return None if point is None else (stripe, point)
-        return None
+        return self._cheapest(next(wanting, None) or self._open_next(seat))
+
+    def _other_teams(self, seat: Seat, now: float) -> Choice:
+        for stripe in self.open.values():
+            if stripe.covered < self._needed and stripe.admits(seat, now, self._weak):
+                return self._cheapest(stripe)
+        idle = not self._unopened.has_more_for(seat.team) and self._has_room(seat.team)
+        return self._cheapest(self._open(self._unopened.steal(self._weak), seat) if idle else None)
+
+    def _cheapest(self, stripe: OpenStripe | None) -> Choice:
+        if stripe is None or not (points := list(filter(stripe.lacks, range(self._plan.workers)))):
+            return None
+        return stripe, min(points, key=lambda point: self._reluctance(stripe.team, point))
 
     def _open_next(self, seat: Seat) -> OpenStripe | None:
-        if not self._unopened or len(self.open) >= self._most_open():
+        if not (self._unopened.has_more_for(seat.team) and self._has_room(seat.team)):
             return None
-        index = self._unopened.take(seat.index)
-        stripe = self.open.setdefault(index, OpenStripe(index))
-        stripe.early = False
-        self._feed_all |= not self._unopened  # the idle should join the last
+        return self._open(self._unopened.take(seat.team, seat.index), seat)
+
+    def _open(self, index: int | None, seat: Seat) -> OpenStripe | None:
+        if index is None:
+            return None
+        stripe = self.open.setdefault(index, OpenStripe(index, seat.team))
+        stripe.team, stripe.early = seat.team, False
+        self._feed_all |= not self._unopened.has_more_for(seat.team)  # the idle should join the last
         return stripe
 
-    def _reluctance(self, point: int) -> tuple[bool, bool, float]:
-        home = self._crew.home[point]
+    def _has_room(self, team: int) -> bool:
+        """Bounds the replies that a worker holds, however far decoding falls behind."""
+        most = 3 * math.ceil(self._plan.workers * (self._slots + 1) / self._needed) + self._slots + 8
+        return len(self.open) < most or sum(stripe.team == team for stripe in self.open.values()) < most
+
+    def _reluctance(self, team: int, point: int) -> tuple[bool, bool, float]:
+        home = self._crew.home[team][point]
         return self._dear[point], home is not None and home.up and not home.lagging, self._prices[point]
 
     def _spare_point(self, seat: Seat, now: float) -> Choice:
@@ -216,15 +250,9 @@ class Stripes:
         wanting = [
             stripe
             for stripe in self.open.values()
-            if len(stripe.replies) < self._needed
-            and stripe.lacks(point)
-            and stripe.barred.get(seat, 0) <= now
+            if len(stripe.replies) < self._needed and stripe.admits(seat, now) and stripe.is_open_to(seat, point)
         ]
         return (min(wanting, key=lambda stripe: stripe.covered), point) if wanting else None
-
-    def _most_open(self) -> int:
-        """Bounds the replies that a worker holds, however far decoding falls behind."""
-        return 3 * math.ceil(len(self._crew.seats) * (self._slots + 1) / self._needed) + self._slots + 8
 
     def _newly_late(self, run: Run, now: float) -> bool:
         return not run.late and run.started is not None and now - run.started > self.pace.limit(run.size)

@@ -35,7 +35,7 @@ class Hedger:
     """Learns how long one kind of request takes, so that a busy store is not sent everything twice."""
 
     def __init__(self) -> None:
-        self._usual_s = 0.0
+        self._usual_s = 0.05
         self._shunned_until: dict[str, float] = {}
 
     async def gather(
@@ -91,7 +91,9 @@ class Hedger:
             began = time.monotonic()
             try:
                 outcome.values[gateway.name] = await attempt(gateway)
-                self._usual_s += (time.monotonic() - began - self._usual_s) / 8
+                # Quick to rise: each of hundreds of workers has only its own few requests to learn from.
+                gap = time.monotonic() - began - self._usual_s
+                self._usual_s += gap / (2 if gap > 0 else 8)
                 return
             except (Corrupt, Full) as refusal:
                 outcome.refusals[gateway.name] = refusal

@@ -16,6 +16,7 @@ import msgspec
 from kinmul import kernel, tls
 from kinmul.config import MIB, Config, Node
 from kinmul.mesh import lanes
+from kinmul.scheduling import costs
 from kinmul.scheduling.memory import Budget
 from kinmul.scheduling.messages import PROTOCOL, Brief, Confirm, JobOrders, Orders, Report
 from kinmul.scheduling.pool import slots_for
@@ -140,8 +141,10 @@ class Worker:
             context = JobContext(orders.job, orders.epoch, brief, self._equipment)
             job = JobTasks(context, coordinator, lambda: self._callers[coordinator].news.set())
             self._jobs[orders.job] = job
-            for cohort in (brief.plan.a, brief.plan.b):
-                self._cohorts.put(cohort.digest, True, cohort.samples * cohort.markers // 4)
+            for side, cohort in enumerate((brief.plan.a, brief.plan.b)):
+                if costs.reads_whole(brief.plan, side):
+                    name = cohort.digest if brief.plan.teams == 1 else costs.part_of(cohort.digest)
+                    self._cohorts.put(name, True, cohort.samples * cohort.markers // 4 // brief.plan.teams)
         elif brief:
             job.context.roster = brief.roster
         job.obey(orders)
