@@ -3,9 +3,7 @@
 import asyncio
 
 from kinmul.genotypes.chunks import digest
-from kinmul.scheduling.messages import Address
 from kinmul.scheduling.replies import Tag, seal
-from kinmul.scheduling.spreading import Trees
 from kinmul.worker.cache import DiskCache
 from kinmul.worker.held import Held, Reply
 from kinmul.worker.turns import Gate

@@ -59,5 +59,5 @@ def _position(plan: Plan, index: int) -> tuple[int, int]:
     row, column = plan.stripes[index].rows[0], plan.stripes[index].columns[0]
     if plan.needed == 1:
         return int(f"{row:b}", 4) + 2 * int(f"{column:b}", 4), 0  # the two numbers' bits in turn
-    # Band by band of the cohort that all read whole. That is what teams divide, and the dearest to read again.
+    # Band by band of the cohort that all read whole. Teams divide that one, and it is dearest to reread.
     return (row, column) if costs.reads_whole(plan, 0) else (column, row)

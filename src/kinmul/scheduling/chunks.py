@@ -10,8 +10,8 @@ from kinmul.scheduling.plan import Plan
 from kinmul.scheduling.stripes import Stripes
 
 MOST_AT_ONCE = 3  # workers on one step of one chunk, not counting those that are down
-# The share of the crew that may be repeating a step of workers that still answer. When more than that are late,
-# the cause is one they share, such as a busy store, and repeating their work would make it worse.
+# The share of the crew that may be repeating a step of workers that still answer. When more are late, they
+# share a cause, such as a busy store, and repeating their work would make it worse.
 REPEATING = 0.1
 PATIENCE_S = 0.5
 
@@ -227,9 +227,7 @@ class Chunks:
         first = self._cursor % max(1, len(seats))
         return seats[first:] + seats[:first]
 
-    def _best(
-        self, chunk: OpenChunk, seats: Iterable[Seat], now: float, tolerated: int = 15
-    ) -> Seat | None:
+    def _best(self, chunk: OpenChunk, seats: Iterable[Seat], now: float, tolerated: int = 15) -> Seat | None:
         best, least = None, 0.0
         for seat in seats:
             if not _has_room(seat, now) or any(run.seat is seat for run in chunk.runs):

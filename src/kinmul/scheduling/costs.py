@@ -166,7 +166,9 @@ def first_guesses(plan: Plan, workers: Sequence[WorkerView]) -> tuple[float, flo
     """Generous seconds for a piece at a price of one, and for a step of a chunk, until some are timed."""
     slot_rate = statistics.median(worker.rate / worker.slots for worker in workers)
     cold_s = 0.2 / math.prod(plan.stripe_bands) / price(plan, 0)
-    return 1.5 * math.prod(plan.grain) * plan.markers / slot_rate + cold_s, chore_seconds(plan, slot_rate, workers[0].link_bytes_s)
+    return 1.5 * math.prod(plan.grain) * plan.markers / slot_rate + cold_s, chore_seconds(
+        plan, slot_rate, workers[0].link_bytes_s
+    )
 
 
 def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
@@ -191,7 +193,9 @@ def predict(plan: Plan, capacity: Capacity) -> Forecast:
         ending_s, min(throughout_s, ending_s * last / first) if last > DEAR * first else throughout_s
     )
     chore_s = chore_seconds(plan, capacity.core_rate, capacity.link_bytes_s)
-    held = {c.digest: max(capacity.holding[name] for name in warm_names(plan, c.digest)) for c in (plan.a, plan.b)}
+    held = {
+        c.digest: max(capacity.holding[name] for name in warm_names(plan, c.digest)) for c in (plan.a, plan.b)
+    }
     # A team with one stripe more than the others keeps them all waiting.
     uneven = math.ceil(stripes / plan.teams - 0.01) * plan.teams / stripes if plan.teams > 1 else 1
     fetched = sum(size * max(0, 1 - held[digest] / workers) for digest, size in fetch_bytes(plan).items())

@@ -87,7 +87,9 @@ class Crew:
     def vacancies(self) -> list[tuple[int, int]]:
         """Teams and points that nobody serves, the cheapest points first."""
         homes = ((team, point, seat) for team, row in enumerate(self.home) for point, seat in enumerate(row))
-        return sorted(((team, point) for team, point, seat in homes if not (seat and seat.up)), key=lambda at: at[1])
+        return sorted(
+            ((team, point) for team, point, seat in homes if not (seat and seat.up)), key=lambda at: at[1]
+        )
 
     def team(self, team: int) -> list[Seat]:
         return [seat for seat in self.home[team] if seat]

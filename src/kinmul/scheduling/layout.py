@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from kinmul.genotypes.chunks import chunk_rows
 from kinmul.scheduling import costs
 from kinmul.scheduling.costs import Capacity
 from kinmul.scheduling.memory import Budget, chore_bytes, product_bytes
@@ -50,7 +51,11 @@ def _cuts(plan: Plan, side: int) -> Iterator[tuple[tuple[int, int], bool]]:
     step = chunk_rows(plan.markers)
     split = 0 if plan.q == 1 else 1
     cohorts, blocks = (plan.a, plan.b), (plan.p, plan.q)
-    if plan.needed > 1 and not costs.reads_whole(plan, split) and cohorts[split].samples > blocks[split] * step / 2:
+    if (
+        plan.needed > 1
+        and not costs.reads_whole(plan, split)
+        and cohorts[split].samples > blocks[split] * step / 2
+    ):
         aligned = step * max(1, round(side / (blocks[split] * step)))
         rows = max(256, side * side // (aligned * blocks[split]))
         other = _even_share(cohorts[1 - split].samples, blocks[1 - split], rows)

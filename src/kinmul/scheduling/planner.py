@@ -155,7 +155,9 @@ def _drafts(request: Request, capacity: Capacity) -> Iterator[Plan]:
     for p, q, workers, teams in sorted({*_codes(request, capacity), *_teamed_codes(request, capacity)}):
         for basis, bits in _families(request, p, q):
             if primes := _primes(span, workers, root_order(basis, p, q), bits, request.prime_bits is None):
-                yield msgspec.structs.replace(draft, basis=basis, p=p, q=q, workers=workers, primes=primes, teams=teams)
+                yield msgspec.structs.replace(
+                    draft, basis=basis, p=p, q=q, workers=workers, primes=primes, teams=teams
+                )
 
 
 def _families(request: Request, p: int, q: int) -> list[tuple[Basis, int]]:
@@ -219,7 +221,9 @@ def _splits(most: int, least: int, request: Request, capacity: Capacity) -> list
     """Ways to have nearly `most` blocks."""
     if least == 1:  # everybody holds one cohort whole: the smaller, or one that they have already
         ways = sorted([(request.a, (1, most)), (request.b, (most, 1))], key=lambda way: way[0].samples)
-        return [split for at, (whole, split) in enumerate(ways) if not at or capacity.holding[whole.digest] > most]
+        return [
+            split for at, (whole, split) in enumerate(ways) if not at or capacity.holding[whole.digest] > most
+        ]
     root = math.isqrt(most)
     even = max(range(max(2, root - 3), root + 1), key=lambda few: (few * (most // few), few))
     return [(2, most // 2), (even, most // even), (most // 2, 2)]

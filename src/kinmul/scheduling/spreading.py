@@ -65,4 +65,5 @@ def onward(route: Route, place: int) -> Route:
 
 
 def _ancestors(place: int) -> list[int]:
-    return [(parent := (place - 1) // FAN_OUT), *_ancestors(parent)] if place else []
+    parent = (place - 1) // FAN_OUT
+    return [parent, *_ancestors(parent)] if place else []

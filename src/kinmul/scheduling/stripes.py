@@ -169,7 +169,9 @@ class Stripes:
             stripe, point = choice
             size = len(self._plan.stripes[stripe.index].chunks) * self._prices[point]
             started = now if len(seat.products) < seat.slots else None
-            task = Multiply(self._crew.next_id(), stripe.index, point, self._dear[point] and point == seat.point)
+            task = Multiply(
+                self._crew.next_id(), stripe.index, point, self._dear[point] and point == seat.point
+            )
             run = self._crew.issue(seat, task, size, started)
             stripe.runs[run] = point
             if task.insurance:
@@ -250,7 +252,9 @@ class Stripes:
         wanting = [
             stripe
             for stripe in self.open.values()
-            if len(stripe.replies) < self._needed and stripe.admits(seat, now) and stripe.is_open_to(seat, point)
+            if len(stripe.replies) < self._needed
+            and stripe.admits(seat, now)
+            and stripe.is_open_to(seat, point)
         ]
         return (min(wanting, key=lambda stripe: stripe.covered), point) if wanting else None
 

@@ -47,17 +47,16 @@ class JobContext:
         self.plan: Plan = brief.plan
         self.equipment = equipment
         self.roster: tuple[Address, ...] = brief.roster
-        # Latecomers fetch as leaves of the first crew's trees, which therefore never change.
-        founders = list(brief.roster[: self.plan.workers])
-        founders += [each for each in brief.roster[self.plan.workers :] if each.name == equipment.name]
-        self._trees = Trees(founders, equipment.name)
+        self._trees = Trees(self.plan, brief.roster, equipment.name)
         self._sides: list[Input] = []
 
     async def sides(self) -> list[Input]:
         """A and B."""
         if not self._sides:
             cohorts = self.plan.a, self.plan.b
-            self._sides = await asyncio.gather(*(self.equipment.inputs.open(c, self._trees) for c in cohorts))
+            self._sides = await asyncio.gather(
+                *(self.equipment.inputs.open(c, self._trees, side) for side, c in enumerate(cohorts))
+            )
         return self._sides
 
     def product_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:

@@ -29,7 +29,7 @@ Chunk = bytes | bytearray | memoryview
 TRANSFERS = 6
 SILENCE_S = 0.7
 COMING_S = 0.25  # a worker that is still fetching says so this often, lest it be taken for frozen
-PATIENCE_S = 6.0  # with one that goes on saying so
+PATIENCE_S = 4.0  # with one that goes on saying so
 
 
 @dataclass(frozen=True)
@@ -39,6 +39,10 @@ class Input:
     cohort: Cohort
     digests: Sequence[str]
     trees: Trees
+    side: int
+
+    def route(self, index: int) -> Route:
+        return self.trees.route(self.digests[index], self.side, index)
 
     def chunks_of(self, spans: Iterable[range]) -> list[int]:
         step, samples = chunks.chunk_rows(self.cohort.markers), self.cohort.samples
@@ -73,7 +77,9 @@ class Remembered:
 
 
 class Inputs:
-    def __init__(self, disk: DiskCache, memory_bytes: int, lanes: Lanes, store: Store) -> None:
+    def __init__(self, name: str, disk: DiskCache, memory_bytes: int, lanes: Lanes, store: Store) -> None:
+        self._name = name
+        self._asking: dict[str, str] = {}  # by digest: the worker that we are waiting for
         self._disk = disk
         self._memory: Recent[str, Remembered] = Recent(memory_bytes)
         self._lanes = lanes
@@ -82,22 +88,24 @@ class Inputs:
         self._transfers = Gate(TRANSFERS)
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
 
-    async def open(self, cohort: Cohort, trees: Trees) -> Input:
-        index = await self._get(cohort.id, cohort.digest, trees)
-        return Input(cohort, chunks.read_index(index), trees)
+    async def open(self, cohort: Cohort, trees: Trees, side: int) -> Input:
+        index = await self._get(cohort.id, cohort.digest, trees.route(cohort.digest, side, None))
+        return Input(cohort, chunks.read_index(index), trees, side)
 
-    async def prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
+    async def prefetch(
+        self, source: Input, indices: Sequence[int], effort: Effort, at_once: int = TRANSFERS
+    ) -> None:
         """Brings chunks to this machine without holding them in memory."""
-        absent = [source.digests[index] for index in indices if not self._has(source.digests[index])]
+        absent = [index for index in indices if not self._has(source.digests[index])]
         random.shuffle(absent)  # or everybody would be at the same few trees' roots at once
 
         async def bring() -> None:
             while absent:
                 async with self._transfers.turn(effort.rank):
-                    if absent and not self._has(digest := absent.pop()):
-                        await self._get(source.cohort.id, digest, source.trees)
+                    if absent and not self._has(source.digests[index := absent.pop()]):
+                        await self._get(source.cohort.id, source.digests[index], source.route(index))
 
-        await asyncio.gather(*(bring() for _ in range(min(TRANSFERS, len(absent)))))
+        await asyncio.gather(*(bring() for _ in range(min(at_once, len(absent)))))
 
     async def load(self, source: Input, indices: Sequence[int], effort: Effort) -> dict[int, Packed]:
         digests = [source.digests[index] for index in indices]
@@ -107,7 +115,7 @@ class Inputs:
         width = chunks.row_bytes(source.cohort.markers)
         loaded = {}
         for index, digest, data in zip(indices, digests, found, strict=True):
-            data = data or await self._get(source.cohort.id, digest, source.trees)
+            data = data or await self._get(source.cohort.id, digest, source.route(index))
             loaded[index] = np.frombuffer(data, np.uint8).reshape(-1, width)
         return loaded
 
@@ -142,6 +150,8 @@ class Inputs:
     async def answer(self, want: requests.WantChunk) -> Chunk:
         if data := self._recall(want.digest):
             return data
+        if self._asking.get(want.digest) == want.asker:  # two jobs' trees would have each wait for the other
+            return requests.FAILED
         arrival = self._arrival(want.cohort, want.digest, want.route)
         await asyncio.wait([arrival], timeout=COMING_S)
         if not arrival.done():
@@ -164,11 +174,9 @@ class Inputs:
         known = self._memory.get(digest)
         return known.data if known else None
 
-    async def _get(self, cohort: str, digest: str, trees: Trees) -> Chunk:
+    async def _get(self, cohort: str, digest: str, route: Route) -> Chunk:
         # Shielded, since other tasks and other workers may be waiting for the same chunk.
-        return self._recall(digest) or await asyncio.shield(
-            self._arrival(cohort, digest, trees.route(digest))
-        )
+        return self._recall(digest) or await asyncio.shield(self._arrival(cohort, digest, route))
 
     def _arrival(self, cohort: str, digest: str, route: Route) -> asyncio.Task[Chunk]:
         if digest not in self._arriving:
@@ -183,7 +191,10 @@ class Inputs:
     async def _obtain(self, cohort: str, digest: str, route: Route) -> Chunk:
         if self._disk.has(digest) and (cached := await asyncio.to_thread(self._read, digest)):
             return cached
-        data = await self._from_peers(cohort, digest, route)
+        try:
+            data = await self._from_peers(cohort, digest, route)
+        finally:
+            self._asking.pop(digest, None)
         try:
             data = data or await self._store.get_checked(keys.cohort_chunk(cohort, digest), digest)
         except Corrupt as error:
@@ -195,7 +206,8 @@ class Inputs:
 
     async def _from_peers(self, cohort: str, digest: str, route: Route) -> Chunk | None:
         for place, peer in route:
-            request = requests.encode(requests.WantChunk(cohort, digest, onward(route, place)))
+            request = requests.encode(requests.WantChunk(self._name, cohort, digest, onward(route, place)))
+            self._asking[digest] = peer.name
             deadline = time.monotonic() + PATIENCE_S
             with contextlib.suppress(Silent):
                 while not self._lanes.is_quiet((peer.host, peer.port)) and time.monotonic() < deadline:

@@ -1,5 +1,6 @@
 """Answering one stripe at one point."""
 
+import asyncio
 from functools import cache
 
 from kinmul.coding import encode
@@ -9,7 +10,7 @@ from kinmul.scheduling.messages import Multiply
 from kinmul.scheduling.replies import Piece, seal
 from kinmul.worker.context import JobContext
 from kinmul.worker.held import Reply
-from kinmul.worker.inputs import Input
+from kinmul.worker.inputs import TRANSFERS, Input
 from kinmul.worker.turns import Effort
 
 
@@ -26,7 +27,8 @@ async def multiply(context: JobContext, task: Multiply, effort: Effort) -> None:
         needs.append(
             sides[side].chunks_of(s for b in blocks for s in tiling.block_rows(plan, side, bands, b))
         )
-        await equipment.inputs.prefetch(sides[side], needs[side], effort)
+    at_once = 1 if task.insurance else TRANSFERS
+    await asyncio.gather(*(equipment.inputs.prefetch(sides[s], needs[s], effort, at_once) for s in (0, 1)))
     async with context.product_turn(effort):
         loaded = [await equipment.inputs.load(sides[side], needs[side], effort) for side in (0, 1)]
         pieces = await equipment.product_threads.run(

@@ -9,6 +9,7 @@ from kinmul.scheduling.spreading import Route
 class WantChunk(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """Answered with the chunk's bytes, or with one of the two words below."""
 
+    asker: str
     cohort: str
     digest: str
     route: Route

@@ -200,7 +200,7 @@ def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment
         budget=budget,
         store=store,
         lanes=links,
-        inputs=Inputs(disk, budget.recent_inputs, links, store),
+        inputs=Inputs(node.name, disk, budget.recent_inputs, links, store),
         held=Held(budget.replies),
         sketches=Recent(budget.sketches),
         drill=Drill(),
