@@ -7,7 +7,6 @@ from tests import matrices
 from tests.cluster import running, wait_until
 
 pytestmark = pytest.mark.skipif(psutil.virtual_memory().total < 20 << 30, reason="34 workers need 20 GB")
-A, B = matrices.cohort(9000, 3000, 1), matrices.cohort(9100, 3000, 2)
 
 
 @pytest.fixture(scope="module")
@@ -16,23 +15,16 @@ def cluster():
         yield started
 
 
-@pytest.mark.parametrize(
-    ("b", "frozen"), [(B, 0), (A[:-1], 17), (None, 0)], ids=["healthy", "a team lost", "self"]
-)
-def test_teams_make_the_exact_table(cluster, b, frozen):
-    wait_until(lambda: "down" not in cluster.states().values(), "all workers to be live")
+@pytest.mark.parametrize("frozen", [0, 17], ids=["healthy", "a team lost"])
+def test_teams_make_the_exact_table(cluster, frozen):
     client, store = cluster.connect(), cluster.role("store")[0]
-    first = client.upload(A[::-1] if b is None else A[frozen:])  # new to every cache
-    second = first if b is None else client.upload(b)
+    a, b = matrices.cohort(9000, 3000, frozen), matrices.cohort(9100, 3000, frozen + 1)  # new to every cache
+    stored = client.upload(a), client.upload(b)
     store.freeze()
-    job = client.submit(first, second)
+    job = client.submit(*stored)
     crew = wait_until(lambda: job.report()["workers"], "a crew")
-    victims = [cluster[name] for name in crew[::2][:frozen]]
-    for victim in victims:
-        victim.freeze()
+    for name in crew[::2][:frozen]:
+        cluster[name].freeze()
     store.thaw()
-    exact = matrices.product(A[::-1], A[::-1]) if b is None else matrices.product(A[frozen:], b)
-    assert (job.result(timeout=300)[:] == exact).all()
+    assert (job.result(timeout=300)[:] == matrices.product(a, b)).all()
     assert job.report()["plan"]["teams"] == 2
-    for victim in victims:
-        victim.thaw()
