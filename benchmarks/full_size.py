@@ -15,7 +15,6 @@ from typing import Any
 from benchmarks import options
 from benchmarks.cohorts import Cohort, Population
 from benchmarks.on_kinmul import Kinmul, blocks, open_kinmul
-from benchmarks.one_job import submit_options
 from benchmarks.service import say
 
 
@@ -40,7 +39,7 @@ def multiply(service: Kinmul, cohort: Cohort, asked: argparse.Namespace) -> Any:
     client, began = service.administrator, time.time()
     stored = client.cohort(asked.cohort) if asked.cohort else client.upload(cohort)
     submitted = time.time()
-    job = client.submit(stored, stored, reuse=False, **submit_options(asked.code))
+    job = client.submit(stored, stored, reuse=False, **options.for_submit(asked.code))
     say(f"cohort {stored.id} was there after {submitted - began:.1f} s; job {job.id} is accepted")
     job.result(timeout=asked.timeout)
     done, report = time.time(), job.report()

@@ -17,7 +17,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
-from typing import get_args
+from typing import Any, get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,7 +33,7 @@ from benchmarks.spells import Impairment, Spell
 _CORES = len(os.sched_getaffinity(0))
 _NUMPY_THREADS = {"numpy": _CORES, "numpy-1": 1}
 _SLOWDOWN = 8
-_SETTLE_S = 0.5  # spares may work on after a job is done, and that job should pay for it
+_SETTLE_S = 0.25  # spares may work on after a job is done, and that job should pay for it
 _USER = f"run{secrets.token_hex(4)}"
 
 
@@ -52,7 +52,7 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     add("--rows", type=int, default=16_000)
     add("--columns", type=int, default=16_000)
     add("--rounds", type=int, default=3)
-    add("--caches", choices=("warm", "cold"), default="warm", help="warm: each cohort had another partner")
+    add("--caches", choices=("warm", "cold", "both"), default="warm", help="warm: each had another partner")
     add("--impair", choices=get_args(Impairment), help="one local worker, from submission until done")
     add("--timeout", type=float, default=3600)
     add("--out", type=Path, help="JSON file for every timing")
@@ -119,44 +119,59 @@ def one_impaired(service: Service, asked: argparse.Namespace) -> contextlib.Abst
     return nodes.impairing({0: [victim]}, [spell])
 
 
-def time_service(service: Service, contender: str, asked: argparse.Namespace) -> Timing:
-    alone = contender == "self"
-    how = {} if alone else options.for_submit(contender)
-    warm = asked.caches == "warm" and contender != "dask"  # whose tasks make their own inputs
-    sizes = [asked.rows] if alone else [asked.rows, asked.columns]
-    with uploaded(service, sizes * 2 if warm else sizes, asked) as held:
-        a, b = held[0], held[len(sizes) - 1]
-        for pair in [(a, held[-1]), (held[len(sizes)], b)] if warm else []:
-            # The second of `self`'s pairs is the transpose of the first, and must not be merely looked up.
-            service.discard(service.multiply(_USER, *pair, asked.timeout, how | {"reuse": False}))
+def time_pair(
+    service: Service, contender: str, a: Uploaded, b: Uploaded, asked: argparse.Namespace
+) -> Timing:
+    time.sleep(_SETTLE_S)
+    with one_impaired(service, asked):
+        before, began = nodes.cpu_by_role(service.nodes), time.perf_counter()
+        answer = service.multiply(_USER, a, b, asked.timeout, _how(contender))
+        seconds = time.perf_counter() - began
         time.sleep(_SETTLE_S)
-        with one_impaired(service, asked):
-            before, began = nodes.cpu_by_role(service.nodes), time.perf_counter()
-            answer = service.multiply(_USER, a, b, asked.timeout, how)
-            seconds = time.perf_counter() - began
-            time.sleep(_SETTLE_S)
-            cpu_s = nodes.cpu_since(before, service.nodes)
-        facts = service.describe(answer)
-        require_right(service.wrong_entries(answer), contender)
-        service.discard(answer)
+        cpu_s = nodes.cpu_since(before, service.nodes)
+    facts = service.describe(answer)
+    require_right(service.wrong_entries(answer), contender)
+    service.discard(answer)
     return Timing(seconds, cpu_s or facts["cpu_s"], facts["cpu_s"], facts["plan"])
 
 
+def time_service(service: Service, contender: str, asked: argparse.Namespace) -> dict[str, Timing]:
+    """For `both`, the first of the two jobs that warm the caches is itself the cold timing."""
+    sizes = [asked.rows] if contender == "self" else [asked.rows, asked.columns]
+    if asked.caches == "cold" or contender == "dask":  # whose tasks make their own inputs
+        with uploaded(service, sizes, asked) as held:
+            return {contender: time_pair(service, contender, held[0], held[-1], asked)}
+    with uploaded(service, sizes * 2, asked) as held:
+        a, b, cold = held[0], held[len(sizes) - 1], {}
+        warming = [(a, held[-1]), (held[len(sizes)], b)]
+        if asked.caches == "both" and contender != "self":
+            cold[f"{contender} cold"] = time_pair(service, contender, *warming.pop(0), asked)
+        for pair in warming:
+            # The second of `self`'s pairs is the transpose of the first, and must not be merely looked up.
+            service.discard(service.multiply(_USER, *pair, asked.timeout, _how(contender) | {"reuse": False}))
+        return {contender: time_pair(service, contender, a, b, asked)} | cold
+
+
+def _how(contender: str) -> dict[str, Any]:
+    return {} if contender == "self" else options.for_submit(contender)
+
+
 def race(asked: argparse.Namespace) -> dict[str, list[Timing]]:
-    timings: dict[str, list[Timing]] = {contender: [] for contender in asked.contenders}
+    timings: dict[str, list[Timing]] = {}
     with contextlib.ExitStack() as stack:
-        if timings.keys() - {"dask", *_NUMPY_THREADS}:
+        if set(asked.contenders) - {"dask", *_NUMPY_THREADS}:
             ours = stack.enter_context(open_kinmul(asked))
             ours.enrol(_USER)
-        if "dask" in timings:
+        if "dask" in asked.contenders:
             dask = stack.enter_context(open_dask(asked))
         for contender in asked.contenders * asked.rounds:
             if contender in _NUMPY_THREADS:
-                timing = time_numpy(contender, asked)
+                timed = {contender: time_numpy(contender, asked)}
             else:
-                timing = time_service(dask if contender == "dask" else ours, contender, asked)
-            say(f"{contender}: {timing.seconds:.2f} s, CPU {_listed(timing.phases_s or timing.cpu_s)}")
-            timings[contender].append(timing)
+                timed = time_service(dask if contender == "dask" else ours, contender, asked)
+            for name, timing in timed.items():
+                say(f"{name}: {timing.seconds:.2f} s, CPU {_listed(timing.phases_s or timing.cpu_s)}")
+                timings.setdefault(name, []).append(timing)
     return timings
 
 

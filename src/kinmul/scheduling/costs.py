@@ -13,19 +13,21 @@ from kinmul.scheduling.pool import WorkerView
 
 # In raw multiply-adds, so that they scale with the worker's kernel.
 BYTES = 4.2  # a multiply-add of residues under 2⁸
-WORDS = 8.4  # under 2¹⁴, or under 2¹⁶ with genotypes
+WORDS = 8.4  # under 2¹³, or under 2¹⁶ with genotypes
 SPLIT_WORDS = 18.0  # under 2¹⁶
 FLOATS = 40.0  # any larger
-UNPACK = 100.0  # an entry of a share, each time it is laid out for the kernel
+DENSE = 2.5  # of genotypes with too few zeros to skip
+UNPACK = 50.0  # an entry of a share, each time it is laid out for the kernel
 ENCODE = 70.0  # a genotype that goes into a coded share
 SKETCH = 100.0  # a genotype of a band that is checked
 COMBINE = 18.0  # a term of an interpolation
 DEAR = 3.0  # times the cheapest point's price, above which a point only insures a job's end
+USUAL_SQUARE = 0.33  # a marker's part of the largest squared norm, in the cohorts that workers' rates are for
 # In seconds of one core.
-ENTRY_S = 25e-9  # to place, compress, store, read back and test an entry
+ENTRY_S = 40e-9  # to place, compress, store, read back and test an entry
 CHUNK_S = 0.012  # whatever its size
 MESSAGE_S = 0.0003
-TASK_S = 0.002
+TASK_S = 0.003
 # In seconds of waiting.
 SEAT_S = 0.0006  # the coordinator briefs workers one after another
 JOB_S = 0.06
@@ -76,16 +78,23 @@ class Capacity:
 def unit_price(plan: Plan, point: int) -> float:
     """What this point pays for an entry and a marker in all its layers, in raw multiply-adds."""
     left, right = plan.code.blocks_mixed(point)
+    one_by_one = left * right * _raw_price(plan)
     if plan.code.is_small(point):
-        return left * right * len(plan.products)
-    return sum(min(left * right, _residue_price(min(left, right) == 1, prime)) for _, prime in plan.layers)
+        return one_by_one * len(plan.products)
+    return sum(min(one_by_one, _residue_price(min(left, right) == 1, prime)) for _, prime in plan.layers)
+
+
+def _raw_price(plan: Plan) -> float:
+    """The kernel skips zeros, and the norms tell roughly how many there are."""
+    square = (plan.a.max_square_norm + plan.b.max_square_norm) / (2 * plan.markers)
+    return min(DENSE, max(1.0, square / USUAL_SQUARE))
 
 
 def _residue_price(one_raw: bool, prime: int) -> float:
     if prime < 1 << 8:
         return BYTES
     if prime < 1 << 16:
-        return WORDS if one_raw or prime < 1 << 14 else SPLIT_WORDS
+        return WORDS if one_raw or prime < 1 << 13 else SPLIT_WORDS
     return FLOATS
 
 
