@@ -114,7 +114,7 @@ class World:
                     name=f"w{n}",
                     machine=f"m{n % machines}",
                     rate=6e9,
-                    memory_bytes=1,
+                    memory_bytes=1 << 30 * (count % 2),
                     cores=draw.choice([1, 2]),
                 ),
                 draw.choice([1, 1, 1, 3, 30]),

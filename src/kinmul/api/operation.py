@@ -164,7 +164,7 @@ def _incompatibility(member: Member) -> str | None:
 
 
 def _state(member: Member, view: WorkerView | None) -> wire.WorkerState:
-    if _incompatibility(member):
+    if _incompatibility(member) and view is None:  # else this coordinator has yet to hear of it
         return "incompatible"
     if member.quarantined:
         return "quarantined"

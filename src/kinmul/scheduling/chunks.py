@@ -14,6 +14,7 @@ MOST_AT_ONCE = 3  # workers on one step of one chunk, not counting those that ar
 # share a cause, such as a busy store, and repeating their work would make it worse.
 REPEATING = 0.1
 PATIENCE_S = 0.5
+BAR_S = 5.0  # a worker that could not be reached for its reply leaves that stripe to others for this long
 
 
 @dataclass(frozen=True)
@@ -179,7 +180,7 @@ class Chunks:
             return
         for fault in outcome.faults:
             holder = self._crew.seats[fault.seat]
-            self._stripes.lose_reply(chunk.stripe, fault.point, holder, now)
+            self._stripes.lose_reply(chunk.stripe, fault.point, holder, now + BAR_S * (fault.kind != "gone"))
             if fault.kind == "spoiled":
                 self.accused.append((holder, fault.detail))
             elif fault.kind == "silent":

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from kinmul.scheduling import costs
 from kinmul.scheduling.chunks import Chunks, Verified
 from kinmul.scheduling.crew import Crew, Seat
+from kinmul.scheduling.memory import Budget
 from kinmul.scheduling.messages import Multiply, Outcome, Task
 from kinmul.scheduling.plan import Plan
 from kinmul.scheduling.pool import WorkerView
@@ -45,7 +46,8 @@ class Job:
         todo = {index: {c for c in each.chunks if c not in done} for index, each in enumerate(plan.stripes)}
         todo = {index: chunks for index, chunks in todo.items() if chunks}
         product_s, chore_s = costs.first_guesses(plan, workers)
-        self._stripes = Stripes(plan, todo, self.crew, workers[0].slots, product_s)
+        budget = Budget(workers[0].memory_bytes, workers[0].slots)
+        self._stripes = Stripes(plan, todo, self.crew, budget, product_s)
         self._chunks = Chunks(plan, todo, self.crew, self._stripes, chore_s)
         self._errors: Counter[Seat] = Counter()
         self._first_error = 0.0

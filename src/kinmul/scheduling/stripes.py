@@ -19,10 +19,9 @@ from dataclasses import dataclass, field
 from kinmul.scheduling import costs
 from kinmul.scheduling.backlog import Backlog
 from kinmul.scheduling.crew import Crew, Pace, Run, Seat
+from kinmul.scheduling.memory import Budget
 from kinmul.scheduling.messages import Holders, Multiply
 from kinmul.scheduling.plan import Plan
-
-BAR_S = 5.0  # a worker whose reply could not be fetched leaves that stripe to others for this long
 
 
 @dataclass(slots=True, eq=False)
@@ -59,14 +58,22 @@ class OpenStripe:
 Choice = tuple[OpenStripe, int] | None
 
 
+def _most_open(plan: Plan, budget: Budget) -> int:
+    """Stripes a team. It bounds the replies that a worker holds, however far decoding falls behind."""
+    busy = math.ceil(plan.workers * (budget.slots + 1) / plan.needed)
+    reply_bytes = math.prod(plan.stripe_bands) * costs.piece_bytes(plan)
+    fitting = budget.replies // reply_bytes * plan.workers // plan.needed * 2 // 3
+    return max(2, min(3 * busy + 8, fitting))
+
+
 class Stripes:
-    def __init__(self, plan: Plan, todo: Iterable[int], crew: Crew, slots: int, unit_s: float) -> None:
+    def __init__(self, plan: Plan, todo: Iterable[int], crew: Crew, budget: Budget, unit_s: float) -> None:
         self._plan = plan
         self._needed = plan.needed
         self._crew = crew
         self._unopened = Backlog(plan, todo)
-        self._slots = slots
-        self._last = [self._unopened.last(team, slots) for team in range(plan.teams)]
+        self._most_open = _most_open(plan, budget)
+        self._last = [self._unopened.last(team, budget.slots) for team in range(plan.teams)]
         self._weak: set[int] = set()  # teams that have lost half their workers
         self._prices = [costs.price(plan, point) for point in range(plan.workers)]
         self._dear = [price > costs.DEAR * min(self._prices) for price in self._prices]
@@ -97,12 +104,12 @@ class Stripes:
         self._end(run, "failed", now)
         self._feed_all = True
 
-    def lose_reply(self, index: int, point: int, seat: Seat, now: float) -> None:
+    def lose_reply(self, index: int, point: int, seat: Seat, barred_until: float) -> None:
         if stripe := self.open.get(index):
             for held in (stripe.replies, stripe.shelved):
                 if held.get(point) is seat:
                     del held[point]
-            stripe.barred[seat] = now + BAR_S
+            stripe.barred[seat] = barred_until
             self._feed_all = True
 
     def close(self, index: int, now: float) -> None:
@@ -238,9 +245,9 @@ class Stripes:
         return stripe
 
     def _has_room(self, team: int) -> bool:
-        """Bounds the replies that a worker holds, however far decoding falls behind."""
-        most = 3 * math.ceil(self._plan.workers * (self._slots + 1) / self._needed) + self._slots + 8
-        return len(self.open) < most or sum(stripe.team == team for stripe in self.open.values()) < most
+        return (
+            sum(stripe.team == team and not stripe.early for stripe in self.open.values()) < self._most_open
+        )
 
     def _reluctance(self, team: int, point: int) -> tuple[bool, bool, float]:
         home = self._crew.home[team][point]
