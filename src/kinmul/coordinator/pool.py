@@ -6,7 +6,7 @@ import secrets
 import statistics
 import time
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -25,6 +25,7 @@ MOST_CALLS = 2  # unanswered, to one worker; more would pile up for a frozen one
 GRACE_S = 0.8  # beyond when an answer is due, on a pool that is answering promptly
 CALL_S = 20.0
 SLOW_FOR_S = 8.0
+STALLED = 0.2
 SLOW_FACTOR = 2.5  # times as long as most workers take to get a second of CPU
 IDLE_CALLS_S = 150  # to the whole pool, which sets how long a large pool's reports may be held
 
@@ -74,7 +75,8 @@ class Pool:
         self._banned: dict[str, float] = {}  # until the ledger says so too
         self._ticked_at = time.monotonic()
         self._patience = Patience()
-        self._stretches: deque[float] = deque([1.0] * 5, maxlen=63)
+        self._stalls: deque[float] = deque([0.0] * 5, maxlen=31)
+        self._stretches: deque[float] = deque([1.0] * 5, maxlen=31)
 
     @property
     def live_count(self) -> int:
@@ -202,17 +204,19 @@ class Pool:
                 line.tenants[job].briefed(name, -1)
                 line.stale = True
         self._judge(line)
-        self._gauge(line, report.outcomes)
+        self._gauge(line, report)
         for outcome in report.outcomes:
             if outcome.job in line.tenants:
                 line.tenants[outcome.job].reported(name, outcome)
 
-    def _gauge(self, line: Line, outcomes: Sequence[Outcome]) -> None:
+    def _gauge(self, line: Line, report: Report) -> None:
         """Slow means short of CPU. A late task says less: it may only have waited for its inputs."""
-        if (cpu_s := sum(each.cpu_s for each in outcomes)) > 0.02:
-            self._stretches.append(stretch := sum(each.wall_s for each in outcomes) / cpu_s)
-            slow = stretch > SLOW_FACTOR * statistics.median(self._stretches)
-            line.slow_until = time.monotonic() + SLOW_FOR_S if slow else 0
+        slow = _stands_out(self._stalls, report.stalled) and report.stalled > STALLED
+        if (cpu_s := sum(each.cpu_s for each in report.outcomes)) > 0.02:
+            slow |= _stands_out(self._stretches, sum(each.wall_s for each in report.outcomes) / cpu_s)
+            line.slow_until = 0
+        if slow:
+            line.slow_until = time.monotonic() + SLOW_FOR_S
 
     def _judge(self, line: Line) -> None:
         member = line.member
@@ -233,3 +237,8 @@ class Pool:
         self._links.forget(line.member.actor)
         for tenant in list(line.tenants.values()):
             tenant.worker_changed(line.member.name, up=False, for_good=True)
+
+
+def _stands_out(recent: deque[float], value: float) -> bool:
+    recent.append(value)
+    return value > SLOW_FACTOR * statistics.median(recent)

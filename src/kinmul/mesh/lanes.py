@@ -198,6 +198,14 @@ class Lanes:
         """Whether this peer was silent a moment ago, so that others are better asked first."""
         return self._quiet_until.get(endpoint, 0) > time.monotonic()
 
+    def shun(self, endpoint: Endpoint) -> None:
+        """Another has overtaken this peer. If it is frozen, our requests should not await its thawing."""
+        now = time.monotonic()
+        self._quiet_until[endpoint] = now + QUIET_S
+        lane = self._lanes.get(endpoint)
+        if lane and now - lane.heard_at > QUIET_S / 5 + self._patience.extra_s:
+            lane.close()
+
     async def ask(
         self, endpoint: Endpoint, request: Bytes, patience_s: float, *, timed: bool = True
     ) -> bytearray:

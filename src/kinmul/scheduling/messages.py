@@ -119,6 +119,7 @@ class Report(Message, frozen=True):
     backlog_s: float = 0  # from other coordinators
     cached: tuple[str, ...] | None = None  # cohort digests; None if unchanged
     draining: bool = False
+    stalled: float = 0  # the share of recent time in which it could not run
 
 
 class Confirm(Message, frozen=True):

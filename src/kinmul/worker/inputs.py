@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import random
-import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Self
@@ -12,24 +11,19 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from kinmul import kernel
-from kinmul.errors import Corrupt, KinmulError, Unavailable
+from kinmul.errors import KinmulError, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.kernel import Packed, Rows
-from kinmul.mesh.lanes import Lanes, Silent
 from kinmul.scheduling.plan import Cohort
-from kinmul.scheduling.spreading import Route, Trees, onward
-from kinmul.store import keys
-from kinmul.store.client import Store
+from kinmul.scheduling.spreading import Route, Trees
 from kinmul.worker import requests
 from kinmul.worker.cache import DiskCache, Recent
+from kinmul.worker.fetching import COMING_S, Fetcher
 from kinmul.worker.turns import Effort, Gate, Threads
 
 Chunk = bytes | bytearray | memoryview
 
 TRANSFERS = 6
-SILENCE_S = 0.7
-COMING_S = 0.25  # a worker that is still fetching says so this often, lest it be taken for frozen
-PATIENCE_S = 4.0  # with one that goes on saying so
 
 
 @dataclass(frozen=True)
@@ -77,13 +71,10 @@ class Remembered:
 
 
 class Inputs:
-    def __init__(self, name: str, disk: DiskCache, memory_bytes: int, lanes: Lanes, store: Store) -> None:
-        self._name = name
-        self._asking: dict[str, str] = {}  # by digest: the worker that we are waiting for
+    def __init__(self, disk: DiskCache, memory_bytes: int, fetcher: Fetcher) -> None:
         self._disk = disk
         self._memory: Recent[str, Remembered] = Recent(memory_bytes)
-        self._lanes = lanes
-        self._store = store
+        self._fetcher = fetcher
         self._threads = Threads(3, niceness=0)
         self._transfers = Gate(TRANSFERS)
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
@@ -150,7 +141,7 @@ class Inputs:
     async def answer(self, want: requests.WantChunk) -> Chunk:
         if data := self._recall(want.digest):
             return data
-        if self._asking.get(want.digest) == want.asker:  # two jobs' trees would have each wait for the other
+        if self._fetcher.waits_for(want.digest, want.asker):  # by another job's tree
             return requests.FAILED
         arrival = self._arrival(want.cohort, want.digest, want.route)
         await asyncio.wait([arrival], timeout=COMING_S)
@@ -191,29 +182,6 @@ class Inputs:
     async def _obtain(self, cohort: str, digest: str, route: Route) -> Chunk:
         if self._disk.has(digest) and (cached := await asyncio.to_thread(self._read, digest)):
             return cached
-        try:
-            data = await self._from_peers(cohort, digest, route)
-        finally:
-            self._asking.pop(digest, None)
-        try:
-            data = data or await self._store.get_checked(keys.cohort_chunk(cohort, digest), digest)
-        except Corrupt as error:
-            raise Corrupt(
-                f"the store has lost a part of cohort {cohort}; upload it again ({error})"
-            ) from error
+        data = await self._fetcher.fetch(cohort, digest, route)
         await self.keep(digest, data)
         return data
-
-    async def _from_peers(self, cohort: str, digest: str, route: Route) -> Chunk | None:
-        for place, peer in route:
-            request = requests.encode(requests.WantChunk(self._name, cohort, digest, onward(route, place)))
-            self._asking[digest] = peer.name
-            deadline = time.monotonic() + PATIENCE_S
-            with contextlib.suppress(Silent):
-                while not self._lanes.is_quiet((peer.host, peer.port)) and time.monotonic() < deadline:
-                    data = await self._lanes.ask((peer.host, peer.port), request, SILENCE_S, timed=False)
-                    if data != requests.COMING:
-                        if chunks.digest(data) == digest:
-                            return data
-                        break
-        return None

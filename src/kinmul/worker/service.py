@@ -25,9 +25,11 @@ from kinmul.worker import confirming, gathering, requests
 from kinmul.worker.cache import DiskCache, Recent
 from kinmul.worker.context import Equipment, JobContext
 from kinmul.worker.drills import Drill
+from kinmul.worker.fetching import Fetcher
 from kinmul.worker.held import Held
 from kinmul.worker.inputs import Inputs
 from kinmul.worker.jobs import JobTasks
+from kinmul.worker.pulse import Pulse
 from kinmul.worker.turns import Gate, Threads
 
 ORPHAN_S = 30.0  # a coordinator that has been silent this long has lost its leases
@@ -60,6 +62,7 @@ class Worker:
         self._cohorts: Recent[str, bool] = Recent(config.worker.cache_bytes)
         self._called_at = time.monotonic()
         self._draining = False
+        self._pulse = Pulse()
 
     async def start(self) -> None:
         _reuse_freed_memory(self._config.worker.memory_bytes)
@@ -70,6 +73,7 @@ class Worker:
         self._equipment = _equip(self._config, self._node, self._directory, slots_for(self._cores))
         endpoint, key = (self._node.host, self._node.port), self._config.secrets.lane_key.encode()
         self._server = await lanes.serve(endpoint, key, tls.server_context(self._config), self._answer)
+        self._beating = asyncio.create_task(self._pulse.beat())
         self._sweeper = asyncio.create_task(self._sweep())
 
     def member_facts(self) -> dict[str, Any]:
@@ -124,7 +128,9 @@ class Worker:
         backlog_s = sum(
             job.remaining_s for job in self._jobs.values() if job.coordinator != orders.coordinator
         )
-        return Report(outcomes, unbriefed, backlog_s, self._cached_news(caller), self._draining)
+        return Report(
+            outcomes, unbriefed, backlog_s, self._cached_news(caller), self._draining, self._pulse.stalled
+        )
 
     def _obey(self, coordinator: str, orders: JobOrders) -> bool:
         """False if this job's brief is needed first."""
@@ -200,7 +206,7 @@ def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment
         budget=budget,
         store=store,
         lanes=links,
-        inputs=Inputs(node.name, disk, budget.recent_inputs, links, store),
+        inputs=Inputs(disk, budget.recent_inputs, Fetcher(node.name, links, store)),
         held=Held(budget.replies),
         sketches=Recent(budget.sketches),
         drill=Drill(),
