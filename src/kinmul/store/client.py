@@ -62,9 +62,12 @@ class Store:
         """Raises `Missing` only when every node says so, since one may have lost its disk."""
         return await self._read(key, None)
 
-    async def get_checked(self, key: str, digest: str) -> bytes:
-        """The first copy with this digest. Raises `Corrupt`, or its subclass `Missing`, if there is none."""
-        return await self._read(key, digest)
+    async def get_checked(self, key: str, digest: str, size: int | None = None) -> bytes:
+        """The first copy with this digest. Raises `Corrupt`, or its subclass `Missing`, if there is none.
+
+        A copy of another `size` is not read at all: a signed URL takes any, and it would fill the memory.
+        """
+        return await self._read(key, digest, size)
 
     async def keys(self, prefix: str) -> list[str]:
         """The whole keys under `prefix`, on the nodes that answer."""
@@ -113,15 +116,19 @@ class Store:
     def _ranked(self, key: str) -> list[Gateway]:
         return [self._gateways[name] for name in ranking(key, self._gateways)]
 
-    async def _read(self, key: str, digest: str | None) -> bytes:
+    async def _read(self, key: str, digest: str | None, size: int | None = None) -> bytes:
         gateways = self._ranked(key)
         # A staged chunk has one copy and its uploader still has another: better sent again than waited for.
         expendable = is_staged(key) and len(gateways) > 1
         seconds = min(self._deadline_s, STAGED_DEADLINE_S) if expendable else self._deadline_s
-        outcome = await self._gets.gather(gateways, lambda gateway: gateway.get(key, digest), 1, seconds)
+        outcome = await self._gets.gather(
+            gateways, lambda gateway: gateway.get(key, digest, size), 1, seconds
+        )
         if len(outcome.refusals) == len(gateways) > COPIES and not expendable:
             # A repair may have moved it from a node not yet asked to one already asked.
-            outcome = await self._gets.gather(gateways, lambda gateway: gateway.get(key, digest), 1, seconds)
+            outcome = await self._gets.gather(
+                gateways, lambda gateway: gateway.get(key, digest, size), 1, seconds
+            )
         if outcome.values:
             return next(iter(outcome.values.values()))
         if len(outcome.refusals) == len(gateways) or (expendable and outcome.refusals):

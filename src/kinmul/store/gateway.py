@@ -13,9 +13,9 @@ from blake3 import blake3
 from obstore.exceptions import AlreadyExistsError, BaseError, PermissionDeniedError
 from obstore.store import S3Store
 
-from kinmul.config import MIB, Config, Node
+from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
-from kinmul.store.keys import STATUS, digest_of, is_staged
+from kinmul.store.keys import STATUS, digest_of
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig
@@ -30,7 +30,6 @@ Identity = Literal["service", "uploader", "keeper"]
 
 ATTEMPT_S = 60
 SOUND_READ_S = 5  # SeaweedFS takes 13 s over a rotted object
-MOST_STAGED_BYTES = 256 * MIB  # a signed URL takes any size, and a worker reads it into memory
 PAGE = 1000  # the most keys that S3 lists or deletes in one request
 _BROKEN_SIGNS = ("<Code>InternalError<", "IncompleteBody")
 
@@ -104,30 +103,30 @@ class Gateway:
                     raise Full from error
                 raise
 
-    async def get(self, key: str, digest: str | None = None) -> bytes:
+    async def get(self, key: str, digest: str | None = None, size: int | None = None) -> bytes:
         try:
-            data = await self._download(key)
+            data = await self._download(key, size)
         except _Broken:
-            data = await self._second_opinion(key)
+            data = await self._second_opinion(key, size)
         if digest is not None and blake3(data).hexdigest() != digest:
             raise Corrupt(f"{self.name}'s copy of {key} fails its hash")
         return data
 
-    async def _download(self, key: str) -> bytes:
+    async def _download(self, key: str, size: int | None = None) -> bytes:
         with self._sorting_failures(key):
             response = await obstore.get_async(self._s3, key)
-            if is_staged(key) and response.meta["size"] > MOST_STAGED_BYTES:
-                raise Corrupt(f"{key} has {response.meta['size']:,} bytes, which no chunk has")
+            if size not in (None, response.meta["size"]):
+                raise Corrupt(f"{key} has {response.meta['size']:,} bytes, not {size:,}")
             return (await response.bytes_async()).to_bytes()
 
-    async def _second_opinion(self, key: str) -> bytes:
+    async def _second_opinion(self, key: str, size: int | None) -> bytes:
         """SeaweedFS fails in the same way over a rotted object and over a passing fault of its own.
 
         It is the object if it fails again on a node that can read another before and after.
         """
         await self._prove_health()
         try:
-            return await self._download(key)
+            return await self._download(key, size)
         except _Broken as error:
             await self._prove_health()
             raise Corrupt(f"{self.name} cannot read its copy of {key}") from error

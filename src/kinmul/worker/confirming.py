@@ -39,10 +39,11 @@ async def _confirm_chunk(
     equipment: Equipment, request: Confirm, index: int, digest: str, samples: int
 ) -> tuple[int, int]:
     """The very bytes that were hashed are stored, so nothing that is uploaded later can take their place."""
+    size = samples * chunks.row_bytes(request.markers)
     try:
-        data = await equipment.store.get_checked(keys.staged(request.cohort, index), digest)
+        data = await equipment.store.get_checked(keys.staged(request.cohort, index), digest, size)
     except Corrupt as error:
-        raise BadChunk("is absent or does not match its hash") from error
+        raise BadChunk(f"is absent, or is not {size:,} bytes that match its hash") from error
     figures = await asyncio.to_thread(_measure, data, samples, request.markers)
     await equipment.store.put(keys.cohort_chunk(request.cohort, digest), data)
     await equipment.store.get_checked(keys.cohort_chunk(request.cohort, digest), digest)
@@ -53,8 +54,6 @@ async def _confirm_chunk(
 def _measure(data: bytes, samples: int, markers: int) -> tuple[int, int]:
     """The largest Σ genotype² of a row, and the number of missing calls."""
     width, filler = chunks.row_bytes(markers), -markers % 4
-    if len(data) != samples * width:
-        raise BadChunk(f"has {len(data):,} bytes, not {samples * width:,}")
     packed = np.frombuffer(data, np.uint8).reshape(samples, width)
     if filler and (packed[:, -1] >> (8 - 2 * filler) != 4**filler - 1).any():
         raise BadChunk("has rows whose last byte is not filled up with code 3")

@@ -190,7 +190,7 @@ def _reuse_freed_memory(memory_bytes: int) -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         for option, value in (
             (_M_MMAP_THRESHOLD, min(32 * MIB, max(3 * MIB, memory_bytes // 64))),
-            (_M_TRIM_THRESHOLD, 96 * MIB),
+            (_M_TRIM_THRESHOLD, min(96 * MIB, memory_bytes // 20)),
             (_M_ARENA_MAX, 1),
         ):
             mallopt(option, value)

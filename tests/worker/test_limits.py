@@ -1,0 +1,130 @@
+"""Workers with little memory or no disk, and a store that fills up under them."""
+
+import subprocess
+from pathlib import Path
+
+import httpx
+import pytest
+
+import kinmul
+from kinmul.config import MIB
+from tests import matrices
+from tests.cluster import running, wait_until
+from tests.store.images import mounted
+
+MEMORY = 256 * MIB
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    settings = {"worker.memory_bytes": MEMORY, "worker.cores": 1, "worker.cache_bytes": 100 * MIB}
+    with running(workers=4, settings=settings) as started:
+        yield started
+
+
+class Repeated:
+    """Many samples, each unlike its neighbours, made from a few."""
+
+    def __init__(self, samples, markers):
+        self.shape = samples, markers
+        self.few = matrices.cohort(1009, markers, 1)
+
+    def __getitem__(self, rows):
+        return self.few.take(range(rows.start, rows.stop), axis=0, mode="wrap")
+
+
+@pytest.fixture(scope="module")
+def idle(cluster):
+    """Kilobytes of a worker that has all its libraries in use, and next to no data."""
+    kinmul.multiply(matrices.cohort(300, 100, 3), client=cluster.connect())
+    return max(kilobytes(worker.actor(), "VmRSS") for worker in cluster.workers)
+
+
+def kilobytes(process, field):
+    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(field))
+
+
+@pytest.mark.parametrize(
+    ("samples", "others", "markers", "jobs"),
+    [(160_000, 200, 20_000, 1), (18_000, 18_000, 100, 1), (4000, 4000, 100, 12)],
+    ids=["large inputs", "a large table", "many jobs"],
+)
+def test_a_worker_keeps_to_its_memory_on_work_several_times_larger(
+    cluster, idle, samples, others, markers, jobs
+):
+    client = cluster.connect()
+    actors = [worker.actor() for worker in cluster.workers]
+    a, b = Repeated(samples, markers), matrices.cohort(others, markers, 2)
+    cohorts = client.upload(a), client.upload(b)
+    for job in [client.submit(*cohorts, reuse=False) for _ in range(jobs)]:
+        assert (job.result(timeout=200)[:1009] == matrices.product(a.few, b)).all()
+        job.delete()
+    assert max(kilobytes(actor, "VmHWM") for actor in actors) - idle < MEMORY // 1024
+    for worker in cluster.workers:
+        assert sum(path.stat().st_size for path in (worker.dir / "cache").iterdir()) <= 100 * MIB
+
+
+def test_a_researcher_cannot_fill_a_workers_memory_through_an_upload_url(cluster, idle):
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    with httpx.Client(base_url=f"{cluster.url}/v1/uploads", headers=headers, timeout=100) as api:
+        upload = api.post(
+            f"{cluster.url}/v1/uploads", json={"key": "k", "samples": 3 * 4096, "markers": 4}
+        ).json()
+        for [url] in api.post(f"{upload['id']}/urls", json={"chunks": [0, 1, 2]}).json()["urls"]:
+            httpx.put(url, content=bytes(150 * MIB), timeout=100).raise_for_status()
+        answer = api.post(f"{upload['id']}/complete", json={"digests": ["0" * 64] * 3})
+    assert answer.json()["reason"] == "bad-input"
+    assert max(kilobytes(worker.actor(), "VmHWM") for worker in cluster.workers) - idle < MEMORY // 1024
+
+
+def test_two_workers_can_hold_all_four_points_of_large_replies(cluster):
+    client, store = cluster.connect(), cluster.role("store")[0]
+    a, b = matrices.cohort(8500, 100, 1), matrices.cohort(8500, 100, 2)
+    cohorts = client.upload(a), client.upload(b)
+    store.freeze()
+    job = client.submit(*cohorts, p=2, q=2, workers=4)
+    wait_until(lambda: job.report()["workers"], "a crew")
+    for worker in cluster.workers[:2]:
+        worker.freeze()
+    store.thaw()
+    try:
+        assert (job.result(timeout=100)[:] == matrices.product(a, b)).all()
+    finally:
+        for worker in cluster.workers[:2]:
+            worker.thaw()
+
+
+def test_a_worker_whose_disk_is_full_still_does_its_part(cluster, tmp_path):
+    worker, client = cluster.workers[0], cluster.connect()
+    a, b = matrices.cohort(3000, 20_000, 4), matrices.cohort(500, 20_000, 5)
+    with mounted(tmp_path, "ext4", 32 * MIB) as image:
+        worker.stop()
+        worker.argv[worker.argv.index("--dir") + 1] = str(image.point / "worker")
+        worker.restart()
+        try:
+            cluster.wait_for_state("live")
+            subprocess.run(["fallocate", "-l", "1G", image.point / "hog"], capture_output=True)
+            job = client.submit(client.upload(a), client.upload(b), p=2, q=2, workers=4)
+            assert (job.result(timeout=200)[:] == matrices.product(a, b)).all()
+            assert any(span.worker == worker.name and span.outcome == "done" for span in job.timeline())
+        finally:
+            worker.kill()
+
+
+def test_a_job_that_fills_the_store_fails_with_the_reason_and_gives_its_space_back():
+    a, small = matrices.cohort(16_000, 300, 1), matrices.cohort(40, 30, 2)
+    with running(workers=3, settings={"store.capacity_bytes": 40_000_000}) as cluster:
+        client = cluster.connect()
+        before = kinmul.multiply(small, client=client)
+        with pytest.raises(kinmul.JobFailed, match="no room"):
+            client.submit(client.upload(a), client.upload(a[::-1])).result(timeout=200)
+        assert (before[:] == matrices.product(small, small)).all()
+
+        def works_again():
+            try:
+                return kinmul.multiply(small, client=client, reuse=False)
+            except kinmul.KinmulError:
+                return None
+
+        assert (wait_until(works_again, "room")[:] == before[:]).all()
