@@ -56,3 +56,10 @@
 - **A late copy of a request undid a revocation**, a new token, a drain or a release. They now carry keys.
   Test: `test_late_copies_of_an_administrators_requests_undo_nothing`.
 - **A worker of another protocol showed only as down.** It now shows as incompatible, with both versions.
+- **A deleted cohort stayed on disk for ever:** in workers' caches, and in store volumes with under 30% of garbage. Both now go within `policy.erase_within_s`.
+  Still open: a store node killed within half a second of a deletion keeps the bytes. `volume.fsck` could purge them, but we would not run that unattended.
+  Test: `tests/api/test_erasure.py`, which searches every node's files.
+- **A worker given 256 MiB grew by 287**, with at most 116 in use. We suspected reference cycles, but collecting them changed nothing: the allocator was told to keep
+  96 MiB of freed memory whatever the setting. That now scales, and a tenth of the budget is left for bytes in transit. Test: `tests/worker/test_limits.py`.
+- **A researcher could make a worker read 768 MiB at a time**, by sending it to the URLs of three tiny chunks. A staged chunk of the wrong size is no longer read.
+  Test: `test_a_researcher_cannot_fill_a_workers_memory_through_an_upload_url`.

@@ -1,13 +1,14 @@
 """Workers that differ, and that come and go while a job runs."""
 
 import contextlib
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-import msgspec
 import pytest
 
-from kinmul.ledger import members
+import kinmul
 from tests import matrices
 from tests.cluster import running, signal_all, wait_until
 
@@ -93,26 +94,22 @@ def test_a_coordinator_that_reaches_no_worker_leaves_its_job_to_another(service,
         assert job.report()["epoch"] == before["epoch"] + 1
 
 
-def test_a_worker_of_another_protocol_gets_no_work_and_the_reason_is_shown(service, cluster):
-    _, client, a, b = service
-    member = members.registered(cluster.config)[0]
-    members.register(
-        cluster.config,
-        msgspec.structs.replace(member, protocol=0, version="0.0.1", actor="older"),
-        restarted=False,
-    )
-    cluster[member.name].process.suspend()  # or its supervisor would soon put the record right
+def test_a_worker_of_another_protocol_gets_no_work_and_the_reason_is_shown(service, cluster, tmp_path):
+    (_, client, a, b), worker = service, cluster.workers[0]
+    other = shutil.copytree(Path(kinmul.__file__).parent, tmp_path / "kinmul")
+    with (other / "scheduling" / "messages.py").open("a") as source:
+        source.write("PROTOCOL = 0\n")
+    worker.stop()
+    worker.restart({"PYTHONPATH": str(tmp_path)})
     try:
-        for coordinator in (0, 1):
-            cluster.wait_for_state("incompatible", cluster[member.name], coordinator=coordinator)
-        [shown] = [worker for worker in client.workers() if worker.name == member.name]
-        assert "0.0.1" in shown.note and "protocol 0" in shown.note
+        cluster.wait_for_state("incompatible", worker)
+        [shown] = [each for each in client.workers() if each.name == worker.name]
+        assert "protocol 0" in shown.note and "upgrade" in shown.note
         job = client.submit(a, b, reuse=False)
         assert (job.result(timeout=100)[:] == EXACT).all()
-        assert member.name not in job.report()["workers"]
+        assert worker.name not in job.report()["workers"]
     finally:
-        cluster[member.name].process.resume()
-        members.register(cluster.config, member, restarted=False)
+        restart_politely(cluster, worker)
 
 
 def test_a_small_job_passes_a_large_one_and_a_sweep_starves_nobody(service, cluster):

@@ -61,6 +61,12 @@ async def test_replicas_refuse_only_when_two_copies_no_longer_fit(tmp_path: Path
         assert 60 < len(kept | spare) < 180  # 300 MiB hold 150 twice
         copies = Counter([key for name in stores.names for key in await stores.holdings(name)])
         assert min(copies[key] for key in kept | spare) >= 2
+        stores.kill(*stores.names)
+        stores.start(*stores.names)
+        assert await unreadable(store, kept | spare) == []
+        with pytest.raises(Refused):  # whatever room they have found, they still keep to their capacity
+            while len(kept | spare) < 180:
+                kept.update(await fill(store, "again", 1, MIB))
         await store.delete_prefix("tables/spare/")
 
         async def took_ten() -> bool:

@@ -62,7 +62,7 @@ def of_job(job: wire.JobInfo) -> dict[str, str]:
         "stripes": f"{job.stripes_done:,} of {job.stripes:,}",
         "quarantined": ", ".join(job.quarantined),
         "accepted": moment(job.accepted_at),
-        "took": job.ended_at and duration((job.ended_at - job.accepted_at).total_seconds()),
+        "took": job.ended_at and duration(max(0, (job.ended_at - job.accepted_at).total_seconds())),
         "stored": job.table_bytes and size(job.table_bytes),
         "kept until": job.expires_at and moment(job.expires_at),
     }
