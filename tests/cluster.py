@@ -19,10 +19,13 @@ import httpx
 import psutil
 
 import kinmul
-from kinmul.config import Config, load
-from kinmul.launch.children import tail
+from kinmul.config import Config, Role, load
+from kinmul.launch import configure, ports
+from kinmul.launch.children import alive, tail
 
 KINMUL = [sys.executable, "-m", "kinmul"]
+
+_killed: set[int] = set()
 
 
 def wait_until(ready: Callable[[], Any], what: str, timeout_s: float = 120) -> Any:
@@ -35,14 +38,21 @@ def wait_until(ready: Callable[[], Any], what: str, timeout_s: float = 120) -> A
     return value
 
 
-def alive(process: psutil.Process) -> bool:
-    try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
+def local_configuration(counts: Mapping[Role, int]) -> Config:
+    """So many nodes of each role on free loopback ports, which stay claimed while this process lives."""
+    blocks = ports.free_blocks()
+    return configure.fresh(
+        kinmul.config.Node(
+            name=configure.node_name(role, index), role=role, host=configure.LOOPBACK, port=next(blocks)
+        )
+        for role, count in counts.items()
+        for index in range(count)
+    )
 
 
 def signal_all(processes: list[psutil.Process], number: int) -> None:
+    if number == signal.SIGKILL:
+        _killed.update(process.pid for process in processes)
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.send_signal(number)
@@ -61,6 +71,14 @@ def kill_tree(root: psutil.Process) -> None:
     frozen = freeze_tree(root)
     signal_all(frozen, signal.SIGKILL)
     wait_until(lambda: not any(map(alive, frozen)), "killed processes to end")
+
+
+def free_segments() -> None:
+    """A killed PostgreSQL leaves a System V segment, which only its next start in that folder would free."""
+    _, *rows = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
+    for _, segment, _, _, creator, _, attached, *_ in rows:
+        if int(creator) in _killed and attached == "0":
+            subprocess.run(["ipcrm", "--shmem-id", segment], capture_output=True)
 
 
 def tree(root: psutil.Process) -> list[psutil.Process]:

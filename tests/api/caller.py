@@ -12,15 +12,12 @@ import numpy as np
 from kinmul.genotypes import chunks
 from kinmul.genotypes.sources import open_source
 from kinmul.store.client import Store
+from tests import matrices
 from tests.cluster import Cluster, wait_until
 
 
 def genotypes(seed: int, samples: int = 40, markers: int = 60) -> np.ndarray:
-    return np.random.default_rng(seed).integers(0, 3, (samples, markers), np.int8)
-
-
-def product(a: np.ndarray, b: np.ndarray) -> np.ndarray:
-    return a.astype(np.int64) @ b.astype(np.int64).T
+    return matrices.cohort(samples, markers, seed)
 
 
 def packed_chunks(matrix: np.ndarray) -> list[bytes]:

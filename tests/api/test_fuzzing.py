@@ -8,12 +8,13 @@ from collections import Counter
 import numpy as np
 import pytest
 import schemathesis
-from hypothesis import HealthCheck, given, settings
+from hypothesis import given, settings
 from hypothesis import strategies as st
 from schemathesis import GenerationMode
 from schemathesis.specs.openapi.checks import response_schema_conformance, status_code_conformance
 
-from tests.api.caller import Caller, genotypes, product
+from tests.api.caller import Caller, genotypes
+from tests.matrices import product
 
 A = genotypes(1)
 PATIENCE_S = 100
@@ -47,7 +48,7 @@ def fuzz(
     """How often each status came. Half the requests name real things, since random IDs end at not-found."""
     statuses: Counter[int] = Counter()
 
-    @settings(max_examples=EXAMPLES, deadline=None, derandomize=True, suppress_health_check=HealthCheck)
+    @settings(max_examples=EXAMPLES, derandomize=True)
     @given(case=cases, astray=st.booleans())
     def send(case: schemathesis.Case, astray: bool) -> None:
         for part in (case.path_parameters, case.body):

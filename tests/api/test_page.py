@@ -11,8 +11,9 @@ from playwright.sync_api import Browser, Page, expect, sync_playwright
 from kinmul.genotypes.tables import compress_chunk
 from kinmul.ledger import connect
 from kinmul.store import keys
-from tests.api.caller import Caller, genotypes, in_store, product
+from tests.api.caller import Caller, genotypes, in_store
 from tests.cluster import Cluster
+from tests.matrices import product
 
 CHROMIUM = shutil.which("chromium")
 

@@ -7,8 +7,9 @@ import psycopg
 from kinmul.api.gate import BODY_BYTES
 from kinmul.genotypes.chunks import digest
 from kinmul.ledger import connect
-from tests.api.caller import Caller, genotypes, packed_chunks, product
+from tests.api.caller import Caller, genotypes, packed_chunks
 from tests.cluster import Cluster
+from tests.matrices import product
 
 A = genotypes(1)
 

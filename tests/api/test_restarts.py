@@ -6,8 +6,9 @@ import psycopg
 import pytest
 
 from kinmul.ledger import connect
-from tests.api.caller import Caller, genotypes, product
+from tests.api.caller import Caller, genotypes
 from tests.cluster import Cluster, running, wait_until
+from tests.matrices import product
 
 A = genotypes(1)
 

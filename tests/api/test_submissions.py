@@ -5,8 +5,9 @@ import numpy as np
 import pytest
 
 from kinmul.genotypes.chunks import digest
-from tests.api.caller import Caller, genotypes, packed_chunks, product
+from tests.api.caller import Caller, genotypes, packed_chunks
 from tests.cluster import Cluster, running
+from tests.matrices import product
 
 A, B = genotypes(1, 40), genotypes(2, 25)
 MARKERS = {

@@ -11,8 +11,9 @@ import pytest
 from kinmul.ledger import connect
 from kinmul.store import keys
 from kinmul.store.gateway import Gateway
-from tests.api.caller import Caller, genotypes, in_store, product
+from tests.api.caller import Caller, genotypes, in_store
 from tests.cluster import Cluster, running, wait_until
+from tests.matrices import product
 
 A, B = genotypes(1), genotypes(2)
 QUOTA = 400_000_000

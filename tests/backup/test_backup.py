@@ -18,14 +18,11 @@ from kinmul.backup.archive import Archive
 from kinmul.ledger import dump
 from kinmul.store.client import Store
 from tests.cluster import KINMUL, Cluster, running, wait_until
+from tests.matrices import cohort, product
 
 
 def genotypes(seed: int, samples: int = 300) -> np.ndarray:
-    return np.random.default_rng(seed).integers(0, 3, (samples, 700), dtype=np.int8)
-
-
-def product(a: np.ndarray, b: np.ndarray) -> np.ndarray:
-    return a.astype(np.int64) @ b.astype(np.int64).T
+    return cohort(samples, 700, seed)
 
 
 A, B = genotypes(1, 5000), genotypes(2)

@@ -8,10 +8,11 @@ import numpy as np
 import pytest
 import zarr
 
-from tests.client.support import MISSING, exact, genotypes, run, write_bed
+from tests import matrices
+from tests.client.support import MISSING, run, write_bed
 from tests.cluster import KINMUL, wait_until
 
-YORK, LEEDS = genotypes(60, 90, seed=1), genotypes(45, 90, seed=2)
+YORK, LEEDS = matrices.cohort(60, 90, seed=1), matrices.cohort(45, 90, seed=2)
 
 
 @pytest.fixture
@@ -27,13 +28,13 @@ def test_multiply_goes_from_files_to_a_labelled_table(kinmul, tmp_path):
     done = kinmul("multiply", "york.bed", "leeds", "--out", "table.zarr")
     assert done.stdout == "" and "upload york.bed" in done.stderr
     table = zarr.open("table.zarr")
-    assert np.array_equal(table[:], exact(YORK, LEEDS))
+    assert np.array_equal(table[:], matrices.product(YORK, LEEDS))
     assert (table.attrs["row_samples"][59], table.attrs["column_samples"][0]) == ("york59", "leeds0")
 
     np.save("york.npy", YORK)
     report = json.loads(kinmul("multiply", "york.npy", "-o", "t.npy", "-p", 1, "-q", 3, "--json").stdout)
     assert (report["state"], report["plan"]["q"], report["out"]) == ("done", 3, "t.npy")
-    assert np.array_equal(np.load("t.npy"), exact(YORK, YORK))
+    assert np.array_equal(np.load("t.npy"), matrices.product(YORK, YORK))
     provenance = json.loads((tmp_path / "t.npy.json").read_text())["provenance"]
     assert provenance["inputs"][0]["digest"] == table.attrs["provenance"]["inputs"][0]["digest"]
 
@@ -46,7 +47,7 @@ def test_the_steps_can_be_taken_one_by_one(kinmul):
     assert "done" in kinmul("status", job).stdout
     assert job in kinmul("jobs", "--state", "done").stdout
     kinmul("fetch", job, "--out", "table.npy")
-    assert np.array_equal(np.load("table.npy"), exact(YORK, LEEDS))
+    assert np.array_equal(np.load("table.npy"), matrices.product(YORK, LEEDS))
     kinmul("delete", job)
     assert json.loads(kinmul("status", job, "--json", status=1).stdout)["reason"] == "not-found"
 
@@ -78,7 +79,7 @@ def test_keep_extract_and_align_choose_what_is_multiplied(kinmul, tmp_path):
     assert "--align" in kinmul("multiply", "york.bed", "hull.bed", "--out", "t.npy", status=1).stderr
     choice = ["york.bed", "hull.bed", "--align", "--keep", "keep.txt", "--extract", "extract.txt"]
     kinmul("multiply", *choice, "--out", "t.npy")
-    assert np.array_equal(np.load("t.npy"), exact(YORK[[3, 9], :50], LEEDS[[1], :50]))
+    assert np.array_equal(np.load("t.npy"), matrices.product(YORK[[3, 9], :50], LEEDS[[1], :50]))
     inputs = json.loads((tmp_path / "t.npy.json").read_text())["provenance"]["inputs"]
     assert inputs[1]["alignment"]["swapped"] == (order[:20] < 50).sum()
     kinmul("verify", "t.npy", *choice)
@@ -119,7 +120,7 @@ def test_workers_are_listed_drained_and_released(cluster, kinmul):
 
 def test_ctrl_c_detaches_and_the_job_carries_on(cluster, kinmul, tmp_path):
     client = cluster.connect()
-    cohort = client.upload(genotypes(30, 20, seed=4))
+    cohort = client.upload(matrices.cohort(30, 20, seed=4))
     command = [*KINMUL, "multiply", cohort.id, "--out", "t.npy", "-p", "2", "-q", "2", "--workers", "4"]
     env = os.environ | cluster.env | {"TTY_COMPATIBLE": "1", "TERM": "xterm", "COLUMNS": "200"}
     screen = tmp_path / "screen"

@@ -8,10 +8,11 @@ import pytest
 import zarr
 
 import kinmul
-from tests.client.support import exact, genotypes, run, write_bed
+from tests import matrices
+from tests.client.support import run, write_bed
 from tests.cluster import running
 
-YORK, LEEDS = genotypes(4500, 70, seed=1), genotypes(1300, 70, seed=2)
+YORK, LEEDS = matrices.cohort(4500, 70, seed=1), matrices.cohort(1300, 70, seed=2)
 NO_SERVICE = {"KINMUL_URL": "", "KINMUL_TOKEN": ""}
 
 
@@ -63,7 +64,7 @@ def test_other_inputs_are_told_from_a_wrong_table(tmp_path):
 
 
 def test_a_table_from_elsewhere_is_checked_by_its_entries_alone():
-    np.save("own.npy", np.asfortranarray(exact(YORK, LEEDS), np.int32))
+    np.save("own.npy", np.asfortranarray(matrices.product(YORK, LEEDS), np.int32))
     assert not kinmul.verify("own.npy", YORK, LEEDS).provenance_compared
     with pytest.raises(kinmul.Corrupt):
         kinmul.verify("own.npy", YORK, LEEDS[::-1])

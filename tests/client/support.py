@@ -16,14 +16,6 @@ from tests.cluster import KINMUL, Cluster
 MISSING = -127
 
 
-def genotypes(samples: int, markers: int, seed: int) -> NDArray[np.int8]:
-    return np.random.default_rng(seed).integers(0, 3, (samples, markers), np.int8)
-
-
-def exact(a: NDArray, b: NDArray) -> NDArray[np.int64]:
-    return (a.astype(float) @ b.astype(float).T).astype(np.int64)
-
-
 def write_bed(path: Path, calls: NDArray, **properties: list) -> Path:
     """Written by another's library. Samples are called after the file, and all markers are A/G."""
     samples, markers = calls.shape

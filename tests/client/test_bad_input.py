@@ -5,9 +5,10 @@ import pytest
 
 import kinmul
 from kinmul.genotypes.chunks import MAX_MARKERS
-from tests.client.support import MISSING, exact, genotypes, write_bed
+from tests import matrices
+from tests.client.support import MISSING, write_bed
 
-GOOD = genotypes(40, 30, seed=1)
+GOOD = matrices.cohort(40, 30, seed=1)
 
 
 @pytest.fixture(scope="module")
@@ -36,10 +37,10 @@ def refused(client, stored):
         assert refusal.value.reason == reason
         assert all(word in str(refusal.value) for word in words), refusal.value
         assert [each.id for each in client.jobs() + client.cohorts()] == before
-        assert np.array_equal(stored.result(), exact(GOOD, GOOD))
+        assert np.array_equal(stored.result(), matrices.product(GOOD, GOOD))
 
     yield hold
-    assert np.array_equal(client.submit("york", reuse=False).result(), exact(GOOD, GOOD))
+    assert np.array_equal(client.submit("york", reuse=False).result(), matrices.product(GOOD, GOOD))
 
 
 def with_entry(value, calls=GOOD, at=(17, 5)):
@@ -54,7 +55,7 @@ def test_a_value_that_is_no_genotype(client, refused, value):
 
 
 def test_a_bad_value_that_is_met_after_chunks_were_sent(client, refused):
-    calls = genotypes(130_000, 30, seed=2)
+    calls = matrices.cohort(130_000, 30, seed=2)
     calls[-1, 29] = 7
     before = client.me().stored_bytes
     refused(lambda: client.upload(calls, "york"), "has 7", "row 129999, column 29")

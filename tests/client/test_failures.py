@@ -14,12 +14,13 @@ from kinmul.client.transfer import Transfer
 from kinmul.genotypes.chunks import chunk_count
 from kinmul.store import keys
 from kinmul.store.client import Store
+from tests import matrices
 from tests.client.relay import relay
-from tests.client.support import erase, exact, genotypes, overwrite
+from tests.client.support import erase, overwrite
 from tests.cluster import running, wait_until
 
-SMALL = genotypes(50, 40, seed=1)
-TALL = genotypes(60 * 4096, 8, seed=2)
+SMALL = matrices.cohort(50, 40, seed=1)
+TALL = matrices.cohort(60 * 4096, 8, seed=2)
 CHUNKS = chunk_count(*TALL.shape)
 
 
@@ -43,8 +44,10 @@ def sent(monkeypatch):
 
 
 def holds(client, cohort, calls):
-    probe = genotypes(5, calls.shape[1], seed=3)
-    return np.array_equal(client.submit(cohort, client.upload(probe)).result(120), exact(calls, probe))
+    probe = matrices.cohort(5, calls.shape[1], seed=3)
+    return np.array_equal(
+        client.submit(cohort, client.upload(probe)).result(120), matrices.product(calls, probe)
+    )
 
 
 def through(cluster, meddle):
@@ -86,7 +89,7 @@ def test_a_call_rides_out_a_restart_of_every_coordinator(cluster):
         waiting = pool.submit(lambda: client.submit(cohort, reuse=False).result(120)[:])
         for node in cluster.role("coordinator"):
             node.restart()
-        assert np.array_equal(waiting.result(), exact(SMALL, SMALL))
+        assert np.array_equal(waiting.result(), matrices.product(SMALL, SMALL))
     for coordinator in range(2):
         cluster.wait_for_state("live", coordinator=coordinator)
 
@@ -102,7 +105,7 @@ def test_a_timeout_holds_also_when_nobody_answers(cluster):
     finally:
         for node in cluster.role("coordinator"):
             node.thaw()
-    assert np.array_equal(job.result(120), exact(SMALL, SMALL))
+    assert np.array_equal(job.result(120), matrices.product(SMALL, SMALL))
 
 
 def test_a_submission_whose_answer_is_lost_makes_one_job(cluster):
@@ -160,7 +163,7 @@ def test_expired_urls_are_signed_again(cluster):
 
     with through(cluster, meddle) as url:
         client = kinmul.connect(url, cluster.token)
-        assert np.array_equal(kinmul.multiply(SMALL, client=client), exact(SMALL, SMALL))
+        assert np.array_equal(kinmul.multiply(SMALL, client=client), matrices.product(SMALL, SMALL))
     assert set(expired) == {"uploads", "jobs"}
 
 

@@ -2,17 +2,17 @@ import numpy as np
 import pytest
 
 import kinmul
-from tests.client.support import exact, genotypes
+from tests import matrices
 from tests.cluster import running
 
-SMALL = genotypes(30, 20, seed=1)
+SMALL = matrices.cohort(30, 20, seed=1)
 
 
 class Endless:
     """2 GB once packed. Random, since the store compresses what it can."""
 
     shape = (400_000, 20_000)
-    _rows = genotypes(4096, 20_000, seed=2)
+    _rows = matrices.cohort(4096, 20_000, seed=2)
 
     def __getitem__(self, rows):
         return self._rows[: rows.stop - rows.start]
@@ -26,4 +26,4 @@ def test_a_full_store_refuses_uploads_and_still_serves_tables():
             client.upload(Endless())
         assert refusal.value.reason == "no-room"
         assert len(client.cohorts()) == 1
-        assert np.array_equal(table, exact(SMALL, SMALL))
+        assert np.array_equal(table, matrices.product(SMALL, SMALL))

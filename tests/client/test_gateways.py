@@ -7,10 +7,10 @@ import pytest
 
 from kinmul.store import keys
 from kinmul.store.gateway import Gateway
-from tests.client.support import exact, genotypes
+from tests import matrices
 from tests.cluster import running
 
-A, B = genotypes(9 * 4096, 16, seed=1), genotypes(300, 16, seed=2)
+A, B = matrices.cohort(9 * 4096, 16, seed=1), matrices.cohort(300, 16, seed=2)
 
 
 @pytest.fixture(scope="module")
@@ -31,7 +31,7 @@ def test_a_table_is_read_past_any_frozen_gateway(cluster, job):
     for node in cluster.role("store"):
         node.freeze()
         try:
-            assert np.array_equal(cluster.connect().job(job.id).result(), exact(A, B))
+            assert np.array_equal(cluster.connect().job(job.id).result(), matrices.product(A, B))
         finally:
             node.thaw()
 
@@ -41,7 +41,7 @@ def test_a_cohort_is_uploaded_past_a_frozen_gateway(cluster):
     node.freeze()
     try:
         table = client.submit(client.upload(A[::-1]), client.upload(B)).result(120)
-        assert np.array_equal(table, exact(A[::-1], B))
+        assert np.array_equal(table, matrices.product(A[::-1], B))
     finally:
         node.thaw()
 
@@ -54,4 +54,4 @@ def test_one_spoilt_copy_costs_the_reader_nothing(cluster, job):
         await asyncio.gather(*(gateway.put(keys.table_chunk(job.id, digest), b"rot") for digest in digests))
 
     asyncio.run(spoil())
-    assert np.array_equal(job.result(), exact(A, B))
+    assert np.array_equal(job.result(), matrices.product(A, B))

@@ -11,9 +11,10 @@ import zarr
 import kinmul
 from kinmul.genotypes.tables import compress_chunk, expand_chunk
 from kinmul.store import keys
-from tests.client.support import erase, exact, genotypes, overwrite, write_bed
+from tests import matrices
+from tests.client.support import erase, overwrite, write_bed
 
-A, B = genotypes(4301, 203, seed=1), genotypes(2507, 203, seed=2)
+A, B = matrices.cohort(4301, 203, seed=1), matrices.cohort(2507, 203, seed=2)
 
 
 @pytest.fixture(scope="module")
@@ -34,9 +35,9 @@ def product(request, client, cohorts):
     a, b = cohorts
     client.submit(a, b).wait()
     sides, expected = {
-        "plain": ((a, b), exact(A, B)),
-        "symmetric": ((a, a), exact(A, A)),
-        "transposed": ((b, a), exact(B, A)),
+        "plain": ((a, b), matrices.product(A, B)),
+        "symmetric": ((a, a), matrices.product(A, A)),
+        "transposed": ((b, a), matrices.product(B, A)),
     }[request.param]
     job = client.submit(*sides)
     manifest = job.result().manifest
@@ -110,15 +111,15 @@ def test_sample_ids_and_provenance_follow_the_order_of_the_job(client, cohorts):
 
 def test_notebooks_show_things_and_run_none_of_their_names(client, cohorts):
     job = client.submit(*cohorts)
-    assert f"<th>a0</th><td>{exact(A[:1], B[:1]).item()}</td>" in job.result()._repr_html_()
+    assert f"<th>a0</th><td>{matrices.product(A[:1], B[:1]).item()}</td>" in job.result()._repr_html_()
     assert "done" in job._repr_html_()
     assert "&lt;script&gt;" in client.upload(A[:3], name="<script>")._repr_html_()
 
 
 def test_one_client_serves_many_threads(client):
     def multiply(seed):
-        a, b = genotypes(20 + seed, 50, seed), genotypes(31, 50, 100 + seed)
-        return np.array_equal(kinmul.multiply(a, b, client=client), exact(a, b))
+        a, b = matrices.cohort(20 + seed, 50, seed), matrices.cohort(31, 50, 100 + seed)
+        return np.array_equal(kinmul.multiply(a, b, client=client), matrices.product(a, b))
 
     with ThreadPoolExecutor(12) as pool:
         assert all(pool.map(multiply, range(24)))
@@ -155,7 +156,7 @@ def test_a_spoilt_chunk_is_an_error_and_is_recomputed(cluster, client, cohorts, 
     job = spoilt_job(cluster, client, cohorts, how)
     with pytest.raises(kinmul.Corrupt, match=f"chunk .* of job {job.id}"):
         job.result()[-1, -1]
-    assert job.result(timeout=120)[-1, -1] == exact(A[-1:], B[-1:]).item()
+    assert job.result(timeout=120)[-1, -1] == matrices.product(A[-1:], B[-1:]).item()
 
 
 def test_xarray_does_not_fill_in_a_missing_chunk(cluster, client, cohorts):

@@ -12,7 +12,7 @@ def sketch_of(rows):
     return check.Sketch(weights, (weights.astype(np.int64) @ rows).astype(np.int32))
 
 
-@settings(max_examples=100, deadline=None)
+@settings(max_examples=100)
 @given(st.integers(1, 50), st.integers(1, 50), st.integers(1, 300), st.integers(0, 31), st.randoms())
 def test_the_product_passes_and_one_flipped_bit_fails(n, m, k, bit, draw):
     a, b = matrices.cohort(n, k, n), matrices.cohort(m, k, k)

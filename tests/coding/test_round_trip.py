@@ -42,7 +42,7 @@ def code_for(basis, p, q, points, bits, span):
     return None
 
 
-@settings(max_examples=150, deadline=None)
+@settings(max_examples=150)
 @given(
     basis=st.sampled_from(["monomial", "lagrange"]),
     p=st.integers(1, 6),

@@ -9,10 +9,15 @@ import psutil
 import pytest
 import zarr
 
-from tests.client.support import exact, genotypes, write_bed
+from tests import matrices
+from tests.client.support import write_bed
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
-COHORTS = {"hull": genotypes(25, 300, 1), "leeds": genotypes(40, 300, 2), "york": genotypes(70, 300, 3)}
+COHORTS = {
+    "hull": matrices.cohort(25, 300, 1),
+    "leeds": matrices.cohort(40, 300, 2),
+    "york": matrices.cohort(70, 300, 3),
+}
 R_NEEDS = 'for (p in c("httr", "jsonlite", "digest", "Rcpp")) loadNamespace(p)'
 
 
@@ -44,7 +49,7 @@ def test_the_demo_works_and_leaves_nothing_running(tmp_path):
 
 def test_the_python_example_finds_the_largest_entry(cluster, data, tmp_path):
     shown = run([sys.executable, EXAMPLES / "related.py", data["york"], data["leeds"]], tmp_path, cluster.env)
-    expected = exact(COHORTS["york"], COHORTS["leeds"])
+    expected = matrices.product(COHORTS["york"], COHORTS["leeds"])
     row, column = np.unravel_index(expected.argmax(), expected.shape)
     assert shown.split() == [f"york{row}", f"leeds{column}", str(expected.max())]
 
@@ -58,7 +63,7 @@ def test_the_r_example_reads_a_table_over_http(cluster, data, tmp_path):
         run(["Rscript", EXAMPLES / "multiply.R", a, b, "table.tsv"], tmp_path, cluster.env)
         cells = np.loadtxt(tmp_path / "table.tsv", str, delimiter="\t")
         assert (cells[1, 0], cells[0, 1]) == (f"{a}0", f"{b}0")
-        assert np.array_equal(cells[1:, 1:].astype(int), exact(COHORTS[a], COHORTS[b]))
+        assert np.array_equal(cells[1:, 1:].astype(int), matrices.product(COHORTS[a], COHORTS[b]))
 
 
 @pytest.mark.skipif(not shutil.which("snakemake"), reason="needs Debian's snakemake")
@@ -66,4 +71,4 @@ def test_the_snakemake_example_makes_and_verifies_every_table(cluster, data, tmp
     run(["snakemake", "--cores", "2", "--snakefile", EXAMPLES / "Snakefile"], tmp_path, cluster.env)
     assert len(list(tmp_path.glob("tables/*/*.verified.json"))) == 3
     table = zarr.open(tmp_path / "tables/hull/york.zarr")
-    assert np.array_equal(table[:], exact(COHORTS["hull"], COHORTS["york"]))
+    assert np.array_equal(table[:], matrices.product(COHORTS["hull"], COHORTS["york"]))

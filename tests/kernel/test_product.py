@@ -25,7 +25,7 @@ def holds(way, left, right, markers, prime):
     np.testing.assert_array_equal(got, plain.product(left, right, markers, prime))
 
 
-@settings(deadline=None, max_examples=120)
+@settings(max_examples=120)
 @given(st.integers(0), blocks, blocks, lenses, lenses, st.sampled_from(PRIMES))
 def test_any_two_shares_multiply_exactly(way, seed, left_blocks, right_blocks, left_lens, right_lens, prime):
     rng = np.random.default_rng(seed)

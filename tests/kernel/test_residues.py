@@ -38,7 +38,7 @@ def test_signed_numbers_pass_from_one_modulus_to_another(kernel, modulus, prime)
     np.testing.assert_array_equal(got, numbers % prime)
 
 
-@settings(deadline=None, max_examples=60)
+@settings(max_examples=60)
 @given(st.integers(0), st.sampled_from(PRIMES), st.sampled_from([1, 2, 7, 16, 33, 130]), st.booleans())
 def test_a_matrix_is_inverted_or_refused_as_singular(kernel, seed, prime, size, singular):
     rng = np.random.default_rng(seed)

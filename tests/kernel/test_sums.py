@@ -7,7 +7,7 @@ from kinmul.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, residue
 from tests.kernel import plain
 
 
-@settings(deadline=None, max_examples=60)
+@settings(max_examples=60)
 @given(st.integers(0), st.sampled_from([DOSAGE, CALLED, HETEROZYGOUS, CENTRED]))
 def test_a_sketch_is_the_weighted_sum_of_the_rows(kernel, seed, lens):
     rng = np.random.default_rng(seed)
@@ -29,7 +29,7 @@ def test_a_sketch_is_exact_up_to_its_limit_and_refused_beyond(kernel):
         kernel.sketch([rows], DOSAGE, weights, 4)
 
 
-@settings(deadline=None, max_examples=100)
+@settings(max_examples=100)
 @given(st.integers(0), st.sampled_from([2, 3, 251, 257, 1021, 4093, 32749, 65521, 65537, 1048573]))
 def test_pieces_combine_exactly(kernel, seed, prime):
     rng = np.random.default_rng(seed)

@@ -18,9 +18,10 @@ from psycopg.conninfo import make_conninfo
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.launch import configure
-from kinmul.launch.postgres import SUPERUSER
+from kinmul.launch.children import alive
 from kinmul.ledger import connect
-from tests.cluster import KINMUL, alive, freeze_tree, signal_all
+from kinmul.ledger.connect import SUPERUSER
+from tests.cluster import KINMUL, freeze_tree, local_configuration, signal_all
 
 T = TypeVar("T")
 
@@ -40,7 +41,7 @@ def until(what: str, condition: Callable[[], T], timeout_s: float = PATIENCE_S) 
 
 
 def configuration(replicas: int) -> Config:
-    return configure.fresh(configure.local_nodes({"ledger": replicas, "etcd": 3 if replicas > 1 else 0}))
+    return local_configuration({"ledger": replicas, "etcd": 3 if replicas > 1 else 0})
 
 
 class Ledgers:

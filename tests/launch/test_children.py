@@ -7,8 +7,7 @@ import psutil
 import pytest
 
 from kinmul.launch import children, ports
-from kinmul.launch.children import Children, NodeFailed
-from tests.cluster import alive
+from kinmul.launch.children import Children, NodeFailed, alive
 
 
 def test_a_child_that_ignores_sigterm_is_killed_with_what_it_left_behind(tmp_path):

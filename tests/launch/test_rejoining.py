@@ -6,10 +6,11 @@ import signal
 import psutil
 import pytest
 
+from kinmul.launch.children import alive
 from kinmul.launch.guest import SILENCE_S
 from kinmul.ledger import heads, members
 from kinmul.ledger.visit import visit
-from tests.cluster import Cluster, Node, alive, running, wait_until
+from tests.cluster import Cluster, Node, running, wait_until
 from tests.launch.products import multiplies
 
 

@@ -12,6 +12,7 @@ import msgspec
 import psycopg
 import pytest
 
+from kinmul import disks
 from kinmul.config import External
 from kinmul.errors import Unavailable
 from kinmul.launch.postgres import SUPERUSER
@@ -89,7 +90,7 @@ def test_an_operators_own_server_that_does_not_sync_is_named(ledgers: Ledgers) -
     assert any("synchronous_commit = off" in problem for problem in durability.problems(own))
 
 
-@pytest.mark.skipif(durability.filesystem(Path("/dev/shm")) != "tmpfs", reason="needs a tmpfs at /dev/shm")
+@pytest.mark.skipif(disks.filesystem(Path("/dev/shm")).kind != "tmpfs", reason="needs a tmpfs at /dev/shm")
 def test_a_ledger_held_in_memory_is_named() -> None:
     with (
         tempfile.TemporaryDirectory(dir="/dev/shm") as root,

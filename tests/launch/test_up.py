@@ -13,8 +13,9 @@ import numpy as np
 import pytest
 
 from kinmul.launch import doctor
+from kinmul.launch.children import alive
 from kinmul.launch.configure import with_settings
-from tests.cluster import KINMUL, Cluster, alive, tree, wait_until
+from tests.cluster import KINMUL, Cluster, tree, wait_until
 from tests.launch.products import multiplies
 
 

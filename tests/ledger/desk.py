@@ -17,14 +17,14 @@ from kinmul.ledger.jobs import JobRecord, Order, Work
 from kinmul.ledger.ownership import Claim, Progress
 from kinmul.ledger.users import User
 from kinmul.scheduling.plan import Cohort, Plan, Product, Reducer
-from tests.cluster import KINMUL, Node, wait_until
+from tests.cluster import KINMUL, Node, local_configuration, wait_until
 
 CHUNKS = [(chunk, f"{chunk:064x}", 100) for chunk in range(4)]
 
 
 class Server:
     def __init__(self, root: Path) -> None:
-        self.config = configure.fresh(configure.local_nodes({"ledger": 1}))
+        self.config = local_configuration({"ledger": 1})
         configure.save(self.config, root / "cluster.toml")
         argv = [
             *KINMUL,

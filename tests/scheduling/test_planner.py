@@ -13,7 +13,7 @@ from tests.scheduling.examples import cohort, pool
 sizes = st.one_of(st.integers(1, 300), st.integers(1, 200_000))
 
 
-@settings(max_examples=150, deadline=None)
+@settings(max_examples=150)
 @given(
     sizes,
     st.one_of(st.none(), sizes),

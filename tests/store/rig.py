@@ -17,9 +17,11 @@ from blake3 import blake3
 
 from kinmul.config import Config, Node
 from kinmul.launch import configure
+from kinmul.launch.children import alive
 from kinmul.store import keys
 from kinmul.store.client import Store
 from kinmul.store.gateway import Gateway
+from tests.cluster import local_configuration, signal_all, tree, wait_until
 
 DEADLINE_S = 90
 
@@ -33,7 +35,7 @@ class Stores:
 
     @classmethod
     def of(cls, root: Path, count: int, *settings: str) -> Self:
-        config = configure.fresh(configure.local_nodes({"store": count}))
+        config = local_configuration({"store": count})
         return cls(root, configure.with_settings(config, settings))
 
     def __enter__(self) -> Self:
@@ -83,32 +85,23 @@ class Stores:
 
     def family(self, name: str) -> list[psutil.Process]:
         with contextlib.suppress(psutil.NoSuchProcess):
-            root = psutil.Process(self.processes[name].pid)
-            return [root, *root.children(recursive=True)]
+            return tree(psutil.Process(self.processes[name].pid))
         return []
-
-    def signal(self, name: str, number: signal.Signals) -> list[psutil.Process]:
-        family = self.family(name)
-        for process in family:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(number)
-        return family
 
     def kill(self, *names: str) -> None:
         for name in names:
-            family = self.signal(name, signal.SIGKILL)
+            family = self.family(name)
+            signal_all(family, signal.SIGKILL)
             self.processes.pop(name).wait()
-            deadline = time.monotonic() + DEADLINE_S
-            while any(map(_holds_files, family)) and time.monotonic() < deadline:
-                time.sleep(0.01)
+            wait_until(lambda family=family: not any(map(alive, family)), f"{name} to end")
 
     @contextlib.contextmanager
     def paused(self, name: str) -> Iterator[None]:
-        self.signal(name, signal.SIGSTOP)
+        signal_all(self.family(name), signal.SIGSTOP)
         try:
             yield
         finally:
-            self.signal(name, signal.SIGCONT)
+            signal_all(self.family(name), signal.SIGCONT)
 
     def empty(self, name: str) -> None:
         shutil.rmtree(self.root / name)
@@ -138,15 +131,6 @@ def flip_on_disk(directory: Path, data: bytes) -> bool:
                 file.write(bytes([data[len(data) // 2] ^ 1]))
             found = True
     return found
-
-
-def _holds_files(process: psutil.Process) -> bool:
-    try:
-        return process.is_running() and (
-            process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
-        )
-    except psutil.NoSuchProcess:
-        return False
 
 
 def chunk(job: str, size: int = 50_000) -> tuple[str, bytes]:

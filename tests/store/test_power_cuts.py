@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from kinmul import disks
 from kinmul.config import MIB
-from kinmul.launch import store_disk
 from kinmul.store import durability
 from kinmul.store.client import Store
 from tests.store.images import Image, mounted
@@ -60,7 +60,7 @@ async def test_without_synchronous_folders_the_same_cut_loses_objects(tmp_path: 
 
 def test_a_store_in_memory_says_that_it_is_not_durable(tmp_path: Path) -> None:
     memory = Path("/dev/shm", f"kinmul-test-{os.getpid()}")
-    if store_disk.filesystem(memory)[0] != "tmpfs":
+    if disks.filesystem(memory).kind != "tmpfs":
         pytest.skip("/dev/shm is not a tmpfs here")
     memory.mkdir()
     try:

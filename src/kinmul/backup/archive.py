@@ -15,9 +15,9 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from kinmul.disks import sync
 from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes.chunks import digest
-from kinmul.launch.history import sync
 from kinmul.store.keys import digest_of
 
 _MANIFEST = "manifest.json"

@@ -83,5 +83,5 @@ def main() -> None:
         _explain(error)
         sys.exit(1)
     except ModuleNotFoundError as error:
-        _explain(KinmulError(f"{error}; running the service needs `pip install 'kinmul[server]'`"))
+        _explain(KinmulError(f"{error}; running the service needs `make install` in a clone of kinmul"))
         sys.exit(1)

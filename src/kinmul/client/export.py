@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from kinmul import disks
 from kinmul.client.table import Bands, Entries, Table
 from kinmul.client.transfer import Progress, in_parallel
 from kinmul.errors import Refused
@@ -58,11 +59,11 @@ def whole(path: Path) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix=f"{path.name}.partial-", dir=path.parent) as folder:
         draft = Path(folder, "draft")
         yield draft
-        list(in_parallel(_sync, [*draft.rglob("*"), draft]))
+        list(in_parallel(disks.sync, [*draft.rglob("*"), draft]))
         if draft.is_dir() and path.is_dir():
             path.rename(Path(folder, "replaced"))
         draft.replace(path)
-        _sync(path.parent)
+        disks.sync(path.parent)
 
 
 def attributes(table: Table) -> dict[str, Any]:
@@ -133,11 +134,3 @@ def _save_zarr(table: Table, path: Path, progress: Progress | None) -> None:
                 (draft / "c" / str(row)).mkdir(parents=True, exist_ok=True)
                 (draft / "c" / str(row) / str(column)).write_bytes(data)
         (draft / ZARR_METADATA).write_text(json.dumps(zarr_metadata(table), indent=1))
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import os
-import pwd
 import select
 import shutil
 import signal
@@ -33,20 +32,6 @@ class NodeFailed(KinmulError):
 
 class Stopping(Exception):
     """SIGTERM or SIGINT arrived during a wait. Leaving the `Children` block swallows it."""
-
-
-@dataclass(frozen=True)
-class Account:
-    uid: int
-    gid: int
-
-
-def unprivileged() -> Account | None:
-    """The account for programs that must not run as root; None if we are not root."""
-    if os.geteuid() != 0:
-        return None
-    entry = pwd.getpwnam("nobody")
-    return Account(entry.pw_uid, entry.pw_gid)
 
 
 @dataclass(frozen=True)
@@ -103,7 +88,6 @@ class Children:
         *,
         env: Mapping[str, str] | None = None,
         cwd: Path | None = None,
-        account: Account | None = None,
         stop_signal: signal.Signals = signal.SIGTERM,
         grace_s: float = 10,
         death_signal: signal.Signals | None = signal.SIGKILL,
@@ -117,7 +101,7 @@ class Children:
         log = self._logs / f"{name}.log"
         parent = os.getpid()
 
-        def die_with_parent() -> None:  # runs after the change of user, which would clear the setting
+        def die_with_parent() -> None:
             _prctl(_PR_SET_PDEATHSIG, int(death_signal or 0), 0, 0, 0)
             if os.getppid() != parent:
                 os._exit(1)
@@ -130,9 +114,6 @@ class Children:
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                user=account.uid if account else None,
-                group=account.gid if account else None,
-                extra_groups=[] if account else None,
                 start_new_session=True,
                 pass_fds=pass_fds,
                 preexec_fn=die_with_parent,
@@ -258,12 +239,15 @@ def _kill(processes: Sequence[psutil.Process]) -> None:
     """Returns once they are dead, so that their ports and locks are free."""
     _signal(processes, signal.SIGKILL)
     deadline = time.monotonic() + 10
-    while any(map(_running, processes)) and time.monotonic() < deadline:
+    while any(map(alive, processes)) and time.monotonic() < deadline:
         time.sleep(0.01)
 
 
-def _running(process: psutil.Process) -> bool:
+def alive(process: psutil.Process) -> bool:
+    """A zombie holds its ports and locks until its other threads have ended too."""
     try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        return process.is_running() and (
+            process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+        )
     except psutil.NoSuchProcess:
         return False

@@ -3,14 +3,14 @@
 import os
 import secrets
 import tomllib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 import tomli_w
 
+from kinmul import disks
 from kinmul.config import Config, Node, Role, Secrets
-from kinmul.launch import ports
 from kinmul.launch.children import NodeFailed
 
 LOOPBACK = "127.0.0.1"
@@ -31,16 +31,6 @@ def fresh(nodes: Iterable[Node]) -> Config:
 
 def node_name(role: Role, index: int) -> str:
     return f"{role}-{index:03d}" if role == "worker" else f"{role}-{index}"
-
-
-def local_nodes(counts: Mapping[Role, int]) -> list[Node]:
-    """So many nodes of each role on free loopback ports, which stay claimed while this process lives."""
-    blocks = ports.free_blocks()
-    return [
-        Node(name=node_name(role, index), role=role, host=LOOPBACK, port=next(blocks))
-        for role, count in counts.items()
-        for index in range(count)
-    ]
 
 
 def with_settings(config: Config, settings: Iterable[str]) -> Config:
@@ -79,8 +69,4 @@ def write_private(path: Path, text: str) -> None:
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
+    disks.sync(path.parent)

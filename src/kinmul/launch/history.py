@@ -3,6 +3,7 @@
 import os
 from pathlib import Path
 
+from kinmul import disks
 from kinmul.config import Config, Node
 from kinmul.launch.children import NodeFailed
 
@@ -23,7 +24,7 @@ def record(config: Config, node: Node, directory: Path) -> None:
             marker.write_text(f"{node.name} keeps data in {directory.resolve()}\n")
         except OSError:
             continue
-        sync(marker, marker.parent)
+        disks.sync(marker, marker.parent)
         return
     raise NodeFailed(f"cannot write {markers[0]} or {markers[1]}; make one of their folders writable")
 
@@ -36,16 +37,6 @@ def refuse_if_emptied(config: Config, node: Node, directory: Path) -> None:
             f"from. Put its disk back, or use `kinmul restore` on a fresh cluster. To give the data up and "
             f"start empty, delete {marker}"
         )
-
-
-def sync(*paths: Path) -> None:
-    """Makes files, or the entries of folders, survive a power cut."""
-    for path in paths:
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
 
 
 def _markers(config: Config, node: Node, directory: Path) -> tuple[Path, Path]:

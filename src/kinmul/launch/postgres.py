@@ -10,14 +10,13 @@ from pathlib import Path
 
 import psutil
 
+from kinmul import disks
 from kinmul.config import Config, Node
-from kinmul.launch import history
 from kinmul.launch.children import Children, NodeFailed
 from kinmul.launch.configure import write_private
 from kinmul.ledger import durability
-from kinmul.ledger.connect import DATABASE, USER
+from kinmul.ledger.connect import DATABASE, SUPERUSER, USER
 
-SUPERUSER = "postgres"
 MAX_CONNECTIONS = 1100  # a pool of 1,000 workers registers at the same moment
 
 _SETTINGS = {
@@ -106,7 +105,7 @@ class Server:
             **_SETTINGS,
             **{name: str(self.directory / name) for name in files},
             **({"ssl": "on"} if tls else {}),
-            durability.FILESYSTEM_SETTING: durability.filesystem(self.directory),
+            durability.FILESYSTEM_SETTING: disks.filesystem(self.directory).kind,
         }
 
     def create(self) -> None:
@@ -126,7 +125,7 @@ class Server:
         strict = "--exit_on_error=on", "--log_min_error_statement=panic"
         self._run("postgres", "--single", "-D", draft, *strict, "postgres", stdin=statements)
         draft.rename(self.data)
-        history.sync(self.directory, self.directory.parent)
+        disks.sync(self.directory, self.directory.parent)
 
     def state(self) -> str:
         """As its control file has it: "shut down", "in production", "in archive recovery" and so on."""

@@ -10,8 +10,8 @@ import os
 import struct
 from pathlib import Path
 
+from kinmul import disks
 from kinmul.config import GIB, MIB, StoreSettings
-from kinmul.launch import history
 
 _FS_IOC_GETFLAGS = 0x80086601
 _FS_IOC_SETFLAGS = 0x40086602
@@ -40,13 +40,13 @@ class Disk:
     def mark_whole(self) -> None:
         for folder in (self.volumes, self.names):
             (folder / "whole").touch()
-            history.sync(folder / "whole", folder)
+            disks.sync(folder / "whole", folder)
 
     def prepare(self) -> str | None:
         """Makes the folders. Returns why a power cut could lose confirmed objects, if it could."""
         for folder in (self.volumes, self.names):
             folder.mkdir(parents=True, exist_ok=True)
-        history.sync(self._data, self.directory, self.directory.parent)
+        disks.sync(self._data, self.directory, self.directory.parent)
         # Old files too: a folder restored from a copy has lost the attribute.
         refused = [path for path in (self._data, *self._data.rglob("*")) if not _make_synchronous(path)]
         return _unsynced(self._data, attribute_holds=not refused and _is_inherited(self.volumes))
@@ -65,8 +65,8 @@ class Disk:
 
 
 def _unsynced(data: Path, *, attribute_holds: bool) -> str | None:
-    kind, options = filesystem(data)
-    if kind in ("tmpfs", "ramfs"):
+    kind, options = disks.filesystem(data)
+    if kind in disks.IN_MEMORY:
         return f"{data} is in memory ({kind}), so a power cut loses all of it; put it on a disk"
     if unsafe := options & {"nobarrier", "barrier=0", "volatile", "fsync=volatile"}:
         return f"{data} is mounted with {', '.join(sorted(unsafe))}, which skips flushes; mount it without"
@@ -76,14 +76,6 @@ def _unsynced(data: Path, *, attribute_holds: bool) -> str | None:
         f"the filesystem of {data} ({kind}) lacks synchronous folders (chattr +S), so a power cut can lose "
         "confirmed objects; use ext4 or XFS, or mount it with -o sync"
     )
-
-
-def filesystem(path: Path) -> tuple[str, set[str]]:
-    """The kind and options of the filesystem that holds `path`."""
-    rows = [line.split() for line in Path("/proc/self/mounts").read_text().splitlines()]
-    above = [row for row in rows if path.is_relative_to(row[1].replace(r"\040", " "))]
-    _, _, kind, options, *_ = max(reversed(above), key=lambda row: len(row[1]))
-    return kind, set(options.split(","))
 
 
 def _make_synchronous(path: Path) -> bool:

@@ -17,6 +17,7 @@ from kinmul.errors import Unavailable
 
 DATABASE = "kinmul"
 USER = "kinmul"
+SUPERUSER = "postgres"  # of a bundled node
 
 _DEADLINES = {
     "connect_timeout": "2",  # for each host; libpq takes no less

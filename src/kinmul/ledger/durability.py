@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-import psutil
 import psycopg
 
+from kinmul import disks
 from kinmul.config import Config
 from kinmul.errors import Unavailable
 from kinmul.ledger.connect import is_replicated
@@ -33,13 +33,6 @@ def problems(config: Config) -> list[str]:
         return [f"the ledger's durability is unknown: {error}"]
 
 
-def filesystem(path: Path) -> str:
-    """The type of the file system that holds `path`."""
-    real = path.resolve()
-    mounts = [mount for mount in psutil.disk_partitions(all=True) if real.is_relative_to(mount.mountpoint)]
-    return max(reversed(mounts), key=lambda mount: len(mount.mountpoint)).fstype if mounts else "unknown"
-
-
 def _of_settings(connection: psycopg.Connection[Any]) -> Iterator[str]:
     for name, risk in _AT_RISK.items():
         if _setting(connection, name) == "off":
@@ -50,8 +43,8 @@ def _of_disk(connection: psycopg.Connection[Any]) -> Iterator[str]:
     kind, address = _setting(connection, FILESYSTEM_SETTING), connection.info.hostaddr
     if not kind and (not address or ipaddress.ip_address(address).is_loopback):
         with contextlib.suppress(psycopg.errors.InsufficientPrivilege, OSError):
-            kind = filesystem(Path(_setting(connection, "data_directory")))
-    if kind in ("tmpfs", "ramfs"):
+            kind = disks.filesystem(Path(_setting(connection, "data_directory"))).kind
+    if kind in disks.IN_MEMORY:
         yield f"the ledger is not durable: it lies on {kind}, which a reboot empties; move it to a disk"
 
 

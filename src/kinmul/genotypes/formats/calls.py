@@ -5,7 +5,6 @@ from numpy.typing import NDArray
 
 from kinmul.genotypes.packing import MISSING
 
-NO_CALL = -1
 NO_COPY = -2  # fills the place of a chromosome copy that the sample does not have
 
 

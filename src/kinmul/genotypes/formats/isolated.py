@@ -125,7 +125,7 @@ def _produce(reader: str, path: Path) -> Iterator[_Samples | _Slab | _End]:
     except Refused as error:
         yield _End(error.message)
     except ModuleNotFoundError as error:
-        yield _End(f"{path}: {error}; this format needs `pip install 'kinmul[formats]'`")
+        yield _End(f"{path}: {error}; this format needs `pip install '.[formats]'` in a clone of kinmul")
     except Exception as error:  # the libraries raise anything, bare Exception included
         yield _End(f"{path}: is damaged or of another format ({type(error).__name__}: {str(error)[:300]})")
     else:

@@ -11,6 +11,7 @@ from kinmul.launch.configure import write_private
 from kinmul.launch.postgres import Server
 from kinmul.launch.replication.credentials import Credentials
 from kinmul.launch.replication.etcd import Etcd
+from kinmul.ledger.connect import SUPERUSER
 
 PREFIX = "/kinmul/ledger/"
 CONFIG_KEY = PREFIX + "config"
@@ -87,7 +88,7 @@ def configure(server: Server, credentials: Credentials, etcd: Etcd) -> Path:
 
 def _postgresql(server: Server) -> dict[str, object]:
     config, node = server.config, server.node
-    account = {"username": postgres.SUPERUSER, "password": config.secrets.ledger_password}
+    account = {"username": SUPERUSER, "password": config.secrets.ledger_password}
     if config.tls:
         write_private(authority := server.directory / "authority.crt", config.tls.authority)
         account |= {"sslmode": "verify-ca", "sslrootcert": str(authority)}

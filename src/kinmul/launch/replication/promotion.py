@@ -15,9 +15,10 @@ from pathlib import Path
 
 from kinmul.config import Config, Node, load
 from kinmul.errors import Unavailable
-from kinmul.launch.replication import patroni, positions, presence
+from kinmul.launch.replication import patroni, presence
 from kinmul.launch.replication.credentials import Credentials
 from kinmul.launch.replication.etcd import Etcd
+from kinmul.ledger import positions
 
 CONFIG_FILE = "promotion.toml"
 

@@ -10,8 +10,9 @@ from kinmul.errors import Unavailable
 from kinmul.launch import configure, history, postgres
 from kinmul.launch.children import Child, Children, NodeFailed
 from kinmul.launch.postgres import Server
-from kinmul.launch.replication import credentials, patroni, positions, presence, promotion
+from kinmul.launch.replication import credentials, patroni, presence, promotion
 from kinmul.launch.replication.etcd import Etcd
+from kinmul.ledger import positions
 
 log = logging.getLogger(__name__)
 

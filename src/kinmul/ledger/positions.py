@@ -6,7 +6,6 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from kinmul.config import Config, Node
-from kinmul.launch.postgres import SUPERUSER
 from kinmul.ledger import connect
 
 # A file in the node's folder, from its start until it has caught up: its disk may be an old one.
@@ -63,4 +62,6 @@ def progress(config: Config, primary: Node, node: Node) -> tuple[int, int] | Non
 
 
 def _dsn(config: Config, node: Node, **options: str) -> str:
-    return make_conninfo(connect.dsn_of(config, (node,)), user=SUPERUSER, dbname="postgres", **options)
+    return make_conninfo(
+        connect.dsn_of(config, (node,)), user=connect.SUPERUSER, dbname="postgres", **options
+    )

@@ -1,0 +1,34 @@
+"""What a file needs in order to survive a power cut."""
+
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+
+class Filesystem(NamedTuple):
+    kind: str
+    options: frozenset[str]
+
+
+IN_MEMORY = ("tmpfs", "ramfs")
+
+
+def sync(*paths: Path) -> None:
+    """Flushes files, or the entries of folders."""
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def filesystem(path: Path) -> Filesystem:
+    """The one that holds `path`, wherever symbolic links lead. Linux only."""
+    real = path.resolve()
+    rows = [line.split() for line in Path("/proc/self/mounts").read_text().splitlines()]
+    above = [row for row in rows if real.is_relative_to(row[1].replace(r"\040", " "))]
+    if not above:  # inside a chroot
+        return Filesystem("unknown", frozenset())
+    _, _, kind, options, *_ = max(reversed(above), key=lambda row: len(row[1]))
+    return Filesystem(kind, frozenset(options.split(",")))
