@@ -1,0 +1,48 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and why the choice fell as it
+did. Figures are those of the time of writing, often from a busy machine. [Bugs](bugs.md) lists what fault tests and
+fuzzing found.
+
+## The code and its arithmetic
+
+- [Field size and evaluation points](field-and-points.md)
+- [Where encoding happens](where-encoding-happens.md)
+- [Where decoding happens](where-decoding-happens.md)
+- [The check](the-check.md)
+- [Multiplying genotypes by genotypes](multiplying-genotypes.md)
+- [The price of coded products, and of the chores around them](the-price-of-coded-products.md)
+
+## Scheduling and moving bytes
+
+- [When multiplying became cheap, bytes became the job](teams-and-bytes.md)
+- [Workers talk to each other over TCP, not through Ray](lanes.md)
+- [A flood of submissions](a-flood-of-submissions.md)
+
+## Nodes
+
+- [The weight of a node](the-weight-of-a-node.md)
+- [A head that holds nothing](a-head-that-holds-nothing.md)
+
+## The ledger and the store
+
+- [Every ledger call is one message](one-message-transactions.md)
+- [Which standby of the ledger may be promoted](promoting-a-standby.md)
+- [etcd never starts from its disk](etcd-forgets-its-disk.md)
+- [Independent store nodes, and two copies written by the client](store-of-independent-nodes.md)
+- [Making the store survive a power cut, and what a write costs](store-durability-and-cost.md)
+- [Garbage goes only where there is a grave](collecting-garbage.md)
+- [Backups without stopping the service](backups.md)
+
+## The researcher's side
+
+- [The client races servers instead of timing them out](client-failover.md)
+- [The client holds a few chunks, whatever the size](client-streaming.md)
+- [Reading files that are stored marker by marker](reading-marker-major-files.md)
+- [Damaged genotype files](damaged-genotype-files.md)
+- [Kinship as plink2 gives it](kinship-as-plink2-gives-it.md)
+- [The browser makes the heat map](the-heat-map.md)
+
+## Measuring and testing
+
+- [How the benchmarks make data, check answers and treat Dask](benchmark-method.md)
