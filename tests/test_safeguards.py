@@ -108,8 +108,8 @@ SCHEDULING = {
     ),
     "lost replies are made again": (
         "chunks.py",
-        "self._stripes.lose_reply(chunk.stripe, fault.point, holder, now)",
-        "pass",
+        "self._stripes.lose_reply(",
+        "(lambda *_: None)(",
         "promise 3: the job never ended",
     ),
     "decoding waits for pq replies": (
@@ -156,8 +156,9 @@ def test_without_it_a_test_goes_red(safeguard: str, tmp_path: Path) -> None:
     code = (source / sabotage.file).read_text()
     assert code.count(sabotage.text) == 1, f"{sabotage.file} has changed: say here where the safeguard is now"
     (source / sabotage.file).write_text(code.replace(sabotage.text, sabotage.instead))
+    options = "-p", "no:cacheprovider", "--tb=short", f"--basetemp={tmp_path / 'tmp'}"
     run = subprocess.run(
-        [sys.executable, "-m", "pytest", "-p", "no:cacheprovider", "--tb=short", f"tests/{sabotage.test}"],
+        [sys.executable, "-m", "pytest", *options, f"tests/{sabotage.test}"],
         cwd=ROOT,
         env={**os.environ, "PYTHONPATH": str(tmp_path)},
         capture_output=True,
