@@ -147,6 +147,8 @@ class World:
         self.take_over()
         for _ in range(self.draw.choice([0, 0, 1, 3])):
             self.at(self.draw.uniform(0, STORM_S) * self.draw.random(), self.take_over)
+        for _ in range(self.draw.choice([0, 0, 4])):
+            self.at(self.draw.uniform(0, 3), self.evict, self.draw.choice(list(self.workers.values())))
         self.at(TICK_S, self.tick)
         while not self.done:
             self.now, _, action, arguments = heapq.heappop(self.events)
@@ -173,6 +175,11 @@ class World:
                 worker.forget()
             if seconds is not None:
                 self.at(seconds, self.recover, worker)
+
+    def evict(self, worker):
+        """It drops its replies for want of memory, and tells nobody."""
+        self.seen["evicted"] += bool(worker.held)
+        worker.held = set()
 
     def recover(self, worker):
         worker.life += worker.state == "dead"

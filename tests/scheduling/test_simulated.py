@@ -10,6 +10,7 @@ def test_every_promise_holds_through_two_thousand_schedules():
         "paused",
         "dead",
         "cut",
+        "evicted",
         "lost for good",
         *(f"caught {vice}" for vice in VICES),
     ):
