@@ -1,7 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
-# Most tests start a cluster of their own, so each gets about four cores.
-TEST_JOBS ?= $(shell $(PYTHON) -c "import os; print(max(1, len(os.sched_getaffinity(0)) // 4))")
+# Or the kernel is built by whichever compiler built Python, which may not be here.
+export CC
+# Most tests start a cluster of their own, so each gets nearly three cores.
+TEST_JOBS ?= $(shell $(PYTHON) -c "import os; print(max(1, min(12, len(os.sched_getaffinity(0)) * 3 // 8)))")
 
 .PHONY: install demo test lint format pin
 
@@ -21,7 +23,7 @@ demo: install
 	$(BIN)/python examples/demo.py
 
 test: install
-	$(BIN)/pytest -n $(TEST_JOBS) --dist loadfile -m "not whole_machine"
+	$(BIN)/pytest -n $(TEST_JOBS) --dist loadfile --no-loadscope-reorder -m "not whole_machine"
 	$(BIN)/pytest -m whole_machine
 
 lint: install
