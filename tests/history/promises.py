@@ -6,6 +6,8 @@ It knows the promises and the public interface, and nothing of how they are kept
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import pairwise
 
 from tests.history import truth
@@ -58,9 +60,11 @@ def one_job_a_key(history: History) -> Iterator[str]:
 
 def tables_are_exact(history: History) -> Iterator[str]:
     """2. Whatever was read equals what numpy makes of the cohorts that were sent."""
-    for call in history.of("read"):
-        if call.ok and call.got != (right := right_answer(history, call)):
-            yield f"WRONG, should be {right}: {call}"
+    reads = [call for call in history.of("read") if call.ok]
+    with ThreadPoolExecutor(8) as pool:
+        for call, right in zip(reads, pool.map(partial(right_answer, history), reads), strict=True):
+            if call.got != right:
+                yield f"WRONG, should be {right}: {call}"
 
 
 def right_answer(history: History, read: Call) -> str:

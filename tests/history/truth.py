@@ -17,7 +17,7 @@ class Recipe(NamedTuple):
     missing: bool = False
 
 
-@lru_cache(maxsize=32)
+@lru_cache(maxsize=256)
 def genotypes(recipe: Recipe) -> np.ndarray:
     random = np.random.default_rng(recipe.seed)
     shape = recipe.samples, recipe.markers

@@ -1,6 +1,6 @@
 from collections import Counter
 
-from tests.scheduling.simulator import VICES, World, simulate
+from tests.scheduling.simulator import OUTAGE_S, VICES, World, simulate
 
 
 def test_every_promise_holds_through_two_thousand_schedules():
@@ -22,3 +22,12 @@ def test_a_seed_replays_exactly(capsys):
     first = capsys.readouterr().out
     World(7, verbose=True).run()
     assert capsys.readouterr().out == first != ""
+
+
+def test_a_quick_worker_that_garbles_what_it_stores_is_passed_over_even_when_all_others_have_failed_too():
+    for world in map(World, range(1500)):
+        if any(worker.vice == "misstore" for worker in world.workers.values()):
+            world.store_back_at = OUTAGE_S
+            for worker in world.workers.values():
+                worker.slowness = 1 if worker.vice else 30
+            world.run()
