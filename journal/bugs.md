@@ -63,3 +63,7 @@
   96 MiB of freed memory whatever the setting. That now scales, and a tenth of the budget is left for bytes in transit. Test: `tests/worker/test_limits.py`.
 - **A researcher could make a worker read 768 MiB at a time**, by sending it to the URLs of three tiny chunks. A staged chunk of the wrong size is no longer read.
   Test: `test_a_researcher_cannot_fill_a_workers_memory_through_an_upload_url`.
+- **A job never ended while a quick worker garbled what it stored.** After each failed check the chunk went back to the same decoder, because
+  it was the only one with room or all others had failed once too; and it is blamed only when another's copy keeps. The simulator showed it in 6 of 100,000
+  schedules once it had a long outage of the store. Fix: while another worker is up, the garbler does not decode that chunk again.
+  Test: `tests/scheduling/test_simulated.py::test_a_quick_worker_that_garbles_what_it_stores_is_passed_over_even_when_all_others_have_failed_too`.

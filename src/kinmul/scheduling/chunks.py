@@ -235,6 +235,8 @@ class Chunks:
                 continue
             if chunk.made and not self._may_judge(seat, chunk.made):
                 continue
+            if seat is chunk.garbler and not chunk.made and sum(each.up for each in self._crew.seats) > 1:
+                continue  # only another's copy can show whether it or the store is to blame
             flaws = 8 * (seat is chunk.doubter) + 4 * (seat in chunk.avoid) + 2 * seat.lagging
             flaws += len(seat.chores) >= seat.slots
             if not flaws:
