@@ -7,7 +7,7 @@ from statistics import median
 from typing import Any
 
 from tests.history.promises import audit_start
-from tests.history.record import ENDED, History
+from tests.history.record import History
 
 
 def figures(history: History) -> dict[str, Any]:
@@ -32,19 +32,14 @@ def figures(history: History) -> dict[str, Any]:
 
 
 def takeovers(history: History) -> Iterator[float]:
-    """From the loss of a coordinator (the ledger whole) until a client saw its job in a new epoch."""
+    """From the loss of a coordinator (the ledger whole) until a client saw a job in another's hands."""
     for life in history.jobs.values():
-        for before, after in pairwise(life.reports):
-            if before.got["state"] in ENDED or not 0 < before.got["epoch"] < after.got["epoch"]:
-                continue
-            losses = [
-                fault
-                for fault in history.faults_during(before.start, after.end, recovery_s=0)
-                if before.got["owner"] in fault.nodes and fault.start > life.submission.start
-            ]
-            others = history.faults_during(losses[0].start, after.end, recovery_s=10) if losses else []
-            if losses and not any(fault.named("ledger") or fault.named("etcd") for fault in others):
-                yield after.end - losses[0].start
+        if not (seen := next((call for call in life.reports if call.got["epoch"] > 1), None)):
+            continue
+        near = history.faults_during(life.submission.start, seen.end, recovery_s=10)
+        losses = [fault for fault in near if fault.named("coordinator") - {seen.got["owner"]}]
+        if losses and not any(fault.named("ledger") or fault.named("etcd") for fault in near):
+            yield seen.end - max(losses[0].start, life.submission.start)
 
 
 def spread(values: list[float]) -> dict[str, float]:
