@@ -15,6 +15,7 @@ fuzzing found.
 
 ## Scheduling and moving bytes
 
+- [Who multiplies which stripe](who-multiplies-what.md)
 - [When multiplying became cheap, bytes became the job](teams-and-bytes.md)
 - [Workers talk to each other over TCP, not through Ray](lanes.md)
 - [A flood of submissions](a-flood-of-submissions.md)

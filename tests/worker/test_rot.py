@@ -1,5 +1,6 @@
 """Bits that flip where no drill reaches: in a worker's memory, on the store's disk, in a cohort's record."""
 
+import contextlib
 import re
 from pathlib import Path
 
@@ -23,7 +24,9 @@ def flip_in_memory(pid, data):
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
             span, mode, *_ = line.split()
             start, stop = (int(each, 16) for each in span.split("-"))
-            if mode == "rw-p":
+            if mode != "rw-p":
+                continue
+            with contextlib.suppress(OSError):  # the process runs on, and may have unmapped it
                 memory.seek(start)
                 for copy in re.finditer(re.escape(data), memory.read(stop - start)):
                     memory.seek(start + copy.start() + at)
