@@ -2,6 +2,7 @@ from collections.abc import Iterator
 
 import pytest
 from hypothesis import HealthCheck, settings
+from threadpoolctl import threadpool_limits
 
 from tests.cluster import Cluster, free_segments, running
 
@@ -31,6 +32,10 @@ def cluster() -> Iterator[Cluster]:
     """Four workers, shared by a file's tests. A file that needs another kind overrides this fixture."""
     with running(workers=4) as started:
         yield started
+
+
+def pytest_configure() -> None:
+    threadpool_limits(2)  # BLAS's threads spin for each other, and a busy machine then slows them tenfold
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:

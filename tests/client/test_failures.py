@@ -218,9 +218,13 @@ def test_a_job_that_waits_says_why_and_can_be_cancelled(cluster):
         node.freeze()
     try:
         job = client.submit(cohort, p=1, q=2, workers=3, reuse=False)
-        wait_until(lambda: job.report()["waiting_for"], "the job to say what it waits for")
-        with pytest.raises(TimeoutError, match="waiting for"):
-            job.result(timeout=0.2)
+
+        def says_why():  # not while the last worker still has something to do
+            with pytest.raises(TimeoutError) as late:
+                job.result(timeout=0.2)
+            return "waiting for" in str(late.value) and "worker" in job.info.waiting_for
+
+        wait_until(says_why, "the job to say that it waits for workers")
         job.cancel()
         with pytest.raises(kinmul.JobFailed, match="cancelled"):
             client.job(job.id).result()

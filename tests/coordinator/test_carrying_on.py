@@ -30,20 +30,20 @@ def submit(service):
         node.thaw() if node.alive else node.restart()
 
 
-def hold_in_mid_job(cluster, job):
-    """Freezes the store once the job runs, so that it cannot end before the fault under test strikes."""
-    wait_until(lambda: job.report()["owner"], "the job to start")
+def held_job(cluster, submit, **code):
+    """A job that runs, and the frozen store that keeps it from ending before the fault under test strikes."""
     store = cluster.role("store")[0]
     store.freeze()
+    job = submit(**code)
+    wait_until(lambda: job.report()["workers"], "the job to start")
     assert job.state == "running"
-    return store
+    return job, store
 
 
 @pytest.mark.parametrize("fault", ["freeze", "kill"])
 @pytest.mark.parametrize("lost", [2, 4])
 def test_a_job_ends_without_its_spares_and_moves_points_when_it_loses_more(service, submit, fault, lost):
-    job = submit(p=2, q=2, workers=6)
-    store = hold_in_mid_job(service[0], job)
+    job, store = held_job(service[0], submit, p=2, q=2, workers=6)
     for worker in service[0].workers[:lost]:
         getattr(worker, fault)()
     store.thaw()
@@ -51,10 +51,8 @@ def test_a_job_ends_without_its_spares_and_moves_points_when_it_loses_more(servi
 
 
 def test_a_job_takes_in_other_workers_for_those_it_loses(service, submit):
-    job = submit(p=1, q=2, workers=3)
-    store = hold_in_mid_job(service[0], job)
-    first = wait_until(lambda: job.report()["workers"], "a crew")
-    for name in first[:3]:
+    job, store = held_job(service[0], submit, p=1, q=2, workers=3)
+    for name in job.report()["workers"][:3]:
         service[0][name].freeze()
     store.thaw()
     assert (job.result(timeout=200)[:] == EXACT).all()
@@ -79,8 +77,7 @@ def test_too_few_live_workers_means_queued_with_the_reason(service, submit):
 @pytest.mark.parametrize("fault", ["freeze", "kill"])
 def test_another_coordinator_takes_over_at_a_higher_epoch(service, submit, fault):
     cluster = service[0]
-    job = submit(p=2, q=2, workers=6)
-    store = hold_in_mid_job(cluster, job)
+    job, store = held_job(cluster, submit, p=2, q=2, workers=6)
     before = job.report()
     getattr(cluster[before["owner"]], fault)()
     store.thaw()
@@ -100,8 +97,7 @@ def test_another_coordinator_takes_over_at_a_higher_epoch(service, submit, fault
 
 def test_restarted_coordinators_resume_their_jobs(service, submit):
     cluster = service[0]
-    job = submit(scheme="uncoded")
-    store = hold_in_mid_job(cluster, job)
+    job, store = held_job(cluster, submit, scheme="uncoded")
     for coordinator in cluster.role("coordinator"):
         coordinator.kill()
     store.thaw()
