@@ -78,6 +78,7 @@ class OwnedJob:
             tasks,
             job.open_stripes,
             brief if needed else None,
+            job.absent_for(name),
         )
         return orders, number if needed else -2
 

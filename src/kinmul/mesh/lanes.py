@@ -143,6 +143,7 @@ class _Asking(_Framed):
     def __init__(self, endpoint: Endpoint, key: bytes, tls: ssl.SSLContext | None) -> None:
         super().__init__(LONGEST_ANSWER)
         self.closed = False
+        self.asked_at = 0.0  # when the first request since we last heard anything was made
         self.waiting: dict[int, asyncio.Future[bytearray]] = {}
         self._key = key
         self._unsent: list[tuple[int, Bytes]] | None = []  # until the challenge is answered
@@ -156,6 +157,8 @@ class _Asking(_Framed):
             self.connection_lost(error)
 
     def ask(self, request: Bytes) -> tuple[int, asyncio.Future[bytearray]]:
+        if self.asked_at < self.heard_at:
+            self.asked_at = time.monotonic()
         number = next(self._numbers)
         self.waiting[number] = asyncio.get_running_loop().create_future()
         if self._unsent is None:
@@ -199,11 +202,11 @@ class Lanes:
         return self._quiet_until.get(endpoint, 0) > time.monotonic()
 
     def shun(self, endpoint: Endpoint) -> None:
-        """Another has overtaken this peer. If it is frozen, our requests should not await its thawing."""
+        """This peer is slow or worse. If it is frozen, our requests should not await its thawing."""
         now = time.monotonic()
         self._quiet_until[endpoint] = now + QUIET_S
         lane = self._lanes.get(endpoint)
-        if lane and now - lane.heard_at > QUIET_S / 5 + self._patience.extra_s:
+        if lane and lane.heard_at < lane.asked_at < now - QUIET_S / 5 - self._patience.extra_s:
             lane.close()
 
     async def ask(

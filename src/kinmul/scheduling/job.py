@@ -50,6 +50,7 @@ class Job:
         self._stripes = Stripes(plan, todo, self.crew, budget, product_s)
         self._chunks = Chunks(plan, todo, self.crew, self._stripes, chore_s)
         self._errors: Counter[Seat] = Counter()
+        self._down: dict[int, None] = {}  # seats
         self._first_error = 0.0
         self._trouble: str | None = None
         self.recruit(workers, now)
@@ -67,12 +68,14 @@ class Job:
         """It has stopped answering. `for_good` says that all it held is gone, as after a restart."""
         if seat := self.crew.by_name.get(name):
             seat.up = False
+            self._down[seat.index] = None
             self._stripes.seat_down(seat, now, for_good=for_good)
             self._chunks.seat_down(seat, now, for_good=for_good)
 
     def worker_up(self, name: str, now: float) -> None:
         if (seat := self.crew.by_name.get(name)) and name not in self.quarantined:
             seat.up = True
+            self._down.pop(seat.index, None)
             self._stripes.seat_up(seat, now)
 
     def reported(self, name: str, outcome: Outcome, now: float) -> None:
@@ -122,6 +125,15 @@ class Job:
     def tasks_of(self, name: str) -> tuple[Task, ...]:
         seat = self.crew.by_name[name]
         return tuple(run.task for runs in (seat.chores, seat.products) for run in runs.values())
+
+    def absent_for(self, name: str) -> tuple[int, ...]:
+        """Seats that are down, and laggards whose points this worker has taken. It need not try them."""
+        seat = self.crew.by_name[name]
+        if not (seat.products or seat.chores):
+            return ()
+        points = {run.task.point for run in seat.products.values() if isinstance(run.task, Multiply)}
+        homes = (self.crew.home[seat.team][point] for point in sorted(points))
+        return (*self._down, *(home.index for home in homes if home and home is not seat and home.lagging))
 
     @property
     def open_stripes(self) -> tuple[int, ...]:

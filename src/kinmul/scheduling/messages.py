@@ -104,6 +104,7 @@ class JobOrders(Message, frozen=True):
     tasks: tuple[Task, ...]
     keep: tuple[int, ...]  # stripes whose replies may still be asked for
     brief: bytes | None = None
+    absent: tuple[int, ...] = ()  # seats that are not worth asking for inputs
 
 
 class Orders(Message, frozen=True):

@@ -63,7 +63,8 @@ class Fetcher:
         while not (data := _arrived(fetches)) and not fetches[-1].done():
             now = time.monotonic()
             is_late = now > self._asked_at.get((digest, peer.name), now) + LATE_S + self._patience.extra_s / 2
-            if (is_late and was_late) or now > deadline:  # twice, in case it was we who stalled
+            # Late twice, in case it was we who stalled; or found so by another fetch meanwhile.
+            if (is_late and was_late) or now > deadline or self._lanes.is_quiet((peer.host, peer.port)):
                 break
             was_late = is_late
             await _any_of(fetches, LOOK_S)

@@ -29,6 +29,9 @@ class JobTasks:
 
     def obey(self, orders: JobOrders) -> None:
         self.remaining_s = orders.remaining_s
+        for seat in orders.absent:
+            for peer in self.context.roster[seat : seat + 1]:  # it may have joined since our brief
+                self.context.equipment.lanes.shun((peer.host, peer.port))
         wanted = {task.id: task for task in orders.tasks}
         for number in self._running.keys() - wanted.keys():
             self._running.pop(number).cancel()
