@@ -41,3 +41,8 @@ answer the old call at once, which doubles as a probe: a frozen worker is known 
 **Fair shares** are one number fixed at acceptance (`scheduling/fairness.py`), because coordinators do not talk to each
 other and workers serve several. A queue for each researcher on each worker would be fairer from moment to moment, but
 different workers would serve a job at different times, and a stripe ends only with its pq-th reply.
+
+**Takeover.** A lease is 5 s and is renewed every second. In three freezes and three kills of a running job's owner
+(`benchmarks/takeover.py`, a busy machine), another coordinator had the job after 4.3 to 5.2 s, kept every committed
+stripe, and had committed the next after 5.0 to 6.2 s. Replies of the old epoch are thrown away rather than adopted:
+they are a second or two of work, and no decode then has two epochs to tell apart.
