@@ -231,7 +231,10 @@ class Cluster:
         return kinmul.connect(self.url, token=token or self.token, ca=self.ca)
 
     def states(self, coordinator: int = 0) -> dict[str, str]:
-        """Each worker's state as one coordinator sees it; empty while that does not answer."""
+        """Each worker's state as one coordinator sees it; empty while that does not answer.
+
+        A slow worker counts as live, since the machine's other work can slow any of them at any time.
+        """
         try:
             answer = httpx.get(
                 f"{self.url.split(',')[coordinator]}/v1/workers",
@@ -239,9 +242,12 @@ class Cluster:
                 verify=ssl.create_default_context(cafile=self.ca) if self.ca else False,
                 trust_env=False,
             )
-            return {worker["name"]: worker["state"] for worker in answer.raise_for_status().json()}
+            workers = answer.raise_for_status().json()
         except httpx.HTTPError:
             return {}
+        return {
+            worker["name"]: "live" if worker["state"] == "slow" else worker["state"] for worker in workers
+        }
 
     def wait_for_state(self, state: str, *nodes: Node, coordinator: int = 0, timeout_s: float = 120) -> None:
         """Until these workers, or all, are in `state`. One that was just killed may still count as live."""

@@ -15,7 +15,6 @@ import pytest
 from kinmul import disks
 from kinmul.config import External
 from kinmul.errors import Unavailable
-from kinmul.launch.postgres import SUPERUSER
 from kinmul.ledger import connect, durability
 from kinmul.ledger.visit import visit
 from tests.launch.ledgers import Ledgers, configuration, running, until
@@ -70,7 +69,7 @@ def test_it_takes_hundreds_of_connections_but_none_without_the_password(ledgers:
     with ExitStack() as held, ThreadPoolExecutor(16) as pool:
         for connection in pool.map(lambda _: psycopg.connect(dsn, connect_timeout=60), range(300)):
             held.enter_context(connection)
-    for user in (connect.USER, SUPERUSER):
+    for user in (connect.USER, connect.SUPERUSER):
         with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
             psycopg.connect(dsn, user=user, password="guess")
 

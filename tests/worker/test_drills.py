@@ -20,7 +20,7 @@ def restart(cluster, worker, env):
     worker.kill()
     wait_until(lambda: cluster.states()[worker.name] != "live", "the worker to be missed")
     worker.restart(env)
-    wait_until(lambda: cluster.states()[worker.name] in ("live", "slow"), "the worker to be back")
+    wait_until(lambda: cluster.states()[worker.name] == "live", "the worker to be back")
 
 
 def test_damaged_cache_files_cost_only_a_fetch(drilled):

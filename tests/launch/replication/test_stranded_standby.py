@@ -1,6 +1,5 @@
 from psycopg.conninfo import make_conninfo
 
-from kinmul.launch.postgres import SUPERUSER
 from kinmul.ledger import connect
 from tests.launch.ledgers import Ledgers
 
@@ -8,7 +7,7 @@ from tests.launch.ledgers import Ledgers
 def test_a_standby_too_old_for_the_primarys_log_is_copied_anew(ledgers: Ledgers) -> None:
     _, stranded, _ = ledgers.roles()
     ledgers.kill(stranded)
-    with connect.briefly(make_conninfo(connect.dsn(ledgers.config), user=SUPERUSER), 60) as link:
+    with connect.briefly(make_conninfo(connect.dsn(ledgers.config), user=connect.SUPERUSER), 60) as link:
         link.execute("ALTER SYSTEM SET wal_keep_size = 0")
         link.execute("SELECT pg_reload_conf()")
         for _ in range(3):
