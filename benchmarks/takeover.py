@@ -31,7 +31,7 @@ def trial(service: Kinmul, cohort: Cohort, stored: Any, fault: str) -> str:
     owner.restart() if fault == "killed" else nodes.send(nodes.processes([owner]), signal.SIGCONT)
     job.delete()
     return (
-        f"{fault}: taken over after {taken_s:.1f} s with {taken['stripes_done']} of {taken['stripes']} stripes "
+        f"{fault}: taken after {taken_s:.1f} s with {taken['stripes_done']} of {taken['stripes']} stripes "
         f"kept, the next committed after {resumed_s:.1f} s; {wrong} wrong entries"
     )
 
