@@ -121,13 +121,14 @@ def test_mismatched_markers_are_refused_by_name(ann: Caller):
     ann.submit(a, ann.upload(B))
 
 
-def test_missing_calls_are_refused_with_their_count_except_for_pairwise_kinship(ann: Caller):
+def test_missing_calls_are_refused_with_their_count_unless_pairwise_is_asked_for(ann: Caller):
     blanked = A.copy()
     blanked[3, :7] = -127
     a = ann.upload(blanked)
     for options in ({}, {"reducer": "kinship"}):
         assert "7 missing calls" in ann.refused("bad-input", "POST", "/jobs", a=a, **options)
-    ann.refused("bad-input", "POST", "/jobs", a=a, missing="pairwise")
+    ann.finish(a, missing="pairwise")
+    assert "7 missing calls" in ann.refused("bad-input", "POST", "/jobs", a=a)  # though its table is stored
     ann.finish(a, reducer="kinship", missing="pairwise")
 
 

@@ -153,8 +153,8 @@ def _plan(request: Request, pool: list[WorkerView]) -> tuple[Plan, Forecast]:
 
 
 async def _wish(service: Service, user: str, asked: wire.Submission) -> Wish:
-    if asked.reducer != "kinship" and (asked.minimum is not None or asked.missing != "refuse"):
-        raise Refused("bad-input", "a minimum and pairwise missing calls apply only to kinship")
+    if asked.reducer != "kinship" and asked.minimum is not None:
+        raise Refused("bad-input", "a minimum applies only to kinship")
     references = asked.a, asked.b or asked.a
     found = await service.ledger.cohorts.find(user, *references)
     for reference in references:
@@ -171,8 +171,8 @@ def _refuse_missing(reference: str, cohort: Cohort) -> None:
     if cohort.missing:
         raise Refused(
             "bad-input",
-            f"cohort {reference!r} has {cohort.missing:,} missing calls; impute or filter them, or for "
-            "kinship pass --missing pairwise to count over the markers called in both samples",
+            f"cohort {reference!r} has {cohort.missing:,} missing calls; impute or filter them, or "
+            "pass --missing pairwise to count over the markers called in both samples",
         )
 
 

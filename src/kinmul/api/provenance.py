@@ -37,7 +37,7 @@ def methods(plan: Plan, a: Cohort, b: Cohort, version: str, *, aligned: bool) ->
         + (f"among {a.samples:,} samples" if same else f"between {a.samples:,} and {b.samples:,} samples")
         + f" at {plan.markers:,} markers.",
         "The provenance record lists the markers that were dropped or corrected on input." if aligned else "",
-        "Each pair was compared over the markers called in both samples." if a.missing or b.missing else "",
+        _missing_calls(plan) if a.missing or b.missing else "",
         _arithmetic(plan),
         "Every chunk of every product was verified against the original genotypes by Freivalds' test, which "
         f"a wrong chunk passes with probability below 2^{ERROR_BOUND_LOG2}.",
@@ -58,6 +58,15 @@ def _quantity(plan: Plan) -> str:
     if plan.reducer.kind == "kinship":
         return "KING-robust kinship coefficients (Manichaikul et al. 2010)"
     return "Inner products of allele counts"
+
+
+def _missing_calls(plan: Plan) -> str:
+    if plan.reducer.kind == "kinship":
+        return "Each pair was compared over the markers called in both samples."
+    return (
+        "Each entry is the sum over the markers called in both samples: missing calls were not imputed, and "
+        "no entry was rescaled for its number of markers."
+    )
 
 
 def _arithmetic(plan: Plan) -> str:

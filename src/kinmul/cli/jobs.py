@@ -21,6 +21,7 @@ def submit(
     reuse: options.Reuse = True,
     wait: Wait = False,
     dry_run: options.DryRun = False,
+    missing: options.Missing = "refuse",
     p: options.P = None,
     q: options.Q = None,
     workers: options.Workers = None,
@@ -29,8 +30,8 @@ def submit(
 ) -> None:
     """Have A·Bᵀ computed, and print the job's ID once it is durably accepted."""
     client = connect()
-    cohorts = cohorts_of(client, a, b)
-    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse}
+    cohorts = cohorts_of(client, a, b, missing=missing)
+    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse, "missing": missing}
     if dry_run:
         show_dry_run(client.dry_run(*cohorts, **choices), json)
         return

@@ -23,6 +23,7 @@ def multiply(
     out: Annotated[Path | None, _OUT] = None,
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
+    missing: options.Missing = "refuse",
     align: options.Align = False,
     keep: options.Keep = None,
     extract: options.Extract = None,
@@ -44,13 +45,14 @@ def multiply(
         client,
         a,
         b,
+        missing=missing,
         align=align,
         keep=keep,
         extract=extract,
         drop_unusable=drop_unusable,
         autosomes=autosomes,
     )
-    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse}
+    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse, "missing": missing}
     if out and not dry_run:
         _download(client.submit(*cohorts, **choices), out, json)
     else:
@@ -71,6 +73,7 @@ def verify(
     table: Annotated[Path, typer.Argument(help="A downloaded .zarr or .npy table.")],
     a: Annotated[str, typer.Argument(metavar="A", help="The genotype files that it was made from.")],
     b: options.Second = None,
+    missing: options.Missing = "refuse",
     align: options.Align = False,
     keep: options.Keep = None,
     extract: options.Extract = None,
@@ -87,6 +90,7 @@ def verify(
             a,
             b,
             progress=progress,
+            missing=missing,
             align=align,
             keep=keep,
             extract=extract,

@@ -191,7 +191,7 @@ def multiply(a: Any, b: Any = None, *, client: Client | None = None, **options: 
     """
     client = client or connect()
     choices = {name: value for name, value in options.items() if name in wire.Submission.model_fields}
-    reading = {name: value for name, value in options.items() if name not in choices}
+    reading = {name: value for name, value in options.items() if name not in choices or name == "missing"}
     sides = open_inputs(a, b, **reading)
     cohorts = [side if isinstance(side, Cohort) else client.upload(side) for side in sides]
     return client.submit(*cohorts, **choices).result()

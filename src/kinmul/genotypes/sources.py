@@ -71,7 +71,7 @@ class Source:
         return Refused(
             "bad-input",
             f"{self.name} has {sum(counts.values()):,} missing calls, the first at {where}; impute them, "
-            "or for kinship pass --missing pairwise to count over the markers called in both samples",
+            "or pass --missing pairwise to count over the markers called in both samples",
         )
 
 
