@@ -10,6 +10,7 @@ from kinmul.launch.children import alive
 from kinmul.launch.guest import SILENCE_S
 from kinmul.ledger import heads, members
 from kinmul.ledger.visit import visit
+from tests import matrices
 from tests.cluster import Cluster, Node, running, wait_until
 from tests.launch.products import multiplies
 
@@ -164,6 +165,31 @@ def test_jobs_run_while_the_head_is_dead_and_all_join_it_when_it_returns_empty(c
     comes_back(cluster, sleeper, before[sleeper.name])
     assert heads.current(cluster.config) != old
     assert multiplies(cluster, p=1, q=3, workers=3)
+
+
+@pytest.mark.parametrize("returns", [False, True], ids=["left dead", "returned empty"])
+def test_a_job_outlives_a_head_killed_in_mid_job(cluster, returns):
+    head, store, client, before = cluster["head-0"], cluster["store-0"], cluster.connect(), actors(cluster)
+    a = matrices.cohort(300, 2000, 1)
+    cohort, code = client.upload(a), {"p": 1, "q": 3, "workers": 3, "reuse": False}
+    client.submit(cohort, **code).wait(100)  # so that the next can multiply without the store, but not end
+    store.freeze()
+    try:
+        job = client.submit(cohort, **code)
+        wait_until(lambda: any(span.kind == "multiply" for span in job.timeline()), "the first replies")
+        head.wipe()
+        if returns:
+            head.restart()
+            for worker in cluster.workers:
+                comes_back(cluster, worker, before[worker.name])
+        assert job.state != "done"
+    finally:
+        store.thaw()
+    assert (job.result(timeout=150)[:] == matrices.product(a, a)).all()
+    if not returns:
+        head.restart()
+        for worker in cluster.workers:
+            comes_back(cluster, worker, before[worker.name])
 
 
 def test_a_coordinator_serves_while_there_is_no_head(cluster):
