@@ -58,6 +58,7 @@ class OwnedJob:
         if now >= self._recruit_at:
             self._recruit_at = now + RECRUIT_EVERY_S
             self._welcome_back()
+            self._take_back_released(now)
             self._recruit(now)
         if self._job:
             self._job.tick(now)
@@ -110,6 +111,13 @@ class OwnedJob:
             if line and line.live and self.claim.job_id not in line.tenants:
                 line.tenants[self.claim.job_id] = self
                 self.worker_changed(name, up=True, for_good=False)
+
+    def _take_back_released(self, now: float) -> None:
+        """Once the ledger has a quarantine, only an administrator can make that worker live again."""
+        if self._job and not self._accused:
+            for name in sorted(self._job.barred):
+                if (line := self._pool.lines.get(name)) and line.live:
+                    self._job.release(name, now)
 
     def _recruit(self, now: float) -> None:
         claim, job = self.claim, self._job
@@ -196,7 +204,7 @@ class OwnedJob:
         claim, job = self.claim, self._job
         while self._accused:
             await self._ledger.members.quarantine(*self._accused[0], claim.job_id)
-            del self._accused[0]
+            self._pool.ban(self._accused.pop(0)[0])  # afresh, since the ledger may have been away for long
         if job:
             self._decide()  # so that `finished` is never true of chunks that are not in this batch
         batch, finished, failure = list(self._verified), bool(job and job.finished), job and job.failure

@@ -109,6 +109,7 @@ class Pool:
 
     def set_members(self, members: Iterable[Member]) -> None:
         listed = {member.name: member for member in members}
+        self._banned = {name: until for name, until in self._banned.items() if until > time.monotonic()}
         for name in self.lines.keys() - listed.keys():
             self._hang_up(self.lines.pop(name))
         for name, member in listed.items():
@@ -220,7 +221,7 @@ class Pool:
 
     def _judge(self, line: Line) -> None:
         member = line.member
-        banned = member.quarantined is not None or self._banned.get(member.name, 0) > time.monotonic()
+        banned = member.quarantined is not None or member.name in self._banned
         live = line.answering and not (banned or member.draining or line.leaving)
         if live != line.live:
             line.live = live

@@ -91,6 +91,11 @@ class Chunks:
             if for_good:
                 self._end(run, "lost", now)
 
+    def pardon(self, seat: Seat) -> None:
+        for chunk in self._open.values():
+            if chunk.garbler is seat:
+                chunk.garbler = None
+
     def tick(self, now: float) -> None:
         repeats = sum(run.late and run.seat.up for chunk in self._open.values() for run in chunk.runs)
         allowed = max(2, REPEATING * len(self._crew.seats))

@@ -40,7 +40,8 @@ class Job:
         self.epoch = epoch
         self.plan = plan
         self.crew = Crew(plan.teams, plan.workers, now)
-        self.quarantined: dict[str, str] = {}
+        self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
+        self.barred: set[str] = set()  # those of them that have not been released since
         self.cpu_s: dict[str, float] = {}
         self.failure: str | None = None
         todo = {index: {c for c in each.chunks if c not in done} for index, each in enumerate(plan.stripes)}
@@ -73,10 +74,16 @@ class Job:
             self._chunks.seat_down(seat, now, for_good=for_good)
 
     def worker_up(self, name: str, now: float) -> None:
-        if (seat := self.crew.by_name.get(name)) and name not in self.quarantined:
+        if (seat := self.crew.by_name.get(name)) and name not in self.barred:
             seat.up = True
             self._down.pop(seat.index, None)
             self._stripes.seat_up(seat, now)
+
+    def release(self, name: str, now: float) -> None:
+        """An administrator has lifted its quarantine, so what it did before is no longer held against it."""
+        self.barred.remove(name)
+        self._chunks.pardon(self.crew.by_name[name])
+        self.worker_up(name, now)
 
     def reported(self, name: str, outcome: Outcome, now: float) -> None:
         seat = self.crew.by_name.get(name)
@@ -108,7 +115,8 @@ class Job:
         """What the events since the last call add up to."""
         quarantine = []
         for seat, reason in self._chunks.accused:
-            if seat.name not in self.quarantined:
+            if seat.name not in self.barred:
+                self.barred.add(seat.name)
                 self.quarantined[seat.name] = reason
                 self.worker_down(seat.name, now, for_good=True)
                 quarantine.append((seat.name, reason))

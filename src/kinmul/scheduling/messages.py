@@ -55,7 +55,7 @@ Status = Literal[
     "short",  # too few good replies could be had; `faults` says whose were not
     "wrong",  # a check failed, or an audit found good replies that make another chunk than the stored one
     "garbled",  # the stored bytes do not have the digest
-    "absent",  # the store does not have the chunk
+    "absent",  # the store does not have the chunk, or owns that its copy has rotted
     "unavailable",  # the store did not answer, which can only cost time
     "error",
 ]

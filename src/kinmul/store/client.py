@@ -11,12 +11,12 @@ from typing import TypeVar
 
 from kinmul.config import Config
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.store.gateway import Data, Gateway, Identity, Method, Missing
+from kinmul.store.gateway import Data, Gateway, Identity, Method, Mismatch, Missing
 from kinmul.store.hedging import Hedger, Outcome
 from kinmul.store.keys import is_staged
 from kinmul.store.placement import COPIES, ranking
 
-__all__ = ["Missing", "Store"]
+__all__ = ["Mismatch", "Missing", "Store"]
 
 T = TypeVar("T")
 
@@ -63,7 +63,7 @@ class Store:
         return await self._read(key, None)
 
     async def get_checked(self, key: str, digest: str, size: int | None = None) -> bytes:
-        """The first copy with this digest. Raises `Corrupt`, or its subclass `Missing`, if there is none.
+        """The first copy with this digest. If there is none it raises `Corrupt`, `Mismatch` or `Missing`.
 
         A copy of another `size` is not read at all: a signed URL takes any, and it would fill the memory.
         """
@@ -170,5 +170,8 @@ def _gateways(config: Config, identity: Identity) -> dict[str, Gateway]:
 
 
 def _worst_refusal(key: str, outcome: Outcome[bytes]) -> Corrupt:
-    damage = [str(refusal) for refusal in outcome.refusals.values() if not isinstance(refusal, Missing)]
-    return Corrupt("; ".join(damage)) if damage else Missing(f"the store does not hold {key}")
+    damage = [refusal for refusal in outcome.refusals.values() if not isinstance(refusal, Missing)]
+    if not damage:
+        return Missing(f"the store does not hold {key}")
+    kind = Mismatch if all(isinstance(refusal, Mismatch) for refusal in damage) else Corrupt
+    return kind("; ".join(map(str, damage)))

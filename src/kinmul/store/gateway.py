@@ -38,6 +38,10 @@ class Missing(Corrupt):
     """Nothing is stored under the key."""
 
 
+class Mismatch(Corrupt):
+    """The store vouches for its bytes, but they have another digest, so it was probably given these."""
+
+
 class _Broken(Unavailable):
     """The endpoint is there, but reported an internal error or cut the body short."""
 
@@ -109,7 +113,7 @@ class Gateway:
         except _Broken:
             data = await self._second_opinion(key, size)
         if digest is not None and blake3(data).hexdigest() != digest:
-            raise Corrupt(f"{self.name}'s copy of {key} fails its hash")
+            raise Mismatch(f"{self.name}'s copy of {key} fails its hash")
         return data
 
     async def _download(self, key: str, size: int | None = None) -> bytes:

@@ -12,7 +12,7 @@ from kinmul.genotypes import kinship, tables
 from kinmul.genotypes.chunks import digest
 from kinmul.scheduling.messages import Check, Decode, Fault, Holders, Status
 from kinmul.store import keys
-from kinmul.store.client import Missing
+from kinmul.store.client import Mismatch
 from kinmul.worker import sketching
 from kinmul.worker.context import JobContext
 from kinmul.worker.gathering import gather
@@ -58,7 +58,7 @@ async def verify(context: JobContext, task: Check, effort: Effort) -> Result:
     try:
         data = await equipment.store.get_checked(keys.table_chunk(context.job, task.digest), task.digest)
     except Corrupt as error:
-        return Result(status="absent" if isinstance(error, Missing) else "garbled", detail=str(error))
+        return Result(status="garbled" if isinstance(error, Mismatch) else "absent", detail=str(error))
     async with context.chore_turn(effort):
         if plan.reducer.kind == "table":
             products = await equipment.chore_threads.run(effort, lambda: _expand(data, plan.chunk_shape))
