@@ -67,3 +67,12 @@
   it was the only one with room or all others had failed once too; and it is blamed only when another's copy keeps. The simulator showed it in 6 of 100,000
   schedules once it had a long outage of the store. Fix: while another worker is up, the garbler does not decode that chunk again.
   Test: `tests/scheduling/test_simulated.py::test_a_quick_worker_that_garbles_what_it_stores_is_passed_over_even_when_all_others_have_failed_too`.
+- **A job never took back a worker that it had quarantined,** even after an administrator had released it, and waited for ever if that was its only
+  other machine. (On a pool of just two it was let go and claimed afresh, which hid this.) Fix: once the ledger has the quarantine and the worker is live
+  again, the job reseats it. The coordinator's own ban now lapses only with a fresh list of members, not during an outage of the ledger.
+  Test: `tests/coordinator/test_blame.py::test_a_job_takes_back_a_worker_that_it_quarantined_once_that_is_released`.
+- **A sound decoder was quarantined when its chunk rotted in the store before the check.** Any unreadable copy counted as garbled by its maker. But the store
+  has its own checksum, and fails a read over rot, where it returns a garbler's bytes without complaint. Fix: only the latter counts against the decoder.
+  Test: `tests/coordinator/test_blame.py::test_a_chunk_that_the_store_loses_before_its_check_is_made_again_and_nobody_is_blamed`.
+- **Not fixed: a store node killed within a second of a deletion keeps the deleted bytes.** [Why there is no purge](bytes-without-a-name.md).
+  Test: `tests/api/test_erasure.py`, as an expected failure.

@@ -17,6 +17,7 @@ LONGEST = (
     "history/test_single.py",
     "kernel/test_product.py",
     "worker/test_rot.py",
+    "api/test_erasure.py",
     "launch/test_rejoining.py",
     "launch/test_standby_head.py",
     "store/test_single.py",
@@ -24,6 +25,7 @@ LONGEST = (
     "store/test_replicated.py",
     "coordinator/test_changing_pool.py",
     "worker/test_drills.py",
+    "coordinator/test_blame.py",
 )
 
 

@@ -1,12 +1,20 @@
 """Deleted genotypes leave every disk in the end, also those of nodes that were away."""
 
+import asyncio
 import contextlib
+import signal
 
 import numpy as np
+import pytest
 
 from kinmul.genotypes.sources import open_source
+from kinmul.store.gateway import Gateway
 from tests import matrices
-from tests.cluster import running, wait_until
+from tests.cluster import running, signal_all, wait_until
+
+
+class Kept(Exception):
+    """A node that came back has not erased what was deleted."""
 
 
 def copies(nodes, genotypes):
@@ -18,23 +26,53 @@ def copies(nodes, genotypes):
     return count
 
 
-def test_a_deleted_cohort_leaves_the_workers_and_a_store_node_that_was_away():
+def delete_and_kill_halfway(cluster, cohort, store):
+    """The node has forgotten the names, and its volume server never hears that the bytes can go."""
+    (entry,) = [node for node in cluster.config.nodes if node.name == store.name]
+
+    async def names():
+        return [key async for page in Gateway(cluster.config, entry).pages("cohorts/") for key in page]
+
+    signal_all([each for each in store.processes() if "volume" in each.cmdline()], signal.SIGSTOP)
+    cohort.delete()
+    wait_until(lambda: not any(cohort.id in key for key in asyncio.run(names())), "the names to go")
+    store.kill()
+
+
+UNCOVERED = pytest.mark.xfail(
+    raises=Kept,
+    strict=True,
+    reason="nothing frees bytes that have lost their name, since the only purge there is can destroy live "
+    "objects; see journal/bytes-without-a-name.md",
+)
+
+
+@pytest.mark.parametrize(
+    ("killed", "limit_s"), [("between deletions", 120), pytest.param("in a deletion", 40, marks=UNCOVERED)]
+)
+def test_a_deleted_cohort_leaves_the_workers_and_a_store_node_that_was_away(killed, limit_s):
     deleted, kept = matrices.cohort(20, 4000, 1), matrices.cohort(4000, 4000, 2)
     with running(workers=2, replicated=True, settings={"policy.erase_within_s": 10}) as cluster:
         client, stores = cluster.connect(), cluster.role("store")
         other, cohort = client.upload(kept), client.upload(deleted)
-        # Not in the second in which it erases the staged copy, which docs/store.md lists as not covered.
-        wait_until(lambda: copies(stores, deleted) == 2, "the staged copy to be erased")
+        if killed == "between deletions":
+            wait_until(lambda: copies(stores, deleted) == 2, "the staged copy to be erased")
         job = client.submit(cohort, other)
         job.wait(100)
         assert copies(cluster.workers, deleted)
         away = next(node for node in stores if copies([node], deleted))
-        away.kill()
-        cohort.delete()
+        if killed == "between deletions":
+            away.kill()
+            cohort.delete()
+        else:
+            delete_and_kill_halfway(cluster, cohort, away)
         present = [node for node in cluster.nodes if node is not away]
         wait_until(lambda: not copies(present, deleted), "the nodes that are there to erase it")
         away.restart()
-        wait_until(lambda: not copies([away], deleted), "the node that was away to erase it")
+        try:
+            wait_until(lambda: not copies([away], deleted), "the node that was away to erase it", limit_s)
+        except TimeoutError as error:
+            raise Kept(away.name) from error
         wait_until(lambda: not copies(cluster.nodes, deleted), "the copies that its return made to go")
         assert np.array_equal(job.result()[:], matrices.product(deleted, kept))
         assert np.array_equal(client.submit(other).result(100)[:9], matrices.product(kept[:9], kept))
