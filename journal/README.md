@@ -48,3 +48,4 @@ fuzzing found.
 ## Measuring and testing
 
 - [How the benchmarks make data, check answers and treat Dask](benchmark-method.md)
+- [Running the whole suite in minutes, and without luck](the-whole-suite.md)

@@ -1,0 +1,30 @@
+# Running the whole suite in minutes, and without luck
+
+**The problem.** Nearly every test file starts a real cluster. One after another they take 50 minutes, and the goal was
+under ten on 32 cores. Each file had passed alone; the first two runs of all together failed four tests.
+
+| run, on a machine busy with other work | files at once | order | without the 300 workers |
+| --- | --- | --- | --- |
+| first | 8 | xdist's own: most tests first | 9.0 min |
+| second, at a load of 60 | 12 | longest first | 7.1 min |
+| third | 12 | longest first; BLAS on 2 threads | 5.4 min |
+
+xdist's order is the worst for us, since the longest files have a single test: the first run ended with one of them alone
+for its last minutes. The kernel's tests went from 243 s to 86 s between the last two runs. They check against numpy, whose
+32 threads spin for each other on a busy machine, though the load fell too. The 300 workers add 80 s. Sharing one
+cluster between files was not tried: most of them kill its nodes.
+
+**What failed**, none of it in the product:
+
+- *Freezing the store once a job ran*, to keep it from ending. Walking a process tree under load took longer than the job.
+  The store is now frozen before the job is submitted.
+- *Taking the first reason that a job gave for waiting* as lasting. While its last worker decodes, it waits for nothing.
+- *Forging another protocol in a worker's record.* The job used that worker all the same. The test now runs a worker of
+  another protocol.
+- *A safeguard that no test needed.* Making lost replies again could be taken out, and 2,000 simulated schedules still
+  passed. We first took the failure for a mere rewording of the line. But real workers evict replies, and the simulator's
+  never did. Now they do.
+
+**What is left behind.** A killed PostgreSQL leaves a System V segment of 56 bytes, and after an hour's tests there were about 300 of
+the 4,096 that Linux allows. The tests now free those of the servers that they kill. About one a run remains, from a replica
+that the tests did not kill themselves.
