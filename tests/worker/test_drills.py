@@ -23,6 +23,13 @@ def restart(cluster, worker, env):
     wait_until(lambda: cluster.states()[worker.name] == "live", "the worker to be back")
 
 
+def pairs():
+    """The same cohorts seat workers alike, so the culprit might never get to decode or check their chunks."""
+    yield A, B
+    for seed in range(30):
+        yield matrices.cohort(4200, 50, seed), matrices.cohort(12_500, 50, 100 + seed)
+
+
 def test_damaged_cache_files_cost_only_a_fetch(drilled):
     client = drilled.connect()
     a, b = client.upload(A), client.upload(B)
@@ -45,11 +52,10 @@ def test_the_culprit_is_quarantined_and_the_table_is_exact(drilled, drill):
     client = drilled.connect()
     before = {name for name, state in drilled.states().items() if state == "quarantined"}
     sound = len(drilled.workers) - len(before)
-    a, b = client.upload(A), client.upload(B)
     # With no spare the culprit's replies are needed. It may be some jobs before it has to decode or check.
-    for _ in range(60):
-        job = client.submit(a, b, p=1, q=sound, workers=sound, reuse=False)
-        assert (job.result(timeout=200)[:] == matrices.product(A, B)).all()
+    for a, b in pairs():
+        job = client.submit(client.upload(a), client.upload(b), p=1, q=sound, workers=sound, reuse=False)
+        assert (job.result(timeout=200)[:] == matrices.product(a, b)).all()
         if named := job.report()["quarantined"]:
             break
     assert named == [culprit.name]

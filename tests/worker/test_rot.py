@@ -12,7 +12,7 @@ from kinmul.genotypes.sources import open_source
 from kinmul.ledger.visit import visit
 from tests import matrices
 from tests.client.support import MISSING, write_bed
-from tests.cluster import running
+from tests.cluster import running, wait_until
 from tests.store.rig import flip_on_disk
 
 
@@ -50,10 +50,14 @@ def test_a_worker_whose_copy_of_an_input_rots_cannot_approve_its_own_reply():
         checker = next(span.worker for span in job.timeline() if span.kind == "check")
         block = job.report()["workers"].index(checker)
         assert flip_in_memory(cluster[checker].actor().pid, first_row(b[30 * block :]))
-        for _ in range(5):
-            job = client.submit(*cohorts, p=1, q=2, workers=2, reuse=False)
-            assert (job.result(timeout=100)[:] == matrices.product(a, b)).all()
-        assert [name for name, state in cluster.states().items() if state == "quarantined"] == [checker]
+
+        def quarantined():
+            for _ in range(5):
+                job = client.submit(*cohorts, p=1, q=2, workers=2, reuse=False)
+                assert (job.result(timeout=100)[:] == matrices.product(a, b)).all()
+            return [name for name, state in cluster.states().items() if state == "quarantined"]
+
+        assert wait_until(quarantined, "a quarantine") == [checker]  # it gets no work while it seems slow
 
 
 def test_a_wrong_count_of_missing_calls_fails_the_job(cluster, tmp_path):
