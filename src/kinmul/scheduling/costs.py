@@ -22,6 +22,7 @@ ENCODE = 70.0  # a genotype that goes into a coded share
 SKETCH = 100.0  # a genotype of a band that is checked
 COMBINE = 18.0  # a term of an interpolation
 DEAR = 3.0  # times the cheapest point's price, above which a point only insures a job's end
+RAGGED = 1.5  # tasks' time that a job's end takes beyond an even share, waiting for its slowest worker
 USUAL_SQUARE = 0.33  # a marker's part of the largest squared norm, in the cohorts that workers' rates are for
 # In seconds of one core.
 ENTRY_S = 40e-9  # to place, compress, store, read back and test an entry
@@ -184,6 +185,12 @@ def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
     return predict(plan, Capacity.of([worker for worker in pool if worker.live] or pool, (plan.a, plan.b)))
 
 
+def least_seconds(draft: Plan, capacity: Capacity) -> float:
+    """What the multiplying alone takes, however the table is cut."""
+    work = draft.a.samples * draft.b.samples * draft.markers / (2 if draft.symmetric else 1)
+    return work * unit_price(draft, 0) / capacity.core_rate / capacity.cores_for(draft.seats)
+
+
 def predict(plan: Plan, capacity: Capacity) -> Forecast:
     workers, needed, chunks = plan.seats, plan.needed, chunk_count(plan)
     cores = capacity.cores_for(workers)
@@ -211,7 +218,7 @@ def predict(plan: Plan, capacity: Capacity) -> Forecast:
     cpu_s = useful_s + surplus_s + chunks * chore_s + workers * (fetched / capacity.link_bytes_s + TASK_S)
 
     crowding = max(1, min(slots, stripes * plan.workers) / cores)
-    busy_s = max(uneven * cpu_s / cores + task_s * crowding / 2, task_s * crowding)
+    busy_s = max(uneven * cpu_s / cores + RAGGED * task_s * crowding, task_s * crowding)
     seconds = JOB_S + workers * SEAT_S + max(busy_s, fetched / capacity.link_bytes_s + task_s) + chore_s
     entries = chunks * math.prod(plan.chunk_shape)
     moved = workers * fetched + chunks * needed * piece_bytes(plan) + 3 * entries

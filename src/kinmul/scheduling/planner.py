@@ -46,7 +46,12 @@ def plan(request: Request, pool: Sequence[WorkerView]) -> Plan:
         raise Refused(
             "bad-input", "no primes of the size asked for serve this code; leave the choice to the planner"
         )
-    best = min((each for draft in drafts for each in layouts(draft, capacity)), key=badness, default=None)
+    best, least = None, math.inf
+    for draft in sorted(drafts, key=lambda draft: -draft.seats):
+        if costs.least_seconds(draft, capacity) < least:
+            for candidate in layouts(draft, capacity):
+                if (score := badness(candidate)) < least:
+                    best, least = candidate, score
     if best is None:
         raise Refused(
             "no-room",
@@ -224,9 +229,7 @@ def _splits(most: int, least: int, request: Request, capacity: Capacity) -> list
         return [
             split for at, (whole, split) in enumerate(ways) if not at or capacity.holding[whole.digest] > most
         ]
-    root = math.isqrt(most)
-    even = max(range(max(2, root - 3), root + 1), key=lambda few: (few * (most // few), few))
-    return [(2, most // 2), (even, most // even), (most // 2, 2)]
+    return [(2, most // 2)]  # each further block of A costs more CPU, and all read the whole of A anyway
 
 
 @cache
