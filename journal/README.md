@@ -34,6 +34,7 @@ fuzzing found.
 - [Making the store survive a power cut, and what a write costs](store-durability-and-cost.md)
 - [Garbage goes only where there is a grave](collecting-garbage.md)
 - [Bytes that have lost their name are not purged](bytes-without-a-name.md)
+- [Bytes that have lost their name are not purged](bytes-without-a-name.md)
 - [Backups without stopping the service](backups.md)
 
 ## The researcher's side

@@ -15,8 +15,9 @@ These were weighed, not measured.
 - **List the store, and delete the prefixes that the ledger has a grave for.** Chosen. A grave is one short row and is kept
   for ever. A confused ledger then leaks space and loses nothing.
 
-Listing costs time in proportion to the tables stored, so the collector rests a hundred times as long as its last listing
-took, between 5 s and 10 minutes. It has not been tried on a store with more than a few thousand prefixes.
+Listing costs time in proportion to the tables stored, so the collector rests a second for every 200 prefixes, between 5 s
+and 10 minutes. At first it rested a hundred times as long as its last listing took, and so took one stall for a large store.
+The 200 is a guess. It has not been tried on a store with more than a few thousand prefixes.
 
 ## What keeps a thing alive
 

@@ -25,6 +25,10 @@ cluster between files was not tried: most of them kill its nodes.
   passed. We first took the failure for a mere rewording of the line. But real workers evict replies, and the simulator's
   never did. Now they do.
 
+**Two cores found more than 32 did.** Run in eight parts, each held to two cores, the suite showed two faults of the product,
+a collector that slept and a heap full of holes (both in [bugs](bugs.md)), and one of a test: the same cohorts seat workers
+alike, so a drill's culprit never got a chunk to decode in 60 jobs. The parts took 58 minutes in all, on a busy machine.
+
 **What is left behind.** A killed PostgreSQL leaves a System V segment of 56 bytes, and after an hour's tests there were about 300 of
 the 4,096 that Linux allows. The tests now free those of the servers that they kill. About one a run remains, from a replica
 that the tests did not kill themselves.

@@ -1,4 +1,5 @@
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import numpy as np
 import psycopg
 import pytest
 
+from kinmul.api.upkeep import COLLECT_EVERY_S
 from kinmul.ledger import connect
 from kinmul.store import keys
 from kinmul.store.gateway import Gateway
@@ -65,6 +67,16 @@ def test_what_is_deleted_leaves_the_store_and_so_does_a_stragglers_late_write(cl
     wait_until_collected(cluster, f"tables/{gone}")
     assert held(cluster, "tables/unknown-to-the-ledger") and held(cluster, f"cohorts/{b}")
     assert np.array_equal(ann.table(twin), product(B, B))
+
+
+def test_a_stall_of_the_store_does_not_put_off_collecting(cluster: Cluster, ann: Caller):
+    a, store = ann.upload(A), cluster.role("store")[0]
+    store.freeze()
+    time.sleep(COLLECT_EVERY_S + 3)  # the length of the fault: it catches the collector in a listing
+    store.thaw()
+    for cohort in (a, ann.upload(B)):  # the listing that was caught may yet find the first
+        ann.ask("DELETE", f"/cohorts/{cohort}")
+        wait_until_collected(cluster, f"cohorts/{cohort}")
 
 
 def test_a_job_finishes_though_its_cohort_was_deleted_while_it_waited(cluster: Cluster, ann: Caller):

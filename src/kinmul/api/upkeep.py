@@ -5,7 +5,6 @@ Each function does one round, and returns the seconds to rest before the next.
 
 import asyncio
 import logging
-import time
 
 from kinmul import wire
 from kinmul.api.service import Service
@@ -16,7 +15,7 @@ from kinmul.store import durability as store_durability
 from kinmul.store import keys
 
 COLLECT_EVERY_S = 5.0
-COLLECT_SHARE = 0.01  # of the time, at most, goes on listing a store that has grown large
+LISTED_PER_S = 200  # prefixes, on average, so that a store that has grown large is listed more rarely
 SCRUB_BYTES_PER_S = 4 * MIB  # a third of a terabyte a day, for each coordinator
 SCRUB_IDLE_S = 10.0
 
@@ -35,13 +34,11 @@ async def relay_endings(service: Service) -> float:
 async def collect(service: Service) -> float:
     """Goes by what the store holds, and so also finds what a straggler wrote after its job was buried."""
     await service.ledger.garbage.bury()
-    began = time.monotonic()
     held = [prefix.rstrip("/") for parent in keys.PARENTS for prefix in await service.store.prefixes(parent)]
-    listing_s = time.monotonic() - began
     for prefix in await service.ledger.garbage.buried(held):
         await service.store.delete_prefix(f"{prefix}/")
         service.metrics.collected.inc()
-    return min(600, max(COLLECT_EVERY_S, listing_s / COLLECT_SHARE))
+    return min(600, max(COLLECT_EVERY_S, len(held) / LISTED_PER_S))
 
 
 async def scrub(service: Service) -> float:

@@ -16,6 +16,7 @@ from kinmul.scheduling.spreading import Trees
 from kinmul.store.client import Store
 from kinmul.worker.cache import Recent
 from kinmul.worker.drills import Drill
+from kinmul.worker.heap import Heap
 from kinmul.worker.held import Held
 from kinmul.worker.inputs import Input, Inputs
 from kinmul.worker.turns import Effort, Gate, Threads
@@ -27,6 +28,7 @@ SketchKey = tuple[str, int, int, int, Lens]  # job, epoch, side, band
 class Equipment:
     name: str
     budget: Budget
+    heap: Heap
     store: Store
     lanes: Lanes
     inputs: Inputs

@@ -55,6 +55,7 @@ class JobTasks:
         except Exception as error:
             log.exception("%s failed", type(task).__name__, extra={"job": job})
             result = Result(status="error", detail=f"{self.context.equipment.name}: {error!r}")
+        self.context.equipment.heap.trim()
         if task.id in self._running:
             self.outcomes[task.id] = Outcome(
                 job, self.context.epoch, task.id, cpu_s=effort.cpu_s, wall_s=effort.wall_s, **result

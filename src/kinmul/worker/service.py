@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import os
 import resource
 import time
@@ -14,7 +13,7 @@ from typing import Any
 import msgspec
 
 from kinmul import kernel, tls
-from kinmul.config import MIB, Config, Node
+from kinmul.config import Config, Node
 from kinmul.mesh import lanes
 from kinmul.scheduling import costs
 from kinmul.scheduling.memory import Budget
@@ -26,6 +25,7 @@ from kinmul.worker.cache import DiskCache, Recent
 from kinmul.worker.context import Equipment, JobContext
 from kinmul.worker.drills import Drill
 from kinmul.worker.fetching import Fetcher
+from kinmul.worker.heap import Heap
 from kinmul.worker.held import Held
 from kinmul.worker.inputs import Inputs
 from kinmul.worker.jobs import JobTasks
@@ -36,7 +36,6 @@ ORPHAN_S = 30.0  # a coordinator that has been silent this long has lost its lea
 DRAIN_S = 5.0
 STORE_DEADLINE_S = 45.0  # the bundled store takes 27 s to call an object rotten
 COHORTS_REPORTED = 64
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 _decode_orders = msgspec.msgpack.Decoder(Orders).decode
 
@@ -65,7 +64,6 @@ class Worker:
         self._pulse = Pulse()
 
     async def start(self) -> None:
-        _reuse_freed_memory(self._config.worker.memory_bytes)
         kernel.prove()
         self._rate = kernel.rate() * self._cores
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -182,20 +180,6 @@ class Worker:
                     del self._callers[name]
 
 
-def _reuse_freed_memory(memory_bytes: int) -> None:
-    """By default glibc maps each chunk afresh, and the page faults cost more than hashing it does.
-
-    What is large beside the worker's memory is still mapped, or the holes that it leaves would overrun that.
-    """
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        for option, value in (
-            (_M_MMAP_THRESHOLD, min(32 * MIB, max(3 * MIB, memory_bytes // 64))),
-            (_M_TRIM_THRESHOLD, min(96 * MIB, memory_bytes // 20)),
-            (_M_ARENA_MAX, 1),
-        ):
-            mallopt(option, value)
-
-
 def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment:
     budget = Budget(config.worker.memory_bytes, slots)
     store = Store(config, deadline_s=STORE_DEADLINE_S)
@@ -204,6 +188,7 @@ def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment
     return Equipment(
         name=node.name,
         budget=budget,
+        heap=Heap(budget.total),
         store=store,
         lanes=links,
         inputs=Inputs(disk, budget.recent_inputs, Fetcher(node.name, links, store)),
