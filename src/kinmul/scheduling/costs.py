@@ -220,6 +220,9 @@ def predict(plan: Plan, capacity: Capacity) -> Forecast:
     crowding = max(1, min(slots, stripes * plan.workers) / cores)
     busy_s = max(uneven * cpu_s / cores + RAGGED * task_s * crowding, task_s * crowding)
     seconds = JOB_S + workers * SEAT_S + max(busy_s, fetched / capacity.link_bytes_s + task_s) + chore_s
+    # A chunk's checker must first fetch the whole of any band of which it has multiplied only a block.
+    unread = sum(plan.chunk_shape[side] for side in (0, 1) if not reads_whole(plan, side))
+    seconds += unread * row_bytes(plan.markers) / capacity.link_bytes_s
     entries = chunks * math.prod(plan.chunk_shape)
     moved = workers * fetched + chunks * needed * piece_bytes(plan) + 3 * entries
     work = entries * plan.markers * len(plan.products)
