@@ -12,9 +12,12 @@ fuzzing found.
 - [The check](the-check.md)
 - [Multiplying genotypes by genotypes](multiplying-genotypes.md)
 - [The price of coded products, and of the chores around them](the-price-of-coded-products.md)
+- [The race of the codes](race-of-the-codes.md)
+- [The first whole version, and the gain since](first-whole-version.md)
 
 ## Scheduling and moving bytes
 
+- [The cost model](cost-model.md)
 - [Who multiplies which stripe](who-multiplies-what.md)
 - [When multiplying became cheap, bytes became the job](teams-and-bytes.md)
 - [Workers talk to each other over TCP, not through Ray](lanes.md)

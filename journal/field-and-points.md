@@ -6,7 +6,7 @@ bits. The primes therefore decide both whether the answer is right and what it c
 
 **What must hold.** Each prime exceeds N, so that the points are distinct. Their product exceeds a *proven* range
 of the entries. We use Cauchy-Schwarz on the largest row norms, which workers compute while confirming an upload:
-26,000 to 45,000 for 60,000 markers with realistic allele frequencies, about 101,000 for uniform values, against
+about 19,400 for 60,000 markers with the benchmarks' allele frequencies (we had expected 26,000 to 45,000), about 101,000 for uniform values, against
 240,000 for the blind bound 4k. The norms come from one worker each, which is safe: too small a bound gives
 entries that fail the check, which is over the integers and knows nothing of the primes.
 

@@ -1,0 +1,91 @@
+# The race of the codes
+
+**The problem.** A coded share is wider than a genotype, so it multiplies more slowly. The design priced the codes against a byte kernel, and expected
+them to cost 1.3 to 4.6 times the uncoded product. Then [raw genotypes became four times cheaper than bytes](multiplying-genotypes.md), which made a
+coded point worth 4.2 to 18 raw ones, and made storing, checking and moving bytes rival the multiplying. So the codes had to be raced.
+[experiments/codes](../experiments/codes/README.md) has the commands.
+
+"Quiet" is a 32-core AMD EPYC with AVX2 and nothing else on it. "Busy" is an AVX-512 Xeon at a load of 25 to 80, of which the race had 24 cores: believe its
+CPU seconds, and only large differences in its times. All races have 16 workers, and every entry of every table was checked.
+
+## One job
+
+3,000 x 3,000 x 60,000, medians of three in turn. The grid ran afterwards, on a cluster of its own.
+
+| code | quiet, healthy (64e76d8): warm s | cold s | warm CPU-s | busy, one worker paused (f9ad461): warm s | cold s | warm CPU-s |
+| --- | --- | --- | --- | --- | --- | --- |
+| monomial 4 x 3, two 10-bit primes | 1.81 | 2.26 | 47.7 | 1.11 | 2.54 | 14.7 |
+| monomial 4 x 3, two 8-bit primes | 1.77 | 2.16 | 46.4 | 0.99 | 2.11 | 7.8 |
+| Lagrange 4 x 3, prime 65,521 | 0.93 | 1.30 | 19.4 | 1.05 | 1.86 | 5.9 |
+| Lagrange, p = 2 (**`split_both`**) | 0.59 | 0.90 | 10.3 | 1.22 | 0.81 | 3.3 |
+| Lagrange, p = 1 (**the default**) | 0.48 | 0.81 | 6.6 | 0.60 | 1.56 | 3.0 |
+| raw grid 4 x 3, polynomial spares | 0.52 | 0.78 | 7.0 | 0.97 | 1.30 | 3.9 |
+| uncoded | 0.47 | 0.66 | 8.3 | 1.32 | 1.59 | 3.9 |
+
+On the busy machine the planner gave the default, p = 2 and the yardstick only 7 to 11 workers, so the paused one was not always theirs.
+
+## Uneven traffic
+
+`benchmarks.traffic --workers 16 --jobs 60 --per-class 8 --seconds 15 --scale 0.04` at 64e76d8, busy, one run each. Caches are as the traffic leaves them.
+
+| code | healthy: worst small / medium / large, s | workers' CPU-s | impaired: worst, s | workers' CPU-s |
+| --- | --- | --- | --- | --- |
+| monomial, 10 bits | 7.55 / 7.36 / 10.28 | 320 | 6.21 / 5.95 / 8.99 | 300 |
+| monomial, 8 bits | 2.22 / 2.60 / 7.90 | 220 | 1.90 / 1.17 / 4.96 | 190 |
+| Lagrange 4 x 3 | 1.45 / 1.20 / 4.52 | 179 | 1.76 / 1.31 / 4.54 | 166 |
+| Lagrange, p = 2 | 1.04 / 1.17 / 2.62 | 92 | 1.21 / 1.05 / 2.45 | 97 |
+| Lagrange, p = 1 | 0.56 / 0.48 / 1.16 | 55 | 1.16 / 0.45 / 1.39 | 62 |
+| raw grid | 0.79 / 0.45 / 1.10 | 69 | 1.22 / 0.79 / 2.02 | 58 |
+| uncoded | 1.08 / 0.95 / 2.37 | 53 | 1.42 / 1.34 / 3.23 | 47 |
+
+The 4 x 3 codes use all 16 workers even for tiny jobs. The load was 75 during the yardstick's runs and 30 during the default's, so this does not show
+that the default is the faster.
+
+## What won
+
+**Lagrange with p = 1.** All but its spares multiply raw genotypes. Where both inputs must be split, **p = 2**: a share of two blocks is multiplied as two raw
+products, whatever the prime, and a larger p only costs more. 8-bit primes were expected to halve the price of 10-bit ones, and do so only on AVX-512.
+
+**The grid** is as fast as the default and no faster here, and it is not a code for which any pq replies suffice. Singular losses in 200,000:
+
+| points, lost | prime 251 | 1,021 | 65,521 |
+| --- | --- | --- | --- |
+| 4 x 3 of 16, 4 | 0 | 0 | 0 |
+| 16 x 16 of 300, 15 | | 201 | 3 |
+
+That is one in P, as expected, for the large code; the small one has only 1,820 patterns. Lagrange had none. The grid's merit, fewer bytes, does not show on one
+machine; [teams](teams-and-bytes.md) get it without giving up the guarantee.
+
+## What a dear spare should do
+
+The default code. One job is 8,000², medians of three at f9ad461; traffic is as above. All on the busy machine, and not in turn.
+
+| a spare | one job, healthy: s, CPU-s | one worker slowed 8x | traffic, healthy: worst s; CPU-s | impaired |
+| --- | --- | --- | --- | --- |
+| **insures the last stripes, then borrows cheap points** | 0.79, 14.3 | 1.31, 13.4 | 0.56 / 0.48 / 1.16; 55 | 1.16 / 0.45 / 1.39; 62 |
+| keeps to its own point throughout | 2.01, 13.5 | 1.20, 17.9 | 0.61 / 0.71 / 1.63; 47 | 1.80 / 0.50 / 2.69; 48 |
+| never works at its own point | 0.73, 11.4 | 0.77, 15.2 | 0.55 / 0.41 / 1.12; 41 | 1.84 / 0.60 / 1.95; 43 |
+
+Keeping to a dear point is the slowest when all are healthy. Never using it takes 25 to 30% less CPU on traffic and is no slower when healthy, but it is then
+just late tiles run twice. Insuring had the best worst times under impaired traffic, by about 0.6 s in one noisy run, and did not win the single job.
+So the evidence that insurance pays for its CPU is weak; it stays because a stalled worker is then passed without first being noticed.
+
+## Against numpy, Dask and the yardstick
+
+`benchmarks.one_job --caches both` at f9ad461: 16,000 x 16,000 x 60,000, quiet, three rounds in turn.
+
+| | warm: median, worst s | cold | warm CPU-s |
+| --- | --- | --- | --- |
+| default | 4.78, 5.25 | 3.27, 5.80 | 76.7 |
+| `split_both` | 4.57, 5.09 | 5.32, 5.69 | 133.1 |
+| uncoded | 2.70, 2.71 | 3.39, 3.83 | 66.3 |
+| A·Aᵀ | 1.66, 1.70 | | 47.1 |
+| numpy, float32 | 20.49, 20.92 | | 639.1 |
+| Dask | 17.87, 17.95 | | 474.2 |
+| 1,000 x 1,000: default | 0.20, 0.23 | 0.22, 0.25 | 1.1 |
+| 1,000 x 1,000: numpy on one core | 1.30, 1.30 | | 1.3 |
+
+The default's warm runs were 4.78, 5.25 and 2.80 s. [Its stripes were too few](cost-model.md).
+
+**The yardstick wins on a healthy pool**: by 14% of the CPU here, by 12% of the time when both are cut by hand at their best (2.17 s against 2.48), and by 19% of the
+time on the small cold job.
