@@ -218,7 +218,8 @@ def predict(plan: Plan, capacity: Capacity) -> Forecast:
     cpu_s = useful_s + surplus_s + chunks * chore_s + workers * (fetched / capacity.link_bytes_s + TASK_S)
 
     crowding = max(1, min(slots, stripes * plan.workers) / cores)
-    busy_s = max(uneven * cpu_s / cores + RAGGED * task_s * crowding, task_s * crowding)
+    ragged = RAGGED * min(1, math.log2(workers) / 4)  # it was fitted to 16; the slowest of fewer is less slow
+    busy_s = max(uneven * cpu_s / cores + ragged * task_s * crowding, task_s * crowding)
     seconds = JOB_S + workers * SEAT_S + max(busy_s, fetched / capacity.link_bytes_s + task_s) + chore_s
     # A chunk's checker must first fetch the whole of any band of which it has multiplied only a block.
     unread = sum(plan.chunk_shape[side] for side in (0, 1) if not reads_whole(plan, side))
