@@ -49,4 +49,5 @@ fuzzing found.
 ## Measuring and testing
 
 - [How the benchmarks make data, check answers and treat Dask](benchmark-method.md)
+- [Testing the promises from outside](testing-the-promises-from-outside.md)
 - [Running the whole suite in minutes, and without luck](the-whole-suite.md)

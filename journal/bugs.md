@@ -78,7 +78,7 @@
   Test: `tests/api/test_erasure.py`, as an expected failure.
 - **A full store stayed full for minutes after the job that filled it had failed** (4 of 10 runs, two to each pair of cores). The collector rested a hundred times as long
   as its last listing, so one slow listing stopped it for up to ten minutes. It now goes by the number of prefixes; 10 of 10 passed.
-  Test: `test_a_stall_of_the_store_does_not_put_off_collecting`.
+  Test: `test_a_stall_of_the_store_does_not_put_off_collecting`, which failed 3 times in 5 before.
 - **A worker given 256 MiB still grew by 261** on two cores, and by 238 to 266 in six more runs, a step with each kind of job. We guessed at chunks waiting for a slow store and
   bounded those: no change, so that is gone again. The cause was holes in the heap, which glibc never gives back by itself. A worker past 60% of its memory now
   trims them after each task, and grew by 174 to 185 in five runs. Test: `tests/worker/test_limits.py`.

@@ -29,6 +29,9 @@ cluster between files was not tried: most of them kill its nodes.
 a collector that slept and a heap full of holes (both in [bugs](bugs.md)), and one of a test: the same cohorts seat workers
 alike, so a drill's culprit never got a chunk to decode in 60 jobs. The parts took 58 minutes in all, on a busy machine.
 
+A later run on 32 cores showed the opposite assumption. A table of 16 chunks was to fill a small store, but all 16 were on their
+way before it was full, and the job ended well. That test now has four times the table, on workers of one core.
+
 **What is left behind.** A killed PostgreSQL leaves a System V segment of 56 bytes, and after an hour's tests there were about 300 of
 the 4,096 that Linux allows. The tests now free those of the servers that they kill. About one a run remains, from a replica
 that the tests did not kill themselves.

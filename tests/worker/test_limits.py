@@ -113,8 +113,9 @@ def test_a_worker_whose_disk_is_full_still_does_its_part(cluster, tmp_path):
 
 
 def test_a_job_that_fills_the_store_fails_with_the_reason_and_gives_its_space_back():
-    a, small = matrices.cohort(16_000, 300, 1), matrices.cohort(40, 30, 2)
-    with running(workers=3, settings={"store.capacity_bytes": 40_000_000}) as cluster:
+    """Writes that are under way when it fills still succeed, so the table has far more chunks than that."""
+    a, small = matrices.cohort(32_000, 300, 1), matrices.cohort(40, 30, 2)
+    with running(workers=3, settings={"store.capacity_bytes": 40_000_000, "worker.cores": 1}) as cluster:
         client = cluster.connect()
         before = kinmul.multiply(small, client=client)
         with pytest.raises(kinmul.JobFailed, match="no room"):
