@@ -1,6 +1,6 @@
 # Workers talk to each other over TCP, not through Ray
 
-**The problem.** The design had every message be an actor call, and also had no running job depend on Ray's head.
+**The problem.** Our first plan had every message be an actor call, and also had no running job depend on Ray's head.
 The two do not go together. A worker that has never called a peer must ask the head where it is, so either every
 worker connects to every other in advance (a million channels at 1,000 workers), or jobs stall while the head is
 down. And decoding by chunks sends 256 small messages for each.
@@ -21,7 +21,7 @@ and carries the coordinators' orders.
 
 **In hindsight** those orders are now the dearest thing that a coordinator does: its relay takes two thirds of its
 CPU, nine tenths of that inside Ray. Sending them over lanes too would leave Ray with nothing to do, and remove the
-head and its failover. We have kept Ray because the design asks for it.
+head and its failover. We have kept Ray because the project was planned on it.
 
 **What went wrong.** A fixed half second of silence meant "frozen", and so did a fixed second between coordinator
 and worker. With 300 workers on 32 busy cores that declared 5,396 deaths in 80 s where there were 44; each moved a

@@ -1,6 +1,6 @@
 # The race of the codes
 
-**The problem.** A coded share is wider than a genotype, so it multiplies more slowly. The design priced the codes against a byte kernel, and expected
+**The problem.** A coded share is wider than a genotype, so it multiplies more slowly. Our first plan priced the codes against a byte kernel, and expected
 them to cost 1.3 to 4.6 times the uncoded product. Then [raw genotypes became four times cheaper than bytes](multiplying-genotypes.md), which made a
 coded point worth 4.2 to 18 raw ones, and made storing, checking and moving bytes rival the multiplying. So the codes had to be raced.
 [experiments/codes](../experiments/codes/README.md) has the commands.

@@ -5,7 +5,7 @@ machines 30% busy, and the kernel was 3 of those 30 points. They had moved 96 GB
 machines a gigabyte costs about 8 CPU seconds and a link gives about 120 MB/s; a core multiplies 1,100 G a second.
 Fetching a row of A then takes as long as multiplying it by 2,300 rows of B.
 
-The design foresaw that its row 5 sends all of A to everyone. With the kernel four times faster than it assumed,
+We had foreseen that a systematic code sends all of A to everyone. With the kernel four times faster than we assumed,
 that is no longer a corner case. We found five sources of bytes.
 
 | source | size | remedy |
