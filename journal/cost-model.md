@@ -11,7 +11,7 @@ way through the store.
 codes. `benchmarks/results/forecasts.csv` has one warm run of each at b0c8328, on 16 workers of a quiet 32-core EPYC with AVX2. It records each
 plan, so `--read` and `tests/scheduling/test_forecasts.py` hold any later model against it.
 
-| forecast / measured | least | median | most |
+| forecast / measured, by the model of 306ee0c | least | median | most |
 | --- | --- | --- | --- |
 | seconds | 0.79 | 1.20 | 1.77 |
 | CPU of all nodes | 0.22 (a job of 0.26 s); otherwise 0.51 | 0.85 | 1.21 |

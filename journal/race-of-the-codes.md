@@ -89,3 +89,30 @@ The default's warm runs were 4.78, 5.25 and 2.80 s. [Its stripes were too few](c
 
 **The yardstick wins on a healthy pool**: by 14% of the CPU here, by 12% of the time when both are cut by hand at their best (2.17 s against 2.48), and by 19% of the
 time on the small cold job.
+
+### With shorter stripes
+
+At 306ee0c, three rounds in turn. This time the machine's host was contended (its CPUs waited 404 s in 419 s, against 8 s above), so the times scatter.
+
+| | alleles, warm: the three runs, s | CPU-s | `--values uniform --caches cold`: the three runs, s | CPU-s |
+| --- | --- | --- | --- | --- |
+| default | 7.71, 2.68, 2.39 | 72.5 | 4.58, 4.94, 6.19 | 133.6 |
+| `split_both` | | | 10.75, 10.53, 12.80 | 298.2 |
+| uncoded | 4.31, 3.39, 3.58 | 82.1 | 8.77, 4.91, 6.96 | 174.7 |
+| A·Aᵀ | 1.74, 2.16, 1.59 | 47.1 | | |
+
+**This is no win over the yardstick.** The same change to the model can give the yardstick chunks a quarter as large, and here it took 82 CPU-s where it had taken 66, and
+60 when cut by hand. The fair ratio of CPU is 1.1 to 1.2. The uniform figures have the same flaw; warm at 6,000² (`benchmarks/results/forecasts.csv`) the default took 1.20 times
+the yardstick's CPU and `split_both` 2.21 times. The 7.71 s is unexplained, so shorter stripes are not shown to have cured the slow runs.
+
+**A·Aᵀ is 1.54 times as fast as A·Bᵀ, short of the 1.7 that we wanted.** The triangle has 53% of the chunks, but the last chunk's 0.2 s through the store does not halve, and its smaller
+chunks cost more to check (4.3 CPU-s against 3.5 for the whole table, on the Xeon).
+
+### Two more figures from that run
+
+`benchmarks.kinship_against_plink2`, two cohorts of 16,000 x 60,000, upload included: 12.8 s against plink2's 54.2 s (36.1 s pro rata), with the same 673 pairs. That is one
+round; in a second, which was stopped during plink2's turn, kinmul took 11.5 s.
+
+`benchmarks.frozen_nodes --samples 20000 --markers 16000 --set worker.cache_bytes=120000000`, once: 16 x 16 of 300, 44 nodes frozen with 1 of 20 stripes done, exact in 58 s.
+The coordinator took 1.86% of the CPU and carried 0.07% of the bytes. **The store sent 4.08 copies of the input, not under three.** The caches were smaller than the
+160 MB of input, and the figure also counts any chunk of the table that was read twice; we did not find out how much each explains.
