@@ -42,3 +42,19 @@ chores of workers that still answer.
 **Borrowing can be slower than waiting.** On a warm job whose products took 30 ms, idle workers borrowed points of
 slightly slower ones, spent 300 ms fetching their blocks, and the multiplying ended at 0.76 s instead of about 0.4.
 An idle owner now repeats its own point if a borrower has it.
+
+## At 568 workers
+
+[docs/capacity.md](../docs/capacity.md) has the figures. The bottleneck moved three times.
+
+1. *Second attempts*, and then *copies of A*, as above.
+2. *The checker's band.* In a first try at 142 machines, a 400 x 9,000 job got 75 workers for 0.7 s of multiplying, and took 2.5 s, of
+   which one check was 1.8 s. Aligned blocks had made its bands 8,448 rows wide, and a checker, which has multiplied one block, must fetch
+   the whole band at the job's very end. The forecast now counts that. Small jobs had a median of about 2 s in that try and 0.54 s in the next run,
+   but the try also had a third more jobs a second and no warm caches, so the change alone is not measured.
+3. *Bytes still.* The healthy run moved 6.2 GB a machine, 880 GB in all, for 4% of the cores' worth of arithmetic. Teams cut what one job moves;
+   they do nothing about four workers of a machine keeping four caches, or about the planner spreading a job widely because the pool looks idle.
+   We would try those two next.
+
+The impaired p99 was within half a second of the healthy one. We do not credit the code for much of that: the uncoded yardstick was not far behind
+in a shorter run, and both owe most to avoiding known stragglers and to second attempts at fetching, decoding and checking.
