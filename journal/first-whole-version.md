@@ -23,3 +23,8 @@ machine the others inherit a victim's CPU. The two versions ran on different ins
 
 **Not measured.** `benchmarks.frozen_nodes --samples 20000 --markers 8000` on the tag had finished no stripe when it was stopped, 200 s after
 the cluster began to start. So there are no figures for the coordinator's share at that commit.
+
+**Later, at 71e4b5d**, on a 32-core Xeon, with caches that hold the whole input: `benchmarks.frozen_nodes --samples 20000 --markers 11000 --set worker.cache_bytes=125000000
+--set worker.memory_bytes=110000000` froze 44 of 300 nodes with 1 of 30 stripes done, and was exact in 25 s. The store sent 1.14 copies of the input. The coordinator
+carried 0.08% of the bytes and took 2.14% of the CPU, a little over the 2% we wanted; the small memory makes tasks short, and each costs it a call. So the 4.08 copies
+in [the race](race-of-the-codes.md) were most likely the work of caches smaller than the input. In one more run the job ended before the nodes were frozen (1.53%, 1.28 copies).
