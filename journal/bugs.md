@@ -82,6 +82,8 @@
 - **A worker given 256 MiB still grew by 261** on two cores, and by 238 to 266 in six more runs, a step with each kind of job. We guessed at chunks waiting for a slow store and
   bounded those: no change, so that is gone again. The cause was holes in the heap, which glibc never gives back by itself. A worker past 60% of its memory now
   trims them after each task, and grew by 174 to 185 in five runs. Test: `tests/worker/test_limits.py`.
-- **Not fixed: with every ledger copy emptied at once, a node may wait instead of refusing.** `test_with_every_copy_emptied_they_refuse_and_say_why` timed out
-  in one full run. From reading `replica._can_start`, two races could do it: a killed node's word that it holds data outlives it by up to 4 s, and the first
-  node to refuse may leave before the others have seen all three. A hasty fix by waiting out the lease did not pass that file's tests, and was dropped.
+- **With every ledger copy emptied at once, two nodes waited for ever instead of refusing.** The last to start took its killed predecessor's word, good for 4 s more, as
+  proof that it had announced itself, and left before it had. The others never saw all three empty, and sat in Patroni, which has no deadline. A node frozen while the
+  others left missed it too. Waiting out the lease had been tried, and covers only the first case. Now whoever refuses first writes down the words that it saw, each with a
+  token, so the note binds those who said them and no later start; and a node with nothing to copy from goes back to the wait that has a deadline.
+  Tests: `test_every_copy_emptied.py`, all three of which timed out before.

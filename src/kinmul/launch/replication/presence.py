@@ -3,6 +3,7 @@
 import contextlib
 import json
 import logging
+import secrets
 import threading
 import time
 from typing import Literal
@@ -17,14 +18,19 @@ log = logging.getLogger(__name__)
 
 Disk = Literal["data", "emptied", "new"]
 
-_PREFIX = "/kinmul/present/"
+_PREFIX = "/kinmul/present/"  # each node's word: its `Disk`, and a token that no other word has
+_HOPELESS_KEY = "/kinmul/hopeless"  # the words of a moment at which no node held data
 _LEASE_S = 4
 _BEAT_S = 0.4
 
 
 def disks(etcd: Etcd) -> dict[str, str]:
     """The `Disk` of each node that is alive."""
-    return etcd.read(_PREFIX)
+    return {name: _disk_of(word) for name, word in etcd.read(_PREFIX).items()}
+
+
+def _disk_of(word: str) -> str:
+    return word.partition(" ")[0]
 
 
 def disk(server: Server) -> Disk:
@@ -43,9 +49,22 @@ class Presence:
         self.lapsed = threading.Event()  # the others may have given this node up for dead
         self._server, self._etcd = server, etcd
         self._lease: str | None = None
-        self._announced: Disk | None = None
+        self._word = ""
+        self._announced: str | None = None
         self._leased_at = 0.0
         threading.Thread(target=self._run, daemon=True).start()
+
+    def is_hopeless(self) -> bool:
+        """Whether every other node lacks data too, or did at some moment since we said that we lack it.
+
+        Whoever sees that leaves, and its word lapses, so it first writes down what it saw for the rest.
+        """
+        words = self._etcd.read(_PREFIX)
+        others = {node.name for node in self._server.config.nodes_of("ledger")} - {self._server.node.name}
+        if all(name in words and _disk_of(words[name]) != "data" for name in others):
+            self._etcd.put(_HOPELESS_KEY, "\n".join(words[name] for name in others))
+            return True
+        return self._word in self._etcd.read(_HOPELESS_KEY).get("", "").splitlines()
 
     def _run(self) -> None:
         while True:
@@ -61,9 +80,11 @@ class Presence:
         if self._lease is None:
             self._etcd.put(patroni.CONFIG_KEY, json.dumps(patroni.SHARED_SETTINGS))  # etcd may be a new one
             self._lease, self._leased_at = self._etcd.grant(_LEASE_S), time.monotonic()
-        if (now := disk(self._server)) != self._announced:
-            self._etcd.put(_PREFIX + self._server.node.name, now, self._lease)
-            self._announced = now
+        if (now := disk(self._server)) != _disk_of(self._word):
+            self._word = f"{now} {secrets.token_hex(8)}"
+        if self._word != self._announced:
+            self._etcd.put(_PREFIX + self._server.node.name, self._word, self._lease)
+            self._announced = self._word
 
     def _depose_silent_leader(self) -> None:
         if time.monotonic() - self._leased_at < _LEASE_S:

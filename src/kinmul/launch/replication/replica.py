@@ -40,10 +40,10 @@ class Replica:
         self._stalls = self._exits = 0
 
     def run(self) -> None:
-        self._children.wait_for(
-            "etcd, and a ledger node that holds data", self._can_start, timeout_s=_PATIENCE_S
-        )
         while True:
+            self._children.wait_for(
+                "etcd, and a ledger node that holds data", self._can_start, timeout_s=_PATIENCE_S
+            )
             self._become_standby()
             self._presence.lapsed.clear()
             settings = patroni.configure(self._server, self._credentials, self._etcd)
@@ -63,14 +63,11 @@ class Replica:
             disks = presence.disks(self._etcd)
             if server.node.name not in disks:
                 return False
-            if server.has_data or any(
-                disks.get(name) == "data" for name in self._nodes.keys() - {server.node.name}
-            ):
+            if server.has_data or self._can_copy(disks):
                 return True
-            if disks.keys() != self._nodes.keys():
-                return False
-            history.refuse_if_emptied(server.config, server.node, server.directory)
-            if set(disks.values()) != {"new"} or server.node.name != next(iter(self._nodes)):
+            if presence.disk(server) == "emptied" and self._presence.is_hopeless():
+                history.refuse_if_emptied(server.config, server.node, server.directory)
+            if disks != dict.fromkeys(self._nodes, "new") or server.node.name != next(iter(self._nodes)):
                 return False
             for key in ("initialize", "history", "status"):  # of a ledger that was given up
                 self._etcd.delete_prefix(patroni.PREFIX + key)
@@ -79,6 +76,9 @@ class Replica:
         log.info("creating the ledger")
         server.create()
         return True
+
+    def _can_copy(self, disks: dict[str, str]) -> bool:
+        return any(disk == "data" for name, disk in disks.items() if name != self._server.node.name)
 
     def _become_standby(self) -> None:
         """Patroni would recover a crashed primary as a primary. The log that this writes would make an old
@@ -118,7 +118,10 @@ class Replica:
             if not server.has_data:
                 self._suspect.touch()
                 self._target = None
-                self._can_start()
+                with contextlib.suppress(Unavailable):
+                    if not self._can_copy(presence.disks(self._etcd)):
+                        log.warning("there is no ledger node to copy the data from; waiting for one")
+                        return False
                 continue
             history.record(server.config, server.node, server.directory)
             stopping = stopping + 1 if server.says("stopping") else 0
@@ -140,7 +143,6 @@ class Replica:
         if self._exits > _EXITS:
             raise NodeFailed(child.last_words())
         log.warning("%s", child.last_words())
-        self._children.wait_for("etcd", self._can_start, timeout_s=_PATIENCE_S)
 
     def _is_stuck(self) -> bool:
         """Follows our progress behind the primary, and lifts the suspicion once we have caught up."""
