@@ -76,6 +76,15 @@ def test_split_files_must_list_the_same_samples_and_each_come_once(tmp_path):
         open_source([paths[0], paths[0]])
 
 
+def test_split_files_whose_ids_repeat_in_each_family_must_list_the_families_in_the_same_order(tmp_path):
+    """Pedigrees often number the members of every family from 1."""
+    paths = [write(DATA.take(slice(4)), tmp_path / name) for name in ("1.bed", "2.bed")]
+    for path, families in zip(paths, ("ab", "ba"), strict=True):
+        path.with_suffix(".fam").write_text("".join(f"{f} {i} 0 0 0 0\n" for f in families for i in "12"))
+    with pytest.raises(Refused, match="same order"):
+        open_source(paths)
+
+
 @pytest.mark.parametrize("suffix", [".bed", ".vcf"])
 def test_keep_and_extract_choose_in_the_order_of_the_file(suffix, tmp_path):
     (tmp_path / "keep").write_text("#FID IID\nfs9 s9\ns2\nnobody nobody\n")

@@ -81,11 +81,13 @@ class _Sieve:
         return rows
 
     def calls(self, paths: Sequence[Path], first: Panel) -> Generator[Packed, None, None]:
+        families = None  # of the first file that has any. An IID need be unique only within its family.
         for number, path in enumerate(paths):
             panel = open_panel(path) if number else first
+            families = families or panel.families
             with closing(panel.slabs):
-                if panel.samples != first.samples:
-                    raise bad_file(path, f"does not list the samples of {paths[0]} in the same order")
+                if panel.samples != first.samples or panel.families not in (None, families):
+                    raise bad_file(path, "does not list the samples of the files before it in the same order")
                 yield from (self._sift(slab, path) for slab in panel.slabs)
 
     def _sift(self, slab: Slab, path: Path) -> Packed:
