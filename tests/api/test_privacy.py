@@ -74,6 +74,13 @@ def test_a_shared_cohort_may_be_used_but_not_changed_by_others(ann: Caller, bob:
     bob.refused("not-found", "POST", "/jobs", a=cohort)
 
 
+def test_nobody_can_step_into_the_place_of_a_cohort_by_taking_its_id_as_a_name(ann: Caller, bob: Caller):
+    cohort = ann.upload(A)
+    ann.ask("DELETE", f"/cohorts/{cohort}")
+    bob.upload(genotypes(2), name=cohort, shared=True)
+    ann.refused("not-found", "POST", "/jobs", a=cohort)
+
+
 def test_no_url_lets_a_researcher_change_what_is_stored(ann: Caller):
     [part], upload = packed_chunks(A), ann.begin(A)["id"]
     staged = ann.put(upload, 0, part)

@@ -72,13 +72,13 @@ INSERT INTO graves SELECT 'staging/' || id FROM completed ON CONFLICT DO NOTHING
 SELECT {_RECORD} FROM cohorts WHERE {_OWN} AND state = 'ready'
 """
 
-# An ID outranks a name, and one's own cohorts outrank the shared. Among those, the first to share a name
-# keeps it: otherwise anybody could slip their genotypes into other people's scripts.
+# What looks like an ID is never taken for a name. One's own cohorts outrank the shared, and the first to
+# share a name keeps it. Otherwise anybody could slip their genotypes into other people's scripts.
 _FIND = f"""
 SELECT found.*, reference FROM unnest(%(references)s::text[]) AS reference, LATERAL (
-    SELECT {_RECORD} FROM cohorts WHERE {VISIBLE} AND (id = reference OR name = reference)
-    ORDER BY id = reference DESC, user_name = %(user)s DESC,
-        min(shared_at) OVER (PARTITION BY user_name), touched_at DESC
+    SELECT {_RECORD} FROM cohorts
+    WHERE {VISIBLE} AND (id = reference OR (name = reference AND reference !~ '^c-[0-9a-f]{{20}}$'))
+    ORDER BY user_name = %(user)s DESC, min(shared_at) OVER (PARTITION BY user_name), touched_at DESC
     LIMIT 1) AS found
 """
 
