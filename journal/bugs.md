@@ -87,3 +87,14 @@
   others left missed it too. Waiting out the lease had been tried, and covers only the first case. Now whoever refuses first writes down the words that it saw, each with a
   token, so the note binds those who said them and no later start; and a node with nothing to copy from goes back to the wait that has a deadline.
   Tests: `test_every_copy_emptied.py`, all three of which timed out before.
+- **Not fixed: with every ledger copy emptied at once, a node may wait instead of refusing.** `test_with_every_copy_emptied_they_refuse_and_say_why` timed out
+  in one full run. From reading `replica._can_start`, two races could do it: a killed node's word that it holds data outlives it by up to 4 s, and the first
+  node to refuse may leave before the others have seen all three. A hasty fix by waiting out the lease did not pass that file's tests, and was dropped.
+- **An upload that was run again could return the cohort of the interrupted run:** other genotypes if the file had changed past its first 64 rows, or shared though
+  this run was private (found by reading). Both runs have one key, and the first one's completion, still at work in the service, won. Fix: runs share a key only if they
+  agree on labels, name and sharing, and the client compares the content hash of what it is given with its own.
+  Tests: `tests/client/test_failures.py::test_an_upload_does_not_take_*`.
+- **Another user could slip their genotypes into a job that named its cohort by ID,** once that cohort was deleted or unshared, by sharing one with the ID as its name
+  (found by reading). Fix: what looks like an ID is never looked up as a name. Test: `test_nobody_can_step_into_the_place_of_a_cohort_by_taking_its_id_as_a_name`.
+- **Files split by chromosome were joined across different people** if IIDs repeated in each family and the families came in another order (found by reading). Only IIDs were
+  compared; now FIDs are too. Test: `test_split_files_whose_ids_repeat_in_each_family_must_list_the_families_in_the_same_order`.

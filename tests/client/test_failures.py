@@ -192,6 +192,40 @@ def test_an_upload_does_not_keep_chunks_of_a_file_that_has_changed_since(cluster
     assert holds(client, client.upload(changed), changed)
 
 
+def interrupt_while_completing(cluster, calls, **options):
+    """Gives a function that delivers the last request of an upload whose client is gone."""
+    client, held = cluster.connect(), []
+
+    def hold(request):
+        if request.url.path.endswith("/complete"):
+            held.append(request)
+            raise InterruptedError
+
+    client._service.http.event_hooks["request"].append(hold)
+    with pytest.raises(InterruptedError):
+        client.upload(calls, **options)
+
+    def deliver(done, total):
+        if done == 1 and held:
+            with httpx.Client(timeout=120) as http:
+                assert http.send(held.pop()).is_success
+
+    return deliver
+
+
+def test_an_upload_does_not_take_the_cohort_that_an_interrupted_one_made_of_other_genotypes(cluster):
+    client, changed = cluster.connect(), TALL.copy()
+    changed[5000] = 2 - changed[5000]
+    deliver = interrupt_while_completing(cluster, TALL)
+    assert holds(client, client.upload(changed, progress=deliver), changed)
+
+
+def test_an_upload_does_not_take_the_name_or_the_sharing_of_an_interrupted_one(cluster):
+    deliver = interrupt_while_completing(cluster, TALL, name="oops", shared=True)
+    cohort = cluster.connect().upload(TALL, name="mine", progress=deliver)
+    assert (cohort.name, cohort.info.shared) == ("mine", False)
+
+
 @pytest.mark.parametrize("fate", ["lost", "spoilt"])
 def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster, fate):
     uploads = []

@@ -6,7 +6,7 @@ from kinmul import wire
 from kinmul.api import labels
 from kinmul.api.service import Caller, Reference, Served, Service, not_found
 from kinmul.errors import Refused
-from kinmul.genotypes.chunks import MAX_MARKERS, chunk_count, digest, row_bytes, write_index
+from kinmul.genotypes.chunks import MAX_MARKERS, chunk_count, cohort_digest, row_bytes
 from kinmul.ledger.cohorts import CohortRecord, UploadRecord
 from kinmul.store import keys
 
@@ -62,7 +62,7 @@ async def complete_upload(
         cohort = await _confirm(service, user.name, upload, asked)
     else:
         cohort = await _find(service, user.name, upload.id)
-    if cohort.facts.digest != digest(write_index(upload.samples, upload.markers, asked.digests)):
+    if cohort.facts.digest != cohort_digest(upload.samples, upload.markers, asked.digests):
         raise Refused("bad-input", "this upload was completed with other genotypes; choose another key")
     return _info(cohort)
 

@@ -25,7 +25,7 @@ def upload(
 ) -> wire.CohortInfo:
     # Made first, so that a bad name is refused before any chunk is sent.
     completion = ask(wire.Completion, digests=[], labels=_labels(source), name=name, shared=shared)
-    with _key(source) as key:
+    with _key(source, completion) as key:
         return _Upload(service, source, key).run(completion, progress)
 
 
@@ -37,10 +37,17 @@ class _Upload:
         self._digests = [""] * len(self._spans)
 
     def run(self, completion: wire.Completion, progress: Progress | None) -> wire.CohortInfo:
-        upload = self._look()
-        if upload.cohort:  # the earlier run got further than it knew, and its cohort is not this call's
-            self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
-            upload = self._look()
+        """An interrupted run may have completed the upload, or do so meanwhile, with other genotypes."""
+        if not (upload := self._look()).cohort:
+            cohort = self._finish(upload, completion, progress)
+            if cohort.digest == chunks.cohort_digest(cohort.samples, cohort.markers, self._digests):
+                return cohort
+        self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
+        return self._finish(self._look(), completion, progress)
+
+    def _finish(
+        self, upload: wire.Upload, completion: wire.Completion, progress: Progress | None
+    ) -> wire.CohortInfo:
         try:
             self._send(upload, range(upload.chunks), set(upload.staged), progress)
             return self._complete(upload, completion)
@@ -113,13 +120,17 @@ def _labels(source: Source) -> wire.Labels:
 
 
 @contextmanager
-def _key(source: Source) -> Iterator[str]:
-    """The upload's key. It is kept in a file until the upload ends, for the next try with the same source."""
+def _key(source: Source, completion: wire.Completion) -> Iterator[str]:
+    """The upload's key. It is kept in a file until the upload ends, for the next try with the same source.
+
+    Tries share a key only if they agree on labels, name and sharing, since either's completion may count.
+    """
     key = uuid.uuid4().hex
     if chunks.chunk_count(source.samples, source.markers) < WORTH_RESUMING:
         yield key
         return
-    likeness = chunks.digest(f"{source.samples} {source.markers} ".encode() + source.packed(0, 64).tobytes())
+    described = f"{source.samples} {source.markers} {completion.model_dump_json()}"
+    likeness = chunks.digest(described.encode() + source.packed(0, 64).tobytes())
     path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", likeness).expanduser()
     with ExitStack() as stack:
         try:

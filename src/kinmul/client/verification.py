@@ -82,9 +82,7 @@ def _sketch(source: Source) -> tuple[check.Sketch, str]:
     for some, digest in in_parallel(part, list(source.spans())):
         sums += some
         digests.append(digest)
-    return check.Sketch(weights, sums), chunks.digest(
-        chunks.write_index(source.samples, source.markers, digests)
-    )
+    return check.Sketch(weights, sums), chunks.cohort_digest(source.samples, source.markers, digests)
 
 
 def _compare(attributes: dict[str, Any], side: int, source: Source, digest: str) -> None:

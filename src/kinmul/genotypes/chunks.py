@@ -29,8 +29,13 @@ def chunk_count(samples: int, markers: int) -> int:
 
 
 def write_index(samples: int, markers: int, digests: Sequence[str]) -> bytes:
-    """The list of a cohort's chunks. Its digest is the cohort's content hash."""
+    """The list of a cohort's chunks."""
     return _HEADER.pack(b"kinmul01", samples, markers) + bytes.fromhex("".join(digests))
+
+
+def cohort_digest(samples: int, markers: int, digests: Sequence[str]) -> str:
+    """A cohort's content hash, which is also the name of its index."""
+    return digest(write_index(samples, markers, digests))
 
 
 def read_index(index: bytes | bytearray | memoryview) -> list[str]:
