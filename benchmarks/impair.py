@@ -1,14 +1,15 @@
 """Parents one machine's worker nodes, impairs them all together on schedule, and logs the machine's load.
 
 Every machine derives the same schedule from the same arguments, so the machines need only a common clock.
-In the command, {machine} and {slot} stand for this machine's index and the node's index on it.
+In the command, {machine} and {slot} stand for this machine's index and the node's index on it. Options may
+be kept in a file named as @FILE; SIGHUP reads the schedule from it again, and the nodes keep their caches.
 """
 
 import argparse
 import contextlib
 import json
+import queue
 import signal
-import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -21,7 +22,9 @@ from benchmarks.options import span
 
 
 def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.impair", description=__doc__)
+    parser = argparse.ArgumentParser(
+        prog="python -m benchmarks.impair", description=__doc__, fromfile_prefix_chars="@"
+    )
     add = parser.add_argument
     add("--machine", type=int, required=True, help="this machine's index, from 0")
     add("--machines", type=int, required=True)
@@ -81,20 +84,31 @@ def start(options: argparse.Namespace, slot: int) -> Node:
     return Node("worker", argv, options.logs / f"node-{machine}-{slot}.log")
 
 
+def follow(options: argparse.Namespace, mine: Sequence[Node], signals: queue.SimpleQueue[int]) -> int | None:
+    """Carries out the schedule until `--until`, or until a signal, which it returns."""
+    with (
+        (options.logs / f"load-{options.machine}.jsonl").open("a") as log,
+        nodes.impairing({options.machine: mine}, schedule(options)),
+    ):
+        while (left_s := options.until - time.time()) > 0:
+            print(json.dumps(load(mine), separators=(",", ":")), file=log, flush=True)
+            with contextlib.suppress(queue.Empty):
+                return signals.get(timeout=min(options.every, left_s))
+    return None
+
+
 def main(argv: Sequence[str] | None = None) -> None:
     options = arguments(argv)
     options.logs.mkdir(parents=True, exist_ok=True)
-    stopping = threading.Event()
-    for number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(number, lambda *_: stopping.set())
+    signals: queue.SimpleQueue[int] = queue.SimpleQueue()
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        signal.signal(number, lambda received, _: signals.put(received))
     mine = [start(options, slot) for slot in range(options.nodes)]
-    with contextlib.ExitStack() as stack:
-        stack.callback(nodes.stop, mine)
-        log = stack.enter_context((options.logs / f"load-{options.machine}.jsonl").open("a"))
-        stack.enter_context(nodes.impairing({options.machine: mine}, schedule(options)))
-        while time.time() < options.until and not stopping.is_set():
-            print(json.dumps(load(mine), separators=(",", ":")), file=log, flush=True)
-            stopping.wait(min(options.every, options.until - time.time()))
+    try:
+        while follow(arguments(argv), mine, signals) == signal.SIGHUP:
+            pass
+    finally:
+        nodes.stop(mine)
 
 
 if __name__ == "__main__":
