@@ -109,10 +109,12 @@ def _load(run: Run) -> list[str]:
         return []
     span = max(job.at + job.seconds for job in done)
     reported = sum(job.cpu_s for job in done)
+    work = sum(job.rows * job.columns for job in done if job.kind != "repeat") * run.settings["markers"]
     roles = ", ".join(f"{role} {seconds:.0f}" for role, seconds in run.cpu_s.items())
     busy = f"{run.cpu_s.get('worker', reported) / (span * run.cores):.0%}" if run.cores else "(give --cores)"
     return [
-        f"{len(done) / span * 3600:.0f} jobs an hour over {span:.0f} s, pool {busy} busy",
+        f"{len(done) / span * 3600:.0f} jobs an hour over {span:.0f} s, pool {busy} busy; "
+        f"{work / span / 1e9:.0f} G multiply-adds a second",
         f"CPU seconds: {roles + '; ' if roles else ''}reported by jobs {reported:.0f}",
         f"driver at most {max(job.late_s for job in run.jobs):.2f} s late; "
         f"longest upload {max(job.upload_s for job in done):.2f} s; {run.exits} unplanned worker exits",
@@ -123,8 +125,10 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.results", description=__doc__)
     parser.add_argument("files", type=Path, nargs="+")
     parser.add_argument("--out", type=Path)
+    parser.add_argument("--first", type=float, default=math.inf, help="only jobs due in so many seconds")
     options = parser.parse_args(argv)
     run = merge([load(path) for path in options.files])
+    run = msgspec.structs.replace(run, jobs=[job for job in run.jobs if job.at < options.first])
     if options.out:
         save(run, options.out)
     print(summary(run))

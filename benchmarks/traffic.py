@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import math
 import os
 import secrets
 import sys
@@ -36,6 +37,7 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     add("--per-class", type=int, default=0, help="add jobs until every size class has this many")
     add("--scale", type=float, default=0.03, help="multiplies every cohort's samples")
     add("--warm-up", type=float, default=0, help="seconds of uncounted traffic first")
+    add("--first", type=float, default=math.inf, help="play only what is due in so many seconds")
     add("--burst", type=options.span, metavar="FROM:TO", help="seconds of tenfold traffic, from one sweep")
     add("--timeout", type=float, default=600, help="after which a job counts as lost")
     add("--check", choices=("during", "after"), default="during", help="`after` keeps every table till then")
@@ -132,7 +134,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     shape = workload.Traffic(
         asked.seed, asked.jobs, asked.seconds, asked.per_class, asked.warm_up, asked.burst
     )
-    orders = workload.shard(workload.orders(shape), *asked.shard)
+    orders = [o for o in workload.shard(workload.orders(shape), *asked.shard) if o.at < asked.first]
     if asked.describe:
         print(describe(orders, asked))
         return 0

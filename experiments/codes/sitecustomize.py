@@ -10,24 +10,26 @@ from kinmul.coding import code
 from kinmul.scheduling import costs, stripes
 
 
-def grid() -> None:
-    """With the monomial basis and 16-bit primes, the first pq points take one raw block of each cohort.
-
-    Every other code is left as it is, so that all can be raced in turn on one cluster.
-    """
+def grid(least_prime: int = 0) -> None:
+    """With the monomial basis, the first pq points take one raw block of each cohort."""
     vectors, blocks_mixed = code._vectors, code.Code.blocks_mixed
 
     def grid_vectors(basis: code.Basis, p: int, q: int, point: int, prime: int) -> tuple[tuple, tuple]:
-        if basis != "monomial" or prime < 1 << 15 or point >= p * q:
+        if basis != "monomial" or prime < least_prime or point >= p * q:
             return vectors(basis, p, q, point, prime)
         column, row = divmod(point, p)
         return tuple(int(i == row) for i in range(p)), tuple(int(j == column) for j in range(q))
 
     def grid_blocks_mixed(self: code.Code, point: int) -> tuple[int, int]:
-        raw = self.basis == "monomial" and self.primes[0] >= 1 << 15 and point < self.p * self.q
+        raw = self.basis == "monomial" and self.primes[0] >= least_prime and point < self.p * self.q
         return (1, 1) if raw else blocks_mixed(self, point)
 
     code._vectors, code.Code.blocks_mixed = grid_vectors, grid_blocks_mixed
+
+
+def wide_grid() -> None:
+    """The grid for 16-bit primes alone, so that it can be raced in turn with the other monomial codes."""
+    grid(least_prime=1 << 15)
 
 
 def throughout() -> None:
@@ -40,4 +42,6 @@ def never() -> None:
     stripes.Stripes._insurance = lambda self, seat, now: None
 
 
-{"grid": grid, "throughout": throughout, "never": never}[os.environ["KINMUL_VARIANT"]]()
+{"grid": grid, "wide-grid": wide_grid, "throughout": throughout, "never": never}[
+    os.environ["KINMUL_VARIANT"]
+]()
