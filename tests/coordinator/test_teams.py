@@ -15,23 +15,23 @@ def cluster():
         yield started
 
 
-def submit_to_teams(client, *cohorts):
-    """The planner makes one team while a few workers are late, or until it hears what they have cached."""
-
-    def attempt():
-        job = client.submit(*cohorts, reuse=False)
-        return job if job.report()["plan"]["teams"] == 2 else job.cancel()
-
-    wait_until(lambda: client.dry_run(*cohorts, reuse=False).plan.teams == 2, "a plan with two teams")
-    return wait_until(attempt, "a job with two teams")
+def submit_to_teams(cluster, *cohorts):
+    """The planner counts only workers that answer, and on a busy machine an upload makes some late."""
+    client = cluster.connect()
+    cluster.wait_for_state("live")
+    job = client.submit(*cohorts)
+    assert job.info.plan.teams == 2
+    return job
 
 
 def test_teams_make_the_exact_table_of_two_cohorts_and_of_one_with_itself(cluster):
     client = cluster.connect()
     a, b = matrices.cohort(9000, 3000, 0), matrices.cohort(9100, 3000, 1)
     stored = client.upload(a), client.upload(b)
-    assert (submit_to_teams(client, *stored).result(timeout=300)[:] == matrices.product(a, b)).all()
-    table = submit_to_teams(client, stored[0]).result(timeout=300)  # each team now holds its part of A
+    assert (submit_to_teams(cluster, *stored).result(timeout=300)[:] == matrices.product(a, b)).all()
+    # For A with itself teams pay only because each now holds its part of A, which takes a report to learn.
+    wait_until(lambda: client.dry_run(stored[0]).plan.teams == 2, "the workers to report what they hold")
+    table = submit_to_teams(cluster, stored[0]).result(timeout=300)
     assert table.manifest.symmetric
     assert (table[:] == matrices.product(a, a)).all()
 
@@ -41,7 +41,7 @@ def test_a_job_outlives_the_loss_of_a_team(cluster):
     a, b = matrices.cohort(9000, 3000, 17), matrices.cohort(9100, 3000, 18)  # new to every cache
     stored = client.upload(a), client.upload(b)
     store.freeze()
-    job = submit_to_teams(client, *stored)
+    job = submit_to_teams(cluster, *stored)
     crew = wait_until(lambda: job.report()["workers"], "a crew")
     for name in crew[::2]:
         cluster[name].freeze()

@@ -50,14 +50,12 @@ def test_a_worker_whose_copy_of_an_input_rots_cannot_approve_its_own_reply():
         checker = next(span.worker for span in job.timeline() if span.kind == "check")
         block = job.report()["workers"].index(checker)
         assert flip_in_memory(cluster[checker].actor().pid, first_row(b[30 * block :]))
-
-        def quarantined():
-            for _ in range(5):
-                job = client.submit(*cohorts, p=1, q=2, workers=2, reuse=False)
-                assert (job.result(timeout=100)[:] == matrices.product(a, b)).all()
-            return [name for name, state in cluster.states().items() if state == "quarantined"]
-
-        assert wait_until(quarantined, "a quarantine") == [checker]  # it gets no work while it seems slow
+        for _ in range(5):
+            # One that seems slow, as it may after that search, would be left out or given the other block.
+            wait_until(lambda: "slow" not in [each.state for each in client.workers()], "nobody to be slow")
+            job = client.submit(*cohorts, p=1, q=2, workers=2, reuse=False)
+            assert (job.result(timeout=100)[:] == matrices.product(a, b)).all()
+        assert [name for name, state in cluster.states().items() if state == "quarantined"] == [checker]
 
 
 def test_a_wrong_count_of_missing_calls_fails_the_job(cluster, tmp_path):
