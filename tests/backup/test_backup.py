@@ -134,6 +134,18 @@ def test_later_backups_copy_only_what_is_new_or_has_rotted(origin: Origin, tmp_p
     assert len(Archive(tmp_path).names()) == 2
 
 
+def test_backing_up_a_new_cluster_prunes_nothing_of_the_one_that_was_lost(
+    origin: Origin, tmp_path: Path
+) -> None:
+    """After a disaster the nightly backup may well run before anybody has restored."""
+    saved = run(origin.cluster, "backup", tmp_path)
+    with running(workers=4) as fresh:
+        for _ in range(2):
+            run(fresh, "backup", tmp_path, "--keep", "1")
+        assert len(Archive(tmp_path).names()) == 2
+        assert run(fresh, "restore", tmp_path, "--snapshot", saved["snapshot"]) == saved
+
+
 def test_what_is_deleted_during_a_backup_is_left_out_whole(
     origin: Origin, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

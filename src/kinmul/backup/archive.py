@@ -105,11 +105,16 @@ class Archive:
             _require_sound(path, wanted)
         return list(files)
 
-    def prune(self, keep: int) -> None:
-        """Deletes all but the newest snapshots, then the objects that none of those needs."""
+    def prune(self, cluster_id: str, keep: int) -> None:
+        """Deletes all but this cluster's newest snapshots, then the objects that none needs any more.
+
+        Another cluster's stay: it may be the lost one that this one has yet to be restored from.
+        """
         names = self.names()
-        needed = {self._objects / key for name in names[-keep:] for key in self.manifest(name).objects}
-        for name in names[:-keep]:
+        old = [name for name in names if self.manifest(name).cluster_id == cluster_id][:-keep]
+        kept = (self.manifest(name) for name in names if name not in old)
+        needed = {self._objects / key for manifest in kept for key in manifest.objects}
+        for name in old:
             doomed = self.draft()
             (self._snapshots / name).replace(doomed)
             shutil.rmtree(doomed)
@@ -127,4 +132,4 @@ def file_digest(path: Path) -> str:
 
 def _require_sound(path: Path, wanted: str) -> None:
     if not path.exists() or file_digest(path) != wanted:
-        raise Corrupt(f"{path} is missing or fails its hash; choose another snapshot")
+        raise Corrupt(f"{path} is missing or fails its hash; choose another snapshot, or delete this one")

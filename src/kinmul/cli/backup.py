@@ -32,7 +32,7 @@ def backup(
     with archive.locked(writing=True), display.bar("backing up") as progress:
         report = asyncio.run(transfer.back_up(config, archive, verify=verify, progress=progress))
         if keep and not report.lost:
-            archive.prune(keep)
+            archive.prune(config.cluster_id, keep)
     _conclude("wrote", report, json)
 
 
