@@ -98,3 +98,7 @@
   (found by reading). Fix: what looks like an ID is never looked up as a name. Test: `test_nobody_can_step_into_the_place_of_a_cohort_by_taking_its_id_as_a_name`.
 - **Files split by chromosome were joined across different people** if IIDs repeated in each family and the families came in another order (found by reading). Only IIDs were
   compared; now FIDs are too. Test: `test_split_files_whose_ids_repeat_in_each_family_must_list_the_families_in_the_same_order`.
+- **A backup of a rebuilt cluster pruned the snapshots of the lost one** (found by reading). After a disaster, a nightly `backup --keep 1` that ran before the restore destroyed the
+  only copy. Fix: `--keep` counts and retires only its own cluster's. Test: `test_backing_up_a_new_cluster_prunes_nothing_of_the_one_that_was_lost`.
+- **`--out study.zarr` deleted any Zarr v3 folder of that name,** such as the genotypes themselves (found by reading). Only one with our provenance is replaced now.
+  Test: `test_mistakes_are_explained_and_leave_no_job_or_file`.

@@ -149,11 +149,13 @@ def hear_sigint():
 
 def test_mistakes_are_explained_and_leave_no_job_or_file(cluster, kinmul, tmp_path):
     (tmp_path / "thesis.zarr").mkdir()
+    zarr.open_group(tmp_path / "genotypes.zarr", mode="w")
     before = len(cluster.connect().jobs()), set(tmp_path.iterdir())
     for arguments, env, words in [
         (["york.bed", "--out", "t.csv"], {}, ".npy or as .zarr"),
         (["york.bed", "--out", "nowhere/t.npy"], {}, "no folder"),
         (["york.bed", "--out", "thesis.zarr"], {}, "not replaced"),
+        (["york.bed", "--out", "genotypes.zarr"], {}, "not replaced"),
         (["yrok", "--out", "t.npy"], {}, "no file"),
         (["york.bed", "--out", "t.npy"], {"KINMUL_URL": ""}, "KINMUL_URL"),
         (["york.bed", "--out", "t.npy"], {"KINMUL_TOKEN": ""}, "KINMUL_TOKEN"),

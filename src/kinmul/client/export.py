@@ -5,7 +5,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -30,8 +30,15 @@ def check_destination(path: Path) -> None:
     if path.suffix not in (".npy", ".zarr"):
         raise Refused("bad-input", f"{path}: a table is saved as .npy or as .zarr")
     _check_folder(path)
-    if path.exists() and not (path if path.suffix == ".npy" else path / ZARR_METADATA).is_file():
+    if path.exists() and not (path.is_file() if path.suffix == ".npy" else _is_zarr_table(path)):
         raise Refused("bad-input", f"{path} exists and is no table, so it is not replaced; name another")
+
+
+def _is_zarr_table(path: Path) -> bool:
+    """Any other Zarr folder may hold a whole study, the very genotypes included."""
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        return "computed_by" in json.loads((path / ZARR_METADATA).read_text())["attributes"]["provenance"]
+    return False
 
 
 def check_file(path: Path) -> None:
