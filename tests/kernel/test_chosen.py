@@ -36,11 +36,6 @@ def test_numpy_serves_where_nothing_was_compiled(monkeypatch):
     assert chosen.choose().name() == "numpy"
 
 
-def test_raw_products_are_the_unit_of_cost_and_wider_ones_are_dearer(kernel):
-    assert kernel.cost(1, 1, (1 << 31) - 1) == 1
-    assert 1 <= kernel.cost(1, 16, 251) <= kernel.cost(1, 16, 65521) <= kernel.cost(16, 16, 65521)
-
-
 def test_rows_too_short_for_the_markers_are_refused_and_not_read(kernel):
     short, whole = (Share([[np.zeros((2, width), np.uint8)]], [1]) for width in (10, 100))
     with pytest.raises(ValueError):

@@ -1,6 +1,6 @@
 """Exact products of packed genotypes. Each call uses one core and lets other threads run."""
 
-from kinmul.kernel.chosen import combine, cost, count_codes, invert, name, product, recombine, reduce, sketch
+from kinmul.kernel.chosen import combine, count_codes, invert, name, product, recombine, reduce, sketch
 from kinmul.kernel.operand import Lens, Packed, Rows, Share, Singular, Stop, Stopped, residue_type
 from kinmul.kernel.trial import WrongAnswer, prove, rate
 
@@ -14,7 +14,6 @@ __all__ = [
     "Stopped",
     "WrongAnswer",
     "combine",
-    "cost",
     "count_codes",
     "invert",
     "name",

@@ -15,7 +15,6 @@ class Kernel(Protocol):
     """`portable` says what each of these does."""
 
     def name(self) -> str: ...
-    def cost(self, left_blocks: int, right_blocks: int, prime: int) -> float: ...
     def product(
         self, left: Share, right: Share, markers: int, prime: int, stop: Stop | None = None
     ) -> NDArray: ...
@@ -45,6 +44,6 @@ def choose() -> Kernel:
 
 
 _chosen = choose()
-name, cost, product = _chosen.name, _chosen.cost, _chosen.product
+name, product = _chosen.name, _chosen.product
 sketch, count_codes = _chosen.sketch, _chosen.count_codes
 invert, combine, recombine, reduce = _chosen.invert, _chosen.combine, _chosen.recombine, _chosen.reduce

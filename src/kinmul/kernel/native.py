@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from kinmul.kernel import forms, library, portable
 from kinmul.kernel.forms import Arithmetic, Form
 from kinmul.kernel.library import AddressedRows, CArithmetic, CPieces, CShare
-from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, height, residue_type, usual_reach
+from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop, height, residue_type
 
 # A call's scratch space is up to 8 KiB for each left line and 5 bytes for each sum: under 32 MiB.
 _MOST_LINES = 2048
@@ -32,11 +32,6 @@ class Native:
 
     def name(self) -> str:
         return self.path
-
-    def cost(self, left_blocks: int, right_blocks: int, prime: int) -> float:
-        reaches = usual_reach(left_blocks, prime), usual_reach(right_blocks, prime)
-        how = self._for_residues(reaches, max(left_blocks, right_blocks), prime)
-        return min(left_blocks * right_blocks, self._price(how))
 
     def product(
         self, left: Share, right: Share, markers: int, prime: int, stop: Stop | None = None

@@ -82,8 +82,3 @@ class Stop:
 def residue_type(prime: int) -> np.dtype:
     """The narrowest unsigned type that holds every residue."""
     return np.min_scalar_type(prime - 1)
-
-
-def usual_reach(blocks: int, prime: int) -> int:
-    """`Share.reach` as a plan foresees it: one block is raw, and the weights of more are anything."""
-    return 2 if blocks == 1 else prime // 2

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.kernel.operand import Lens, Packed, Rows, Share, Singular, Stop, height, residue_type, usual_reach
+from kinmul.kernel.operand import Lens, Packed, Rows, Share, Singular, Stop, height, residue_type
 
 SLAB = 2048  # markers at a time
 _CODES = (np.arange(256)[:, None] >> np.array([0, 2, 4, 6])) & 3  # the four codes in each byte
@@ -14,12 +14,6 @@ _CODES = (np.arange(256)[:, None] >> np.array([0, 2, 4, 6])) & 3  # the four cod
 
 def name() -> str:
     return "numpy"
-
-
-def cost(left_blocks: int, right_blocks: int, prime: int) -> float:
-    """The price of a multiply-add between shares of so many blocks, encoding apart. Raw x raw costs 1."""
-    largest = usual_reach(left_blocks, prime) * usual_reach(right_blocks, prime)
-    return 1.0 if SLAB * largest < 1 << 24 else 2.0
 
 
 def product(left: Share, right: Share, markers: int, prime: int, stop: Stop | None = None) -> NDArray:

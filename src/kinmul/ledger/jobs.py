@@ -3,7 +3,7 @@
 import secrets
 from collections.abc import AsyncIterator
 from datetime import datetime
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 
@@ -14,8 +14,7 @@ from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
 from kinmul.ledger.ownership import Progress
 from kinmul.scheduling.plan import Plan
-
-State = Literal["queued", "running", "done", "failed", "cancelled"]
+from kinmul.wire import State
 
 
 class Order(msgspec.Struct, frozen=True, kw_only=True):
