@@ -1,8 +1,8 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, what failed, and why the choice fell as it
-did. Figures are those of the time of writing, often from a busy machine. [Bugs](bugs.md) lists what fault tests and
-fuzzing found.
+did. Figures are those of the time of writing, often from a busy machine. [Bugs](bugs.md) lists what fault tests,
+fuzzing and reading found.
 
 ## The code and its arithmetic
 
@@ -36,7 +36,6 @@ fuzzing found.
 - [Independent store nodes, and two copies written by the client](store-of-independent-nodes.md)
 - [Making the store survive a power cut, and what a write costs](store-durability-and-cost.md)
 - [Garbage goes only where there is a grave](collecting-garbage.md)
-- [Bytes that have lost their name are not purged](bytes-without-a-name.md)
 - [Bytes that have lost their name are not purged](bytes-without-a-name.md)
 - [Backups without stopping the service](backups.md)
 

@@ -1,4 +1,4 @@
-# Bugs that fault tests and fuzzing found
+# Bugs that fault tests, fuzzing and reading found
 
 - **The store's S3 port listened on every interface** of a loopback cluster. `weed s3 -ip` only names the server, unlike that of its other parts. Fix: `-ip.bind`.
   Test: `tests/store/test_access.py::test_only_its_own_ports_are_open_and_only_on_loopback`.
@@ -57,7 +57,6 @@
   Test: `test_late_copies_of_an_administrators_requests_undo_nothing`.
 - **A worker of another protocol showed only as down.** It now shows as incompatible, with both versions.
 - **A deleted cohort stayed on disk for ever:** in workers' caches, and in store volumes with under 30% of garbage. Both now go within `policy.erase_within_s`.
-  Still open: a store node killed within half a second of a deletion keeps the bytes. `volume.fsck` could purge them, but we would not run that unattended.
   Test: `tests/api/test_erasure.py`, which searches every node's files.
 - **A worker given 256 MiB grew by 287**, with at most 116 in use. We suspected reference cycles, but collecting them changed nothing: the allocator was told to keep
   96 MiB of freed memory whatever the setting. That now scales, and a tenth of the budget is left for bytes in transit. Test: `tests/worker/test_limits.py`.
@@ -87,9 +86,6 @@
   others left missed it too. Waiting out the lease had been tried, and covers only the first case. Now whoever refuses first writes down the words that it saw, each with a
   token, so the note binds those who said them and no later start; and a node with nothing to copy from goes back to the wait that has a deadline.
   Tests: `test_every_copy_emptied.py`, all three of which timed out before.
-- **Not fixed: with every ledger copy emptied at once, a node may wait instead of refusing.** `test_with_every_copy_emptied_they_refuse_and_say_why` timed out
-  in one full run. From reading `replica._can_start`, two races could do it: a killed node's word that it holds data outlives it by up to 4 s, and the first
-  node to refuse may leave before the others have seen all three. A hasty fix by waiting out the lease did not pass that file's tests, and was dropped.
 - **An upload that was run again could return the cohort of the interrupted run:** other genotypes if the file had changed past its first 64 rows, or shared though
   this run was private (found by reading). Both runs have one key, and the first one's completion, still at work in the service, won. Fix: runs share a key only if they
   agree on labels, name and sharing, and the client compares the content hash of what it is given with its own.

@@ -31,8 +31,8 @@ because a thawed coordinator serves what it was sent after the client has moved 
 - Sharing is idempotent, yet a late copy of it undid a later unsharing. Changes to a cohort now name its revision.
 - A delete that is answered not-found after a lost try counts as done, once a look confirms that the thing is gone.
 - Adding a user whose token was lost on the way replaces the token, but only if the user was not there before.
-- Still open: an administrator's replacing or revoking of a token, and draining or releasing of a worker, have no revision, so a
-  late copy can undo the opposite order given in between. A late replacement makes a token that nobody holds.
+- An administrator's replacing or revoking of a token, and draining or releasing of a worker, were at first left without either, and a
+  late copy could undo the opposite order given in between. Each now carries a key, which the ledger honours once.
 
 **One distinction mattered.** Only some gateways hold a given chunk, so "not here" is an everyday answer. Held against a gateway, it
 would rank the healthy ones behind a frozen one whose failure is older. So a refusal moves on without blame, and a chunk is

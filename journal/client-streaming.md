@@ -22,6 +22,11 @@ So the key is random, and lies in a locked note under `~/.cache/kinmul` only whi
 note being right: chunks that are skipped are still hashed, and the workers compare. The first version sent again only the chunks
 that were absent or left by an earlier run, and so gave up on one that the store had spoilt in this run.
 
+"Nothing rests on the note" was not quite true either. The interrupted run's completion can still be at work in the service and win, and the second
+run was then given that cohort, whatever it held and whoever it was shared with ([bugs](bugs.md)). Dropping the note before completing would
+have closed that too, but an outage at that step would then cost the whole upload. So the note is per labels, name and sharing, and the client
+compares content hashes at the end.
+
 **Saved tables.** A .zarr download writes the stored chunks as they are, recompressing only the mirrored or transposed ones. Plain
 Zarr reads a lost file as the fill value, so that is -1, which no product of genotypes can be. The lazy view for xarray has no
 such gap: it raises.
