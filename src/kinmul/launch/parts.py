@@ -14,7 +14,7 @@ def api() -> None:
 
     config, node = setup.configuration()
     logs.configure(node.name, "coordinator")
-    uvloop.run(serve(config, node, Links()))
+    uvloop.run(serve(config, node, Links(config)))
 
 
 def relay() -> None:

@@ -1,21 +1,19 @@
 """The Ray actor of a worker's node."""
 
-import logging
 import pkgutil
 from typing import Protocol
 
+import msgspec
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from kinmul.errors import KinmulError, Unavailable
 from kinmul.mesh import driver, messages
-from kinmul.mesh.programs import LARGEST_MESSAGE, Seat
-
-log = logging.getLogger(__name__)
+from kinmul.mesh.programs import Seat
 
 
 class Guest(Protocol):
-    async def handle(self, method: str, payload: bytes) -> bytes: ...
+    @property
+    def card(self) -> messages.Card: ...
 
     def doubt_head(self) -> None: ...
 
@@ -26,18 +24,8 @@ class Host:
     async def start(self, opener: str) -> None:
         self._guest = await pkgutil.resolve_name(opener)()
 
-    async def call(self, body: bytes) -> bytes:
-        method, payload = messages.open_request(body)
-        try:
-            answer = await self._guest.handle(method, payload)
-        except KinmulError as error:
-            return messages.failure(error)
-        except Exception as error:
-            log.exception("the call %r failed", method)
-            return messages.failure(Unavailable(f"the worker failed at {method!r}: {error!r}"))
-        if len(answer) > LARGEST_MESSAGE:
-            return messages.failure(Unavailable(f"the answer to {method!r} has {len(answer):,} bytes"))
-        return messages.success(answer)
+    async def meet(self) -> bytes:
+        return messages.success(msgspec.msgpack.encode(self._guest.card))
 
     async def doubt_head(self) -> None:
         self._guest.doubt_head()

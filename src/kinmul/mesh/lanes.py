@@ -1,4 +1,4 @@
-"""Requests and answers between workers, over TCP.
+"""Requests to workers, from each other and from coordinators, and their answers, over TCP.
 
 A lane needs nothing of Ray's head, and a message costs a tenth of an actor call (journal/lanes.md). Whoever
 connects must first answer a challenge with the cluster's key.
@@ -24,7 +24,8 @@ Handler = Callable[[bytearray], Bytes | Awaitable[Bytes]]
 _HEADER = struct.Struct("<QI")  # the request's number, and the length of what follows
 MOST_LANES = 2048
 MOST_UNANSWERED = 256  # on one lane
-LONGEST_REQUEST = 1 << 16
+SHORT = 1 << 16  # and all that a stranger may send
+LONGEST_REQUEST = 1 << 26
 LONGEST_ANSWER = 1 << 30
 PROOF_S = 30.0
 IDLE_S = 300.0
@@ -72,7 +73,7 @@ class _Framed(asyncio.BufferedProtocol):
 
     def send(self, number: int, frame: Bytes) -> None:
         if self.transport and not self.transport.is_closing():
-            if len(frame) <= LONGEST_REQUEST:
+            if len(frame) <= SHORT:
                 self.transport.writelines([_HEADER.pack(number, len(frame)), frame])
             else:  # joining it to its header would copy it, and so would cutting off what the socket took
                 self.transport.write(_HEADER.pack(number, len(frame)))
@@ -89,7 +90,7 @@ def _proof(key: bytes, challenge: Bytes) -> bytes:
 
 class _Answering(_Framed):
     def __init__(self, key: bytes, handler: Handler) -> None:
-        super().__init__(LONGEST_REQUEST)
+        super().__init__(SHORT)
         self._challenge = secrets.token_bytes(32)
         self._awaited: bytes | None = _proof(key, self._challenge)
         self._handler = handler
@@ -106,7 +107,7 @@ class _Answering(_Framed):
     def received(self, number: int, frame: bytearray) -> None:
         if self._awaited is not None:
             if hmac.compare_digest(frame, self._awaited):
-                self._awaited = None
+                self._awaited, self._longest = None, LONGEST_REQUEST
             else:
                 self.close()
         elif len(self._tasks) >= MOST_UNANSWERED:
@@ -188,7 +189,7 @@ class _Asking(_Framed):
 
 
 class Lanes:
-    """This worker's connections to others, opened when first needed."""
+    """Connections to workers, opened when first needed."""
 
     def __init__(self, key: bytes, tls: ssl.SSLContext | None) -> None:
         self._key = key

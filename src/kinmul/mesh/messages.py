@@ -1,4 +1,4 @@
-"""What travels between `Links`, the relay and an actor."""
+"""What travels between `Links`, the relay and a worker."""
 
 import asyncio
 import signal
@@ -15,7 +15,25 @@ HEAD_REPLACED = signal.SIGUSR1  # from the supervisor to the relay
 # A frame between `Links` and the relay: this header, the actor's name (in calls only), then the body.
 _HEADER = struct.Struct("<QHI")
 
+MEET, FORGET = b"?", b""  # the bodies of calls
+
 _OK, _REFUSED, _CORRUPT, _UNAVAILABLE = b"+", b"R", b"C", b"U"
+
+
+class Card(msgspec.Struct, frozen=True, array_like=True):
+    """An actor's answer to whoever would call it."""
+
+    host: str
+    port: int
+    run: str  # a restarted worker has the same port, but holds nothing of what this one was told
+
+
+class Call(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """From a coordinator, on a lane. It is answered with a `success` or a `failure`."""
+
+    run: str
+    method: str
+    payload: bytes
 
 
 def frame(number: int, actor: str, body: bytes) -> bytes:
@@ -26,16 +44,6 @@ def frame(number: int, actor: str, body: bytes) -> bytes:
 async def read_frame(reader: asyncio.StreamReader) -> tuple[int, str, bytes]:
     number, name_size, body_size = _HEADER.unpack(await reader.readexactly(_HEADER.size))
     return number, (await reader.readexactly(name_size)).decode(), await reader.readexactly(body_size)
-
-
-def request(method: str, payload: bytes) -> bytes:
-    """One bytes object, which Ray passes on without pickling."""
-    return method.encode() + b"\0" + payload
-
-
-def open_request(body: bytes) -> tuple[str, bytes]:
-    method, _, payload = body.partition(b"\0")
-    return method.decode(), payload
 
 
 def success(payload: bytes) -> bytes:

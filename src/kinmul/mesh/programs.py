@@ -21,7 +21,6 @@ from kinmul.config import MIB, PORTS, Config, Node
 
 NAMESPACE = "kinmul"
 SESSION = "session"
-LARGEST_MESSAGE = 64 * MIB  # anything larger would go through the object store, which a frozen node can stall
 
 # A node's processes all run in its directory, and RUN is a private folder there. Naming sockets through
 # /proc keeps them under the limit of 107 bytes however long the directory's own path is.
@@ -32,8 +31,6 @@ OBJECTS_SOCKET = SOCKETS / "objects"
 
 _OBJECT_STORE_BYTES = 8 * MIB  # never used
 _SETTINGS = {
-    "max_direct_call_object_size": LARGEST_MESSAGE + MIB,
-    "task_rpc_inlined_bytes_limit": LARGEST_MESSAGE + MIB,
     # Coordinators judge who is alive, and supervisors when to give up on a head.
     "health_check_period_ms": 10_000,
     "health_check_failure_threshold": 60,

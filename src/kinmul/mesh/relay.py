@@ -34,8 +34,8 @@ class Relay:
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
             while True:
                 number, actor, body = await messages.read_frame(reader)
-                if body:
-                    self._call(actor, body, functools.partial(_reply, writer, number))
+                if body == messages.MEET:
+                    self._meet(actor, functools.partial(_reply, writer, number))
                 else:
                     self._peers.pop(actor, None)
 
@@ -45,7 +45,7 @@ class Relay:
             if peer.handle.done() and not peer.handle.exception():
                 peer.handle.result().doubt_head.remote()
 
-    def _call(self, actor: str, body: bytes, reply: Callable[[bytes], None]) -> None:
+    def _meet(self, actor: str, reply: Callable[[bytes], None]) -> None:
         peer = self._peers.get(actor)
         if peer is None:
             peer = self._peers[actor] = _Peer(self._loop.run_in_executor(self._lookups, ray.get_actor, actor))
@@ -61,7 +61,7 @@ class Relay:
 
         def send(handle: asyncio.Future[Any]) -> None:
             try:
-                call = handle.result().call.remote(body)
+                call = handle.result().meet.remote()
             except Exception as error:  # Ray has no common base for what a lookup raises
                 self._peers.pop(actor, None)
                 finish(error)

@@ -10,7 +10,7 @@ import msgspec
 
 from kinmul.scheduling.plan import Plan
 
-PROTOCOL = 1  # raised whenever nodes of two versions could misunderstand each other
+PROTOCOL = 2  # raised whenever nodes of two versions could misunderstand each other
 
 Holders = tuple[tuple[int, int], ...]  # (point, seat): where the replies of a stripe lie
 

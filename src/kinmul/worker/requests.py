@@ -2,6 +2,7 @@
 
 import msgspec
 
+from kinmul.mesh.messages import Call
 from kinmul.scheduling.replies import Piece, Tag
 from kinmul.scheduling.spreading import Route
 
@@ -26,5 +27,5 @@ class WantPiece(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode_request = msgspec.msgpack.Decoder(WantChunk | WantPiece).decode
+decode_request = msgspec.msgpack.Decoder(WantChunk | WantPiece | Call).decode
 decode_pieces = msgspec.msgpack.Decoder(list[Piece]).decode

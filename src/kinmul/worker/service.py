@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import resource
+import secrets
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -14,7 +16,8 @@ import msgspec
 
 from kinmul import kernel, tls
 from kinmul.config import Config, Node
-from kinmul.mesh import lanes
+from kinmul.errors import KinmulError, Unavailable
+from kinmul.mesh import lanes, messages
 from kinmul.scheduling import costs
 from kinmul.scheduling.memory import Budget
 from kinmul.scheduling.messages import PROTOCOL, Brief, Confirm, JobOrders, Orders, Report
@@ -31,6 +34,8 @@ from kinmul.worker.inputs import Inputs
 from kinmul.worker.jobs import JobTasks
 from kinmul.worker.pulse import Pulse
 from kinmul.worker.turns import Gate, Threads
+
+log = logging.getLogger(__name__)
 
 ORPHAN_S = 30.0  # a coordinator that has been silent this long has lost its leases
 DRAIN_S = 5.0
@@ -51,7 +56,9 @@ class Caller:
 
 
 class Worker:
-    def __init__(self, config: Config, node: Node, directory: Path) -> None:
+    def __init__(self, config: Config, node: Node, directory: Path, called: Callable[[], None]) -> None:
+        self.card = messages.Card(node.host, node.port, secrets.token_hex(6))
+        self._called = called
         self._config = config
         self._node = node
         self._directory = directory
@@ -59,7 +66,6 @@ class Worker:
         self._jobs: dict[str, JobTasks] = {}
         self._callers: dict[str, Caller] = {}
         self._cohorts: Recent[str, bool] = Recent(config.worker.cache_bytes)
-        self._called_at = time.monotonic()
         self._draining = False
         self._pulse = Pulse()
 
@@ -83,9 +89,6 @@ class Worker:
             "protocol": PROTOCOL,
         }
 
-    def silent_for(self) -> float:
-        return time.monotonic() - self._called_at
-
     async def drain(self) -> None:
         """Tells the coordinators to go round this worker, and serves its replies a little longer."""
         self._draining = True
@@ -96,8 +99,19 @@ class Worker:
             await asyncio.sleep(0.1)
         await asyncio.sleep(0.5 if self._jobs else 0)
 
-    async def handle(self, method: str, payload: bytes) -> bytes:
-        self._called_at = time.monotonic()
+    async def _take(self, call: messages.Call) -> bytes:
+        if call.run != self.card.run:
+            return messages.failure(Unavailable(f"{self._node.name} has started again since"))
+        self._called()
+        try:
+            return messages.success(await self._handle(call.method, call.payload))
+        except KinmulError as error:
+            return messages.failure(error)
+        except Exception as error:
+            log.exception("the call %r failed", call.method)
+            return messages.failure(Unavailable(f"the worker failed at {call.method!r}: {error!r}"))
+
+    async def _handle(self, method: str, payload: bytes) -> bytes:
         if method == "sync":
             return requests.encode(await self._sync(_decode_orders(payload)))
         if method == "confirm":
@@ -164,6 +178,8 @@ class Worker:
 
     def _answer(self, frame: bytearray) -> bytes | Awaitable[lanes.Bytes]:
         want = requests.decode_request(frame)
+        if isinstance(want, messages.Call):
+            return self._take(want)
         if isinstance(want, requests.WantPiece):
             return requests.encode(gathering.own_answer(self._equipment, want.tag))
         return self._equipment.inputs.answer(want)
