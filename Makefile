@@ -17,6 +17,7 @@ $(BIN)/uv:
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python -r requirements.txt
 	rm -f src/kinmul/kernel/_compiled.*
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps --reinstall --editable .
+	$(BIN)/python -m compileall -q src
 	touch $@
 
 demo: install

@@ -84,13 +84,15 @@ def test_workers_that_join_take_over_from_those_that_drain(service, cluster):
 def test_a_coordinator_that_reaches_no_worker_leaves_its_job_to_another(service, cluster):
     with held_job(service) as job:
         before = job.report()
-        relay = [each for each in cluster[before["owner"]].processes() if "relay" in each.cmdline()]
+        owner = cluster[before["owner"]]
+        relay = [each for each in owner.processes() if "relay" in each.cmdline()]
         assert relay
-        signal_all(relay, signal.SIGSTOP)
+        owner.process.send_signal(signal.SIGSTOP)  # so that it starts no other
+        signal_all(relay, signal.SIGKILL)
         try:
             wait_until(lambda: job.report()["owner"] != before["owner"], "a takeover")
         finally:
-            signal_all(relay, signal.SIGCONT)
+            owner.thaw()
         assert job.report()["epoch"] == before["epoch"] + 1
 
 

@@ -65,6 +65,15 @@ def test_a_worker_comes_back_after_each_of_many_quick_kills(cluster):
     assert multiplies(cluster, p=1, q=3, workers=3)
 
 
+def test_the_head_keeps_no_connection_to_a_raylet(cluster):
+    """It would call a dead one ever more rarely, and a worker back at that address would wait for it."""
+    raylets, head = {worker.ports[0] + 1 for worker in cluster.workers}, part(cluster["head-0"], "gcs_server")
+    wait_until(
+        lambda: not any(one.raddr and one.raddr.port in raylets for one in head.net_connections()),
+        "it to hang up",
+    )
+
+
 def test_an_emptied_worker_comes_back_at_its_address_with_its_new_environment(cluster):
     worker = cluster.workers[1]
     old = actors(cluster)[worker.name]

@@ -1,5 +1,6 @@
 """The Python children of supervisors: `python -m kinmul.launch.parts PART`. Each imports its own needs."""
 
+import gc
 import os
 import sys
 
@@ -26,6 +27,7 @@ def relay() -> None:
 
 
 def place() -> None:
+    gc.disable()  # it lives only to import Ray
     from kinmul.mesh import actor
 
     actor.place(setup.seat(), "kinmul.launch.guest:open_worker")

@@ -7,7 +7,7 @@ import msgspec
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from kinmul.mesh import driver, messages
+from kinmul.mesh import driver, hosting, messages
 from kinmul.mesh.programs import Seat
 
 
@@ -23,6 +23,7 @@ class Host:
 
     async def start(self, opener: str) -> None:
         self._guest = await pkgutil.resolve_name(opener)()
+        hosting.settle()
 
     async def meet(self) -> bytes:
         return messages.success(msgspec.msgpack.encode(self._guest.card))

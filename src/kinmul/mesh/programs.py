@@ -32,8 +32,12 @@ OBJECTS_SOCKET = SOCKETS / "objects"
 _OBJECT_STORE_BYTES = 8 * MIB  # never used
 _SETTINGS = {
     # Coordinators judge who is alive, and supervisors when to give up on a head.
-    "health_check_period_ms": 10_000,
-    "health_check_failure_threshold": 60,
+    "health_check_period_ms": 120_000,
+    "health_check_initial_delay_ms": 120_000,
+    "health_check_failure_threshold": 6,
+    # While anything calls a dead node, gRPC tries its address ever more rarely, up to two minutes apart, and
+    # whoever comes back at that address waits as long. A channel that falls idle forgets its failures.
+    "grpc_client_idle_timeout_ms": 2000,
     "gcs_rpc_server_reconnect_timeout_s": 20 * 86400,
     "worker_register_timeout_seconds": 600,
     "raylet_client_connect_timeout_milliseconds": 50,  # between attempts, one of which fails at most starts
