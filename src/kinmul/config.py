@@ -60,6 +60,7 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
     cores: float = 0  # 0 takes all of the machine's; a fraction says that workers share a core
     memory_bytes: int = 2 * GIB  # for inputs, replies and decoding, beyond the interpreter itself
     cache_bytes: int = 20 * GIB  # on disk
+    share_cache: bool = False  # with the workers whose folders lie beside its own
     link_bytes_s: float = 500e6  # what it can fetch from another; the slower, the fewer workers a job gets
 
 

@@ -77,3 +77,29 @@ async def test_a_large_task_waits_for_its_places_and_holds_up_nobody_once_cancel
     await asyncio.gather(*tasks, return_exceptions=True)
     async with asyncio.timeout(10), gate.turn(0, 3):
         pass
+
+
+def test_neighbours_hold_a_chunk_once_and_each_keeps_it_by_its_own_bound(tmp_path):
+    folders = [tmp_path / name for name in "ab"]
+    first, second = (DiskCache(folder, 150, lambda: folders) for folder in folders)
+    chunk, other = b"a" * 100, b"b" * 100
+    first.write(digest(chunk), chunk)
+    assert second.read(digest(chunk)) == chunk
+    assert (folders[0] / digest(chunk)).samefile(folders[1] / digest(chunk))
+    first.write(digest(other), other)
+    assert [[file.name for file in folder.iterdir()] for folder in folders] == [
+        [digest(other)],
+        [digest(chunk)],
+    ]
+    assert second.read(digest(chunk)) == chunk
+
+
+def test_a_neighbours_damaged_file_is_a_miss_and_does_not_spoil_a_fresh_copy(tmp_path):
+    folders = [tmp_path / name for name in "ab"]
+    first, second = (DiskCache(folder, 150, lambda: folders) for folder in folders)
+    first.write(digest(b"chunk"), b"chink")
+    assert second.read(digest(b"chunk")) is None
+    assert second.has(digest(b"chunk"))  # the damaged one again
+    second.write(digest(b"chunk"), b"chunk")
+    first.write(digest(b"chunk"), b"chonk")
+    assert second.read(digest(b"chunk")) == b"chunk"

@@ -5,7 +5,7 @@ import os
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -63,11 +63,16 @@ class Recent(Generic[K, V]):
 
 
 class DiskCache:
-    """Nothing here is synced or trusted: a file is hashed whenever it is read, and a bad one is a miss."""
+    """Nothing here is synced or trusted: a file is hashed whenever it is read, and a bad one is a miss.
 
-    def __init__(self, directory: Path, limit: int) -> None:
+    `neighbours` names the other caches of this machine. A file of theirs is taken over as a hard link, so
+    each worker keeps its own bound and its own expiry, and the disk and the page cache hold the bytes once.
+    """
+
+    def __init__(self, directory: Path, limit: int, neighbours: Callable[[], Iterable[Path]] = tuple) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
+        self._neighbours = neighbours
         self._files: Recent[str, bool] = Recent(limit, self._remove)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
             self._files.put(entry.name, True, entry.stat().st_size, entry.stat().st_mtime)
@@ -76,7 +81,7 @@ class DiskCache:
         self._files.expire(age_s)
 
     def has(self, digest: str) -> bool:
-        return bool(self._files.get(digest))
+        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self._neighbours())
 
     def read(self, digest: str) -> bytes | None:
         if not self.has(digest):
@@ -91,12 +96,22 @@ class DiskCache:
 
     def write(self, digest: str, data: bytes | bytearray | memoryview) -> None:
         """A full disk only means that the chunk will be fetched again."""
+        draft = f"{digest}.{threading.get_ident()}"  # a neighbour must not find half a file
         try:
-            (self._directory / digest).write_bytes(data)
+            (self._directory / draft).write_bytes(data)
+            (self._directory / draft).replace(self._directory / digest)
         except OSError:
-            self._remove(digest)
+            self._remove(draft)
         else:
             self._files.put(digest, True, len(data))
+
+    def _link(self, neighbour: Path, digest: str) -> bool:
+        try:
+            (self._directory / digest).hardlink_to(neighbour / digest)
+            self._files.put(digest, True, (self._directory / digest).stat().st_size)
+        except OSError:
+            return False
+        return True
 
     def _remove(self, digest: str) -> None:
         with contextlib.suppress(OSError):

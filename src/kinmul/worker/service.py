@@ -9,6 +9,7 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -200,7 +201,8 @@ def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment
     budget = Budget(config.worker.memory_bytes, slots)
     store = Store(config, deadline_s=STORE_DEADLINE_S)
     links = lanes.Lanes(config.secrets.lane_key.encode(), tls.client_context(config))
-    disk = DiskCache(directory / "cache", config.worker.cache_bytes)
+    neighbours = partial(directory.parent.glob, "*/cache") if config.worker.share_cache else tuple
+    disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
     return Equipment(
         name=node.name,
         budget=budget,
