@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from kinmul.scheduling import costs
 from kinmul.scheduling.crew import Crew, Pace, Run, Seat
 from kinmul.scheduling.messages import Audit, Check, Decode, Holders, Outcome
 from kinmul.scheduling.plan import Plan
@@ -52,7 +51,14 @@ class OpenChunk:
 
 class Chunks:
     def __init__(
-        self, plan: Plan, todo: dict[int, set[int]], crew: Crew, stripes: Stripes, guess_s: float
+        self,
+        plan: Plan,
+        todo: dict[int, set[int]],
+        crew: Crew,
+        stripes: Stripes,
+        guess_s: float,
+        *,
+        slow_links: bool,
     ) -> None:
         self._plan = plan
         self._crew = crew
@@ -60,10 +66,9 @@ class Chunks:
         self._open: dict[int, OpenChunk] = {}
         self._wanting: dict[OpenChunk, None] = {}  # those that need a worker, in order
         self._begun: set[int] = set()
-        # By team, and by band of the cohort that is not read whole: who has fetched and sketched it already.
-        self._checkers: dict[tuple[int, int], list[Seat]] = {}
         self._pace = {step: Pace(guess_s, weight=3) for step in (Decode, Check, Audit)}
         self._cursor = 0
+        self._queueing = int(slow_links)
         self.todo = todo  # by stripe
         self.verified: list[Verified] = []
         self.accused: list[tuple[Seat, str]] = []
@@ -211,22 +216,22 @@ class Chunks:
 
     def _choose(self, chunk: OpenChunk, now: float) -> Seat | None:
         team = self._stripes.open[chunk.stripe].team
-        familiar = self._familiar(chunk, team)
         seat = (
-            self._best(chunk, familiar, now, tolerated=0)
+            self._familiar(chunk, team, now)
             or self._best(chunk, self._in_turn(self._crew.team(team)), now, tolerated=1)
             or self._best(chunk, self._in_turn(self._crew.seats), now)
         )
-        if seat and chunk.made and seat not in familiar:
-            familiar.append(seat)
+        if seat and chunk.made:
+            self._stripes.readers.checks(seat, chunk.index)
         return seat
 
-    def _familiar(self, chunk: OpenChunk, team: int) -> list[Seat]:
-        """Those who have at hand what this step reads."""
+    def _familiar(self, chunk: OpenChunk, team: int, now: float) -> Seat | None:
+        """One who has at hand what this step reads. On slow links that is worth a short queue."""
         if chunk.made:
-            band = self._plan.bands_of(chunk.index)[costs.reads_whole(self._plan, 0)]
-            return self._checkers.setdefault((team, band), [])
-        return list(self._stripes.open[chunk.stripe].replies.values()) if self._plan.needed == 1 else []
+            groups = self._stripes.readers.of(chunk.index, team)
+            return next(filter(None, (self._best(chunk, each, now, self._queueing) for each in groups)), None)
+        makers = self._stripes.open[chunk.stripe].replies.values() if self._plan.needed == 1 else ()
+        return self._best(chunk, makers, now, tolerated=0)
 
     def _in_turn(self, seats: list[Seat]) -> list[Seat]:
         self._cursor += 1

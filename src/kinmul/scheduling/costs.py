@@ -23,6 +23,7 @@ SKETCH = 100.0  # a genotype of a band that is checked
 COMBINE = 18.0  # a term of an interpolation
 DEAR = 3.0  # times the cheapest point's price, above which a point only insures a job's end
 RAGGED = 1.5  # tasks' time that a job's end takes beyond an even share, waiting for its slowest worker
+STRAYING = 1.5  # times its own region that an uncoded worker reads, to check and to help others
 USUAL_SQUARE = 0.33  # a marker's part of the largest squared norm, in the cohorts that workers' rates are for
 # In seconds of one core.
 ENTRY_S = 40e-9  # to place, compress, store, read back and test an entry
@@ -55,20 +56,27 @@ class Capacity:
     memory_bytes: int
     link_bytes_s: float  # a byte moved is also counted as a core's time for that long
     holding: Counter[str]  # workers that have each cohort, and that have a team's part of it
+    busy: float  # the share of machines that have work
 
     @classmethod
     def of(cls, pool: Sequence[WorkerView], cohorts: Sequence[Cohort]) -> "Capacity":
         slots = statistics.median_low(worker.slots for worker in pool)
         names = {name for each in cohorts for name in (each.digest, part_of(each.digest))}
+        machines = {worker.machine for worker in pool}
+        # Of those that share a core a job takes one, so they count once.
+        held = {
+            (name, w.machine if w.cores < 1 else n) for n, w in enumerate(pool) for name in names & w.cached
+        }
         return cls(
             workers=len(pool),
-            machines=len({worker.machine for worker in pool}),
+            machines=len(machines),
             cores=sum(worker.cores for worker in pool),
             slots=slots,
             core_rate=statistics.median(worker.rate / worker.cores for worker in pool),
             memory_bytes=min(worker.memory_bytes * slots // worker.slots for worker in pool),
             link_bytes_s=pool[0].link_bytes_s,
-            holding=Counter(name for worker in pool for name in names & worker.cached),
+            holding=Counter(name for name, _ in held),
+            busy=len({worker.machine for worker in pool if worker.backlog_s}) / len(machines),
         )
 
     def cores_for(self, workers: int) -> float:
@@ -142,6 +150,16 @@ def reads_whole(plan: Plan, side: int) -> bool:
     return plan.needed > 1 and plan.code.blocks_mixed(0)[side] == (plan.p, plan.q)[side]
 
 
+def unread_bytes(plan: Plan) -> int:
+    """A chunk's checker must first fetch the whole of any band of which it has multiplied only a block."""
+    rows = sum(plan.chunk_shape[side] for side in (0, 1) if not reads_whole(plan, side))
+    return rows * row_bytes(plan.markers)
+
+
+def band_outlasts_check(plan: Plan, link_bytes_s: float) -> bool:
+    return unread_bytes(plan) / link_bytes_s > math.prod(plan.chunk_shape) * ENTRY_S / 2
+
+
 def part_of(digest: str) -> str:
     """How a worker lists a cohort of which it has read only its team's rows."""
     return f"{digest}/part"
@@ -149,7 +167,21 @@ def part_of(digest: str) -> str:
 
 def warm_names(plan: Plan, digest: str) -> set[str]:
     """A worker that lists one of these probably has all that this plan needs of the cohort."""
-    return {digest, part_of(digest)} if plan.teams > 1 else {digest}
+    return {digest, part_of(digest)} if _regions(plan) > 1 else {digest}
+
+
+def kept(plan: Plan) -> dict[str, int]:
+    """The names under which a worker of this plan lists what it has read, with their bytes."""
+    parts = _regions(plan)
+    cohorts = [cohort for side, cohort in enumerate((plan.a, plan.b)) if reads_whole(plan, side)]
+    return {
+        each.digest if parts == 1 else part_of(each.digest): each.samples * row_bytes(each.markers) // parts
+        for each in cohorts or [max(plan.a, plan.b, key=lambda cohort: cohort.samples)]
+    }
+
+
+def _regions(plan: Plan) -> int:
+    return plan.seats if plan.needed == 1 else plan.teams
 
 
 def fetch_bytes(plan: Plan) -> dict[str, float]:
@@ -159,7 +191,10 @@ def fetch_bytes(plan: Plan) -> dict[str, float]:
     for side, (cohort, blocks) in enumerate(zip((plan.a, plan.b), (plan.p, plan.q), strict=True)):
         part = max(1 / plan.teams, plan.stripe_bands[side] / plan.grid[side])
         if plan.needed == 1:
-            part = min(1, 2 / math.sqrt(plan.workers))  # its region, and what it checks
+            # Its region is as square as the table allows.
+            square = math.sqrt(plan.a.samples * plan.b.samples / plan.workers) / cohort.samples
+            least = max(1 / plan.workers, plan.stripe_bands[side] / plan.grid[side])
+            part = min(1, STRAYING * max(square, least))
         elif not reads_whole(plan, side):
             # Chunks are fetched whole, so a block that begins within one brings its neighbours' rows along.
             overlap = step / plan.grain[side] if plan.grain[side] % step else 0
@@ -221,9 +256,7 @@ def predict(plan: Plan, capacity: Capacity) -> Forecast:
     ragged = RAGGED * min(1, math.log2(workers) / 4)  # it was fitted to 16; the slowest of fewer is less slow
     busy_s = max(uneven * cpu_s / cores + ragged * task_s * crowding, task_s * crowding)
     seconds = JOB_S + workers * SEAT_S + max(busy_s, fetched / capacity.link_bytes_s + task_s) + chore_s
-    # A chunk's checker must first fetch the whole of any band of which it has multiplied only a block.
-    unread = sum(plan.chunk_shape[side] for side in (0, 1) if not reads_whole(plan, side))
-    seconds += unread * row_bytes(plan.markers) / capacity.link_bytes_s
+    seconds += unread_bytes(plan) / capacity.link_bytes_s
     entries = chunks * math.prod(plan.chunk_shape)
     moved = workers * fetched + chunks * needed * piece_bytes(plan) + 3 * entries
     work = entries * plan.markers * len(plan.products)

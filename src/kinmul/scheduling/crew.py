@@ -28,6 +28,7 @@ class Seat:
     name: str
     machine: str
     slots: int
+    slow: bool  # when it was seated
     team: int = 0
     point: int | None = None
     up: bool = True
@@ -78,7 +79,7 @@ class Crew:
         self._ids = itertools.count()
 
     def add(self, worker: WorkerView) -> Seat:
-        seat = Seat(len(self.seats), worker.name, worker.machine, worker.slots)
+        seat = Seat(len(self.seats), worker.name, worker.machine, worker.slots, worker.slow)
         self.seats.append(seat)
         self.by_name[seat.name] = seat
         self.machines.add(seat.machine)

@@ -49,7 +49,8 @@ class Job:
         product_s, chore_s = costs.first_guesses(plan, workers)
         budget = Budget(workers[0].memory_bytes, workers[0].slots)
         self._stripes = Stripes(plan, todo, self.crew, budget, product_s)
-        self._chunks = Chunks(plan, todo, self.crew, self._stripes, chore_s)
+        slow_links = costs.band_outlasts_check(plan, workers[0].link_bytes_s)
+        self._chunks = Chunks(plan, todo, self.crew, self._stripes, chore_s, slow_links=slow_links)
         self._errors: Counter[Seat] = Counter()
         self._down: dict[int, None] = {}  # seats
         self._first_error = 0.0

@@ -26,6 +26,9 @@ SPARE_FRACTION = 0.12
 OVERRUN_ODDS = 0.01  # that such a loss exceeds the spares
 # Other jobs share the pool, so a second of all of it is worth this many seconds of one job's turnaround.
 SHARING = 2.0
+# While they are running, a second of one worker costs them this much more, since each waits for its slowest.
+CROWDING = 0.12
+CROWDED = 0.3  # the share of machines at work from which all of that is charged
 PRIME_BITS = (8, 10, 14, 16, 20)
 
 
@@ -36,10 +39,11 @@ def plan(request: Request, pool: Sequence[WorkerView]) -> Plan:
     # With too few alive just now, plan for those who will be back. The job waits for them in the queue.
     usable = live if len(live) >= _fewest_workers(request) else pool
     capacity = Capacity.of(usable, (request.a, request.b))
+    cpu_price = SHARING / capacity.cores + CROWDING * min(1, capacity.busy / CROWDED) / capacity.slots
 
     def badness(candidate: Plan) -> float:
         forecast = costs.predict(candidate, capacity)
-        return forecast.seconds + SHARING * forecast.cpu_s / capacity.cores
+        return forecast.seconds + cpu_price * forecast.cpu_s
 
     drafts = list(_drafts(request, capacity))
     if not drafts:
@@ -48,7 +52,7 @@ def plan(request: Request, pool: Sequence[WorkerView]) -> Plan:
         )
     best, least = None, math.inf
     for draft in sorted(drafts, key=lambda draft: -draft.seats):
-        if costs.least_seconds(draft, capacity) < least:
+        if costs.least_seconds(draft, capacity) * (1 + cpu_price * capacity.cores_for(draft.seats)) < least:
             for candidate in layouts(draft, capacity):
                 if (score := badness(candidate)) < least:
                     best, least = candidate, score

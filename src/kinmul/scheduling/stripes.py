@@ -22,6 +22,7 @@ from kinmul.scheduling.crew import Crew, Pace, Run, Seat
 from kinmul.scheduling.memory import Budget
 from kinmul.scheduling.messages import Holders, Multiply
 from kinmul.scheduling.plan import Plan
+from kinmul.scheduling.readers import Readers
 
 
 @dataclass(slots=True, eq=False)
@@ -80,6 +81,7 @@ class Stripes:
         self._to_feed: dict[Seat, None] = {}  # a set that keeps its order, so that runs can be replayed
         self._feed_all = True
         self.open: dict[int, OpenStripe] = {}
+        self.readers = Readers(plan)
         self.pace = Pace(unit_s, weight=min(16, max(4, plan.needed)))
 
     def is_answered(self, index: int) -> bool:
@@ -181,6 +183,7 @@ class Stripes:
             )
             run = self._crew.issue(seat, task, size, started)
             stripe.runs[run] = point
+            self.readers.multiplies(seat, stripe.index, point)
             if task.insurance:
                 stripe.insured.add(point)
             else:

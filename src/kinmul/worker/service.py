@@ -160,10 +160,8 @@ class Worker:
             context = JobContext(orders.job, orders.epoch, brief, self._equipment)
             job = JobTasks(context, coordinator, lambda: self._callers[coordinator].news.set())
             self._jobs[orders.job] = job
-            for side, cohort in enumerate((brief.plan.a, brief.plan.b)):
-                if costs.reads_whole(brief.plan, side):
-                    name = cohort.digest if brief.plan.teams == 1 else costs.part_of(cohort.digest)
-                    self._cohorts.put(name, True, cohort.samples * cohort.markers // 4 // brief.plan.teams)
+            for name, size in costs.kept(brief.plan).items():
+                self._cohorts.put(name, True, size)
         elif brief:
             job.context.roster = brief.roster
         job.obey(orders)
