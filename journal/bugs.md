@@ -98,3 +98,5 @@
   only copy. Fix: `--keep` counts and retires only its own cluster's. Test: `test_backing_up_a_new_cluster_prunes_nothing_of_the_one_that_was_lost`.
 - **`--out study.zarr` deleted any Zarr v3 folder of that name,** such as the genotypes themselves (found by reading). Only one with our provenance is replaced now.
   Test: `test_mistakes_are_explained_and_leave_no_job_or_file`.
+- **A job waited for ever once three workers had hung on one chunk** while still answering, as on a dead disk, however many spares it had (found by reading). At most three
+  may repeat a step, and only those that were down stopped counting. Now one that has had it for two minutes does too. Test: `tests/scheduling/test_hung_chores.py`.

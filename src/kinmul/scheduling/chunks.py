@@ -8,7 +8,8 @@ from kinmul.scheduling.messages import Audit, Check, Decode, Holders, Outcome
 from kinmul.scheduling.plan import Plan
 from kinmul.scheduling.stripes import Stripes
 
-MOST_AT_ONCE = 3  # workers on one step of one chunk, not counting those that are down
+MOST_AT_ONCE = 3  # workers on one step of one chunk, not counting those that are down or hung
+HUNG_S = 120.0  # a worker can go on answering while its disk hangs. A silent store is given up sooner
 # The share of the crew that may be repeating a step of workers that still answer. When more are late, they
 # share a cause, such as a busy store, and repeating their work would make it worse.
 REPEATING = 0.1
@@ -123,7 +124,7 @@ class Chunks:
                     self._wanting[self._open[number]] = None
         # Checks first: they are nearer the end, and they let replies go.
         for chunk in sorted(self._wanting, key=lambda chunk: chunk.made is None):
-            if not self._wants_worker(chunk):
+            if not self._wants_worker(chunk, now):
                 del self._wanting[chunk]
             elif seat := self._choose(chunk, now):
                 chunk.runs.append(self._crew.issue(seat, self._task(chunk), 1, now))
@@ -196,10 +197,10 @@ class Chunks:
             elif fault.kind == "silent":
                 self._crew.lag(holder)
 
-    def _wants_worker(self, chunk: OpenChunk) -> bool:
+    def _wants_worker(self, chunk: OpenChunk, now: float) -> bool:
         return (
             all(run.late for run in chunk.runs)
-            and sum(run.seat.up for run in chunk.runs) < MOST_AT_ONCE
+            and sum(run.seat.up and now - (run.started or now) < HUNG_S for run in chunk.runs) < MOST_AT_ONCE
             and (chunk.made is not None or self._stripes.is_answered(chunk.stripe))
         )
 
