@@ -2,22 +2,22 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import pairwise
 from statistics import median
 from typing import Any
 
-from tests.history.promises import audit_start
-from tests.history.record import History
+from tests.history import stalls
+from tests.history.record import History, Life
 
 
 def figures(history: History) -> dict[str, Any]:
-    lives = [life for life in history.jobs.values() if life.submission.start < audit_start(history)]
-    seen_done = ([call.end for call in life.reports if call.got["state"] == "done"] for life in lives)
-    ends = sorted(times[0] for times in seen_done if times and times[0] < audit_start(history))
+    lives = [life for life in history.jobs.values() if life.submission.start < history.audited]
+    computed = [life for life in lives if life.last["state"] == "done" and not life.last["reused"]]
     return {
         "jobs": len(lives),
         "last seen": Counter(life.last["state"] for life in lives),
         "reused": sum(life.last["reused"] for life in lives),
+        "computed": Counter(code(life) for life in computed),
+        "computed and taken over": Counter(code(life) for life in computed if life.last["epoch"] > 1),
         "taken over": sum(life.last["epoch"] > 1 for life in lives),
         "cohorts": len(history.cohorts),
         "reads compared": sum(call.ok for call in history.of("read")),
@@ -27,8 +27,26 @@ def figures(history: History) -> dict[str, Any]:
         "faults by role": Counter(role for fault in history.faults for role in set(fault.nodes.values())),
         "quarantines lifted": sum(call.ok for call in history.of("release")),
         "takeover_s, at most": spread(list(takeovers(history))),
-        "longest with no job done, s": round(max((b - a for a, b in pairwise(ends)), default=0), 1),
+        "longest with no job done": longest(history, stalls.idle_spans(history)),
+        "longest unfinished": longest(history, [stalls.waiting_span(life) for life in lives]),
     }
+
+
+def code(life: Life) -> str:
+    plan = life.last["plan"]
+    if plan["scheme"] == "uncoded":
+        return "uncoded"
+    if "p" in life.submission.sent["options"]:
+        return "given, 16 x 16" if plan["p"] == plan["q"] == 16 else "given, small"
+    return "planned, in teams" if plan["teams"] > 1 else "planned, one team"
+
+
+def longest(history: History, spans: list[tuple[float, float]], count: int = 5) -> list[str]:
+    return [
+        f"{end - start:.1f} s from {start:.0f}: "
+        + "; ".join(stalls.described(history.faults_during(start, end, recovery_s=0)))
+        for start, end in sorted(spans, key=lambda span: span[0] - span[1])[:count]
+    ]
 
 
 def takeovers(history: History) -> Iterator[float]:

@@ -1,6 +1,7 @@
 """Steady load: a few researchers, each with several threads, who do all that the interface offers."""
 
 import contextlib
+import math
 import random
 import secrets
 import threading
@@ -9,18 +10,32 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
 
-import httpx
-
-import kinmul
+from tests.history import trespass
 from tests.history.record import ENDED, Recorder
 from tests.history.truth import Recipe
 from tests.history.user import User
 
-MARKERS = (96, 1_000, 9_000)  # the last needs more than 15 bits an entry
 CODES = ((1, 2), (2, 1), (1, 3), (2, 2), (2, 3))
 MINIMUM = 0.04421357  # no pair's kinship is exactly this
 PATIENCE_S = 15  # short enough that some calls are given up, and their keys are used again
 OPEN_JOBS = 3
+KEPT_ENTRIES = 500_000  # of a larger table, on average
+
+
+@dataclass(frozen=True)
+class Habits:
+    """What the cohorts are like, and which codes are asked for."""
+
+    largest: int  # samples
+    small_share: float = 0.65  # the others have at least half as many
+    markers: tuple[int, ...] = (96, 1_000, 9_000)  # the last needs more than 15 bits an entry
+    recipes: float = math.inf  # after so many, cohorts repeat: the checker pays for each new pair
+    code: tuple[int, int, int] | None = None  # p, q and N in place of the small codes
+
+
+SMALL = Habits(1600)
+# Large enough that the planner forms teams. It needs 300 workers.
+LARGE = Habits(6000, small_share=0, markers=(9_000,), recipes=9, code=(16, 16, 300))
 
 
 @dataclass(frozen=True)
@@ -37,6 +52,7 @@ class Job:
     user: str
     sent: dict[str, Any]
     shape: tuple[int, int]
+    markers: int
 
 
 @dataclass
@@ -44,11 +60,13 @@ class Common:
     """What the threads know together. The lists only grow, so deleted things are asked for too."""
 
     url: str
+    admin_token: str
     workers: int
-    largest: int
+    habits: Habits
     cohorts: list[Cohort] = field(default_factory=list)
     jobs: list[Job] = field(default_factory=list)
-    deleted: set[str] = field(default_factory=set)
+    gone: set[str] = field(default_factory=set)  # cohorts deleted, or no longer shared
+    false_tokens: list[str] = field(default_factory=lambda: ["km_forged"])
     stop: threading.Event = field(default_factory=threading.Event)
 
 
@@ -57,6 +75,9 @@ class Researcher:
 
     def __init__(self, user: User, token: str, common: Common, seed: str) -> None:
         self.user, self.token, self.common, self.random = user, token, common, random.Random(seed)
+        self.twin = User(
+            user.name, ",".join(reversed(common.url.split(","))), token, user.recorder, PATIENCE_S
+        )
         self.open: list[Job] = []
 
     def run(self, pause_s: float) -> None:
@@ -64,18 +85,23 @@ class Researcher:
             self.submit: 30,
             self.upload: 4,
             self.submit_again: 4,
+            self.misuse_key: 1,
             self.cancel: 2,
             self.read_early: 2,
             self.read_old: 6,
+            self.look_at_provenance: 1,
             self.delete: 2,
             self.look_at_cohort: 2,
             self.delete_cohort: 1,
-            self.trespass: 5,
+            self.unshare: 0.5,
+            self.trespass: 6,
+            self.misuse_url: 1,
             lambda: self.user.inventory(limit=20): 1,
         }
-        while not self.common.stop.wait(pause_s * self.random.uniform(0, 2)):
-            self.random.choices(list(weights), list(weights.values()))[0]()
-            self.follow()
+        with self.twin.client:
+            while not self.common.stop.wait(pause_s * self.random.uniform(0, 2)):
+                self.random.choices(list(weights), list(weights.values()))[0]()
+                self.follow()
 
     def follow(self) -> None:
         for job in list(self.open):
@@ -83,24 +109,27 @@ class Researcher:
             if call.outcome == "not-found" or (call.ok and call.got["state"] in ENDED):
                 self.open.remove(job)
                 self.user.read(job.id)
-                if job.shape[0] * job.shape[1] > 200_000 and self.random.random() < 0.8:
+                if self.random.random() * math.prod(job.shape) > KEPT_ENTRIES:
                     self.user.delete(job.id)  # or a long run would fill the store
 
     def upload(self) -> None:
-        largest = self.common.largest
-        small = round((largest / 3) ** self.random.random())
-        samples = self.random.randint(largest // 2, largest) if self.random.random() < 0.35 else small
+        habits = self.common.habits
+        samples = self.random.randint(habits.largest // 2, habits.largest)
+        if self.random.random() < habits.small_share:
+            samples = round((habits.largest / 3) ** self.random.random())
         missing = self.random.random() < 0.1
-        recipe = Recipe(self.random.getrandbits(48), samples, self.random.choice(MARKERS), missing)
-        if self.common.cohorts and self.random.random() < 0.2:
-            recipe = self.random.choice(self.common.cohorts[-20:]).recipe  # the same bytes, as another cohort
+        recipe = Recipe(self.random.getrandbits(48), samples, self.random.choice(habits.markers), missing)
+        known = list(dict.fromkeys(one.recipe for one in self.common.cohorts))
+        if known and (self.random.random() < 0.2 or len(known) >= habits.recipes):
+            recipe = self.random.choice(known[-20:])  # the same bytes, as another cohort
         shared = self.random.random() < 0.25
         if (call := self.user.upload(recipe, shared)).ok:
             self.common.cohorts.append(Cohort(call.got["id"], self.user.name, recipe, shared))
 
     def submit(self) -> None:
         usable = [one for one in self.common.cohorts if one.shared or one.user == self.user.name]
-        usable = [one for one in usable if one.id not in self.common.deleted]
+        if self.random.random() < 0.9:
+            usable = [one for one in usable if one.id not in self.common.gone]
         if not usable:
             return self.upload()
         if len(self.open) >= OPEN_JOBS:
@@ -109,10 +138,15 @@ class Researcher:
         a = self.random.choice(usable)
         b = self.random.choice([one for one in usable if one.recipe.markers == a.recipe.markers])
         sent = {"a": a.id, "b": None if a == b else b.id, "key": secrets.token_hex(8), **self.choices(a, b)}
-        while not (call := self.user.submit(sent)).answered and not self.common.stop.wait(0.5):
-            pass
+        with ThreadPoolExecutor(1) as beside:
+            if self.random.random() < 0.15:
+                beside.submit(self.twin.submit, sent)  # the same key from two clients at once
+            while not (call := self.user.submit(sent)).answered and not self.common.stop.wait(0.5):
+                pass
         if call.ok:
-            job = Job(call.got["id"], self.user.name, sent, (a.recipe.samples, b.recipe.samples))
+            job = Job(
+                call.got["id"], self.user.name, sent, (a.recipe.samples, b.recipe.samples), a.recipe.markers
+            )
             self.open.append(job)
             self.common.jobs.append(job)
         return None
@@ -122,11 +156,15 @@ class Researcher:
         draw, pool = self.random.random(), self.common.workers
         if draw < 0.12:
             options["scheme"] = "uncoded"
+        elif draw < 0.45 and (code := self.common.habits.code):
+            options |= dict(zip(("p", "q", "workers"), code, strict=True))
         elif draw < 0.45:
             p, q = self.random.choice([(p, q) for p, q in CODES if p * q < pool])
             options |= {"p": p, "q": q, "workers": self.random.randint(p * q + 1, min(pool, p * q + 3))}
         elif draw < 0.48:
             options |= {"p": pool, "q": 2, "workers": 2 * pool + 1, "reuse": False}  # more than there are
+        elif draw < 0.56 and pool > 4:
+            options["split_both"] = True
         missing = a.recipe.missing or b.recipe.missing
         kinship = missing or self.random.random() < 0.12
         if kinship:
@@ -146,18 +184,39 @@ class Researcher:
         if job := self.some_job():
             self.user.submit(job.sent)
 
+    def misuse_key(self) -> None:
+        """For kinship where it stood for a table, or the reverse."""
+        if job := self.some_job():
+            other = {"kinship": not job.sent["kinship"], "options": {"missing": "pairwise"}}
+            self.user.submit(job.sent | other, op="misuse-key")
+
     def cancel(self) -> None:
         if self.open:
             self.user.cancel(self.open[-1].id)
 
     def read_early(self) -> None:
         if self.open:
-            self.user.read(self.open[-1].id, timeout_s=0.05)
+            job = self.open[-1].id
+            url = f"{self.api()}/jobs/{job}/manifest"
+            self.record(
+                "manifest", {"job": job}, lambda: trespass.ask("GET", url, token=self.token).status_code
+            )
+            self.user.read(job, timeout_s=0.05)
 
     def read_old(self) -> None:
-        if job := self.some_job():
+        if not (job := self.some_job()):
+            return
+        if job.sent["kinship"]:
+            self.user.read(job.id, timeout_s=1)
+        elif self.random.random() < 0.2:
+            self.user.read(job.id, timeout_s=1, above=job.markers + 3 * math.isqrt(job.markers))
+        else:
             block = [edge for size in job.shape for edge in sorted(self.random.sample(range(size + 1), 2))]
-            self.user.read(job.id, None if job.sent["kinship"] else block, timeout_s=1)
+            self.user.read(job.id, block, timeout_s=1)
+
+    def look_at_provenance(self) -> None:
+        if job := self.some_job():
+            self.user.provenance(job.id)
 
     def delete(self) -> None:
         if job := self.some_job():
@@ -173,54 +232,59 @@ class Researcher:
         own = [one for one in self.common.cohorts if one.user == self.user.name]
         if own := [one for one in own if one.id in wanted] or own:
             cohort = self.random.choice(own)
-            self.common.deleted.add(cohort.id)
+            self.common.gone.add(cohort.id)
             self.user.delete_cohort(cohort.id)
 
+    def unshare(self) -> None:
+        if own := [one for one in self.common.cohorts if one.user == self.user.name and one.shared]:
+            cohort = self.random.choice(own[-3:])
+            self.common.gone.add(cohort.id)
+            self.user.unshare(cohort.id)
+
     def trespass(self) -> None:
-        """Over plain HTTP, since the client would give up at the first step."""
         job = self.some_job(own=False)
         private = [one for one in self.common.cohorts if one.user != self.user.name and not one.shared]
         if not job or not private:
             return
         cohort = self.random.choice(private).id
-        method, path, body = self.random.choice(
-            [
-                ("GET", f"jobs/{job.id}", None),
-                ("GET", f"jobs/{job.id}/manifest", None),
-                ("GET", f"jobs/{job.id}/timeline", None),
-                ("POST", f"jobs/{job.id}/urls", {"chunks": [0]}),
-                ("POST", f"jobs/{job.id}/cancel", None),
-                ("DELETE", f"jobs/{job.id}", None),
-                ("GET", f"cohorts/{cohort}/labels", None),
-                ("PATCH", f"cohorts/{cohort}", {"shared": True}),
-                ("DELETE", f"cohorts/{cohort}", None),
-                ("POST", f"uploads/{cohort}/urls", {"chunks": [0]}),
-                ("POST", "jobs", {"a": cohort, "b": cohort}),
-            ]
+        false_token = self.random.choice(self.common.false_tokens[self.random.choice([0, -1]) :])
+        token = self.random.choice([self.token] * 3 + [self.common.admin_token, false_token])
+        requests = trespass.for_data(job.id, cohort)
+        if token != self.common.admin_token:
+            requests += trespass.for_control(job.id, cohort)
+        method, path, body = self.random.choice(requests)
+        sent = {"method": method, "path": path, "forged": token == false_token}
+        self.record(
+            "trespass", sent, lambda: trespass.ask(method, f"{self.api()}/{path}", body, token).status_code
         )
-        token = self.token if self.random.random() < 0.9 else "km_forged"
-        url = f"{self.random.choice(self.common.url.split(','))}/v1/{path}"
-        sent = {"method": method, "path": path, "forged": token != self.token}
-        self.user.recorder.call("trespass", self.user.name, sent, lambda: ask(method, url, body, token))
+
+    def misuse_url(self) -> None:
+        if job := self.some_job():
+            method = self.random.choice([None, "PUT", "DELETE"])
+            sent = {"job": job.id, "method": method}
+            self.record(
+                "misuse-url", sent, lambda: trespass.misuse_url(self.api(), job.id, self.token, method)
+            )
+
+    def api(self) -> str:
+        return f"{self.random.choice(self.common.url.split(','))}/v1"
+
+    def record(self, op: str, sent: dict[str, Any], act: Callable[[], Any]) -> None:
+        self.user.recorder.call(op, self.user.name, sent, act)
 
 
-def ask(method: str, url: str, body: Any, token: str) -> int:
-    headers = {"Authorization": f"Bearer {token}"}
-    try:
-        # Whose certificate it is does not matter to a trespasser.
-        answer = httpx.request(
-            method, url, json=body, headers=headers, verify=False, trust_env=False, timeout=2
-        )
-    except httpx.TransportError as error:
-        raise kinmul.Unavailable(repr(error)) from error
-    if answer.status_code == 503:
-        raise kinmul.Unavailable(answer.text)
-    return answer.status_code
+def administer(admin: User, common: Common) -> None:
+    """Keeps replacing a token. Lets quarantined workers back in, or drills would use up the pool."""
+    name = f"history-{secrets.token_hex(3)}"
+    token = admin.client.add_user(name)
 
+    def replace_token() -> None:
+        nonlocal token
+        old, token = token, admin.client.replace_token(name)
+        common.false_tokens.append(old)
 
-def administer(admin: User, stop: threading.Event) -> None:
-    """Lets quarantined workers back in, or drills would use up the pool."""
-    while not stop.wait(3):
+    while not common.stop.wait(3):
+        admin.recorder.call("replace-token", admin.name, {}, replace_token)
         if (call := admin.pool()).ok:
             for worker in call.got:
                 admin.release(worker)
@@ -235,7 +299,7 @@ def loaded(
     replicated: bool,
     users: int = 3,
     threads: int = 2,
-    largest: int = 1200,
+    habits: Habits = SMALL,
     pause_s: float = 0.2,
     seed: int = 0,
 ) -> Iterator[Common]:
@@ -247,10 +311,10 @@ def loaded(
     recorder.call(
         "begin", "admin", {}, lambda: {"users": names, "workers": workers, "replicated": replicated}
     )
-    common = Common(url, len(workers), largest)
+    common = Common(url, token, len(workers), habits)
     people = [User(name, url, tokens[name], recorder, PATIENCE_S) for name in names]
     with ThreadPoolExecutor(users * threads + 1) as pool:
-        running = [pool.submit(administer, admin, common.stop)]
+        running = [pool.submit(administer, admin, common)]
         for number, user in enumerate(people * threads):
             researcher = Researcher(user, tokens[user.name], common, f"{seed}-{number}")
             running.append(pool.submit(researcher.run, pause_s))

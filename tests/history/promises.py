@@ -4,24 +4,22 @@ It knows the promises and the public interface, and nothing of how they are kept
 """
 
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-from itertools import pairwise
 
-from tests.history import truth
-from tests.history.record import ENDED, Call, Fault, History, Life
-from tests.history.truth import Recipe
+from tests.history import stalls, truth
+from tests.history.record import ENDED, Call, History, Life
+from tests.history.stalls import STALL_S
+from tests.history.truth import Question, Recipe
 
-STALL_S = 60  # these jobs take a second or so
+SPARE_SHARE = 0.12
 UNEXPLAINED_QUEUE_S = 10
 NOTICE_S = 20  # for so long after its return a worker may still be taken for lost
 
 
 def accepted_jobs_end(history: History) -> Iterator[str]:
     """1. An accepted job is never dropped. It ends once, and a key names one job."""
-    audited = audit_start(history)
+    audited = history.audited
     last_word = {call.sent["job"]: call for call in history.of("status") if call.start >= audited}
     for life in history.jobs.values():
         call = last_word.get(life.id)
@@ -56,48 +54,53 @@ def one_job_a_key(history: History) -> Iterator[str]:
             jobs[key].add(job)
     yield from (f"the key {key} made the jobs {ids}" for key, ids in jobs.items() if len(ids) > 1)
     yield from (f"nobody submitted {ids}" for key, ids in jobs.items() if key not in history.keys)
+    yield from (f"a key stood for two things: {call}" for call in history.of("misuse-key") if call.ok)
 
 
 def tables_are_exact(history: History) -> Iterator[str]:
     """2. Whatever was read equals what numpy makes of the cohorts that were sent."""
     reads = [call for call in history.of("read") if call.ok]
-    with ThreadPoolExecutor(8) as pool:
-        for call, right in zip(reads, pool.map(partial(right_answer, history), reads), strict=True):
-            if call.got != right:
-                yield f"WRONG, should be {right}: {call}"
+    questions = [question_of(history, call) for call in reads]
+    asked = defaultdict(set)
+    for a, b, question in questions:
+        asked[a, b].add(question)
+    right = truth.answers(asked)
+    for call, question in zip(reads, questions, strict=True):
+        if call.got != right[question]:
+            yield f"WRONG, should be {right[question]}: {call}"
+    for call in history.of("provenance"):
+        uploads = history.inputs(history.jobs[call.sent["job"]].submission)
+        if call.ok and call.got != [upload.got["digest"] for upload in uploads]:
+            yield f"the provenance names other inputs: {call}"
 
 
-def right_answer(history: History, read: Call) -> str:
-    sent = history.jobs[read.sent["job"]].submission.sent
-    a, b = (Recipe(*history.cohorts[one].sent["recipe"]) for one in (sent["a"], sent["b"] or sent["a"]))
+def question_of(history: History, read: Call) -> tuple[Recipe, Recipe, Question]:
+    submission = history.jobs[read.sent["job"]].submission
+    sent, block = submission.sent, read.sent["block"]
+    a, b = recipes(history, submission)
     if sent["kinship"]:
-        return truth.pairs(a, b, sent["b"] is None, sent["options"].get("min"))
-    return truth.table(a, b, read.sent["block"] and tuple(read.sent["block"]))
+        return a, b, Question(kinship=True, within=sent["b"] is None, minimum=sent["options"].get("min"))
+    return a, b, Question(kinship=False, block=block and tuple(block), above=read.sent.get("above"))
+
+
+def recipes(history: History, submission: Call) -> list[Recipe]:
+    return [Recipe(*upload.sent["recipe"]) for upload in history.inputs(submission)]
 
 
 def lost_workers_are_outlived(history: History) -> Iterator[str]:
-    """3. No job fails, and none waits for the return of nodes that it can do without."""
-    changes = sorted(time for fault in history.faults for time in (fault.start, fault.end))
+    """3. Plans have spares, no job fails, and none waits for the return of nodes that it can do without."""
+    pool = len(history.setting["workers"])
     for life in history.jobs.values():
         if any(call.got["state"] == "failed" for call in life.reports):
             yield f"{life.id} failed: {life.last['error']}"
-        accepted = life.reports[0].end
-        waited = max((call.start for call in life.reports if call.got["state"] not in ENDED), default=0)
-        if waited - accepted <= STALL_S:
-            continue
-        for start, end in pairwise(
-            [accepted, *(time for time in changes if accepted < time < waited), waited]
-        ):
-            faults = history.faults_during(start, end, recovery_s=0)
-            if end - start > STALL_S and bearable(history, life, faults):
-                yield f"{life.id} stalled from {start:.0f} for {end - start:.0f} s, with only {faults}"
-
-
-def bearable(history: History, life: Life, faults: list[Fault]) -> bool:
-    down = Counter({name: role for fault in faults for name, role in fault.nodes.items()}.values())
-    workers, plan = down.pop("worker", 0), life.last["plan"]
-    spares = 1 if plan["scheme"] == "uncoded" else plan["workers"] - plan["p"] * plan["q"]
-    return workers <= spares and max(down.values(), default=0) <= (1 if history.setting["replicated"] else 0)
+        plan = life.last["plan"]
+        spares = 1 if plan["scheme"] == "uncoded" else plan["workers"] - plan["p"] * plan["q"]
+        chosen = plan["scheme"] != "uncoded" and "p" not in life.submission.sent["options"]
+        if chosen and not life.last["reused"] and spares < SPARE_SHARE * plan["workers"]:
+            yield f"{life.id} has too few spares: {plan}"
+        dispensable = max(spares, pool - plan["workers"] * plan["teams"])
+        for stall in stalls.unexcused(history, *stalls.waiting_span(life), dispensable):
+            yield f"{life.id} stalled {stall}"
 
 
 def versions_are_kept_apart(history: History) -> Iterator[str]:
@@ -132,12 +135,28 @@ def nothing_is_half_run(history: History) -> Iterator[str]:
             yield f"{life.id} was to be computed afresh"
         if not life.last["reused"] and any(asked[name] != plan[name] for name in asked.keys() & plan.keys()):
             yield f"{life.id} asked for {asked} and got {plan}"
+        if not life.last["reused"] and asked.get("split_both") and min(plan["p"], plan["q"]) < 2:
+            yield f"{life.id} was to split both cohorts: {plan}"
         for call in life.reports:
             state, waited = call.got["state"], call.start - life.reports[0].end
             if state == "queued" and waited > UNEXPLAINED_QUEUE_S and not call.got["waiting_for"]:
                 yield f"queued without a reason: {call}"
             if state in ("running", "done") and needs(life.submission) > len(history.setting["workers"]):
                 yield f"run on too few workers: {call}"
+            if (
+                state == "done"
+                and not call.got["repairing"]
+                and call.got["stripes_done"] < call.got["stripes"]
+            ):
+                yield f"done in part: {call}"
+    for call in history.of("manifest"):
+        later = (one for one in history.jobs[call.sent["job"]].reports if one.start > call.end)
+        if call.got == 200 and any(one.got["state"] != "done" for one in later):
+            yield f"readable before it was done: {call}"
+    yield from refusals_are_just(history)
+
+
+def refusals_are_just(history: History) -> Iterator[str]:
     tries: dict[str, list[Call]] = defaultdict(list)
     for call in history.of("submit"):
         tries[call.sent["key"]].append(call)
@@ -162,17 +181,18 @@ def refusal_has_cause(history: History, call: Call) -> bool:
         return len(left) < wanted and bool(re.search(r"\d", call.got))
     if call.outcome == "not-found" and call.op == "submit":
         jobs = [life.id for life in history.jobs.values() if life.submission.sent["key"] == call.sent["key"]]
-        return any(history.tried("delete", job, call.end) for job in jobs) or any(
-            history.tried("delete-cohort", call.sent[side], call.end) for side in "ab"
+        return any(history.tried("delete", job, call.end) for job in jobs) or not all(
+            must_be_usable(history, call, upload) for upload in history.inputs(call)
         )
     return False
 
 
 def confirmed_data_stays(history: History) -> Iterator[str]:
     """6. Faults cost only time: tables, cohorts, progress and deletions stay, and all answers once healed."""
-    audited = audit_start(history)
+    audited = history.audited
     for call in history.calls:
-        if call.outcome in ("crash", "unauthorized", "no-room", "bad-input"):
+        expected = (call.op, call.outcome) == ("misuse-key", "bad-input")
+        if call.outcome in ("crash", "unauthorized", "no-room", "bad-input") and not expected:
             yield f"no fault excuses {call}"
         if call.outcome == "unavailable" and (
             call.start >= audited or not history.faults_during(call.start, call.end)
@@ -182,6 +202,9 @@ def confirmed_data_stays(history: History) -> Iterator[str]:
         for earlier, later in in_order(life, lambda report: report["stripes_done"]):
             if later.got["stripes_done"] < earlier.got["stripes_done"] and not later.got["repairing"]:
                 yield f"{earlier.got['stripes_done']} stripes were committed, and then: {later}"
+    for span in stalls.idle_spans(history):
+        for stall in stalls.unexcused(history, *span, max(1, len(history.setting["workers"]) // 10)):
+            yield f"the service stood still {stall}"
     yield from tables_stay(history, audited)
     yield from cohorts_stay(history, audited)
 
@@ -217,9 +240,18 @@ def cohorts_stay(history: History, audited: float) -> Iterator[str]:
         upload = history.cohorts[cohort]
         if call.ok and (call.got != upload.got or history.confirmed("delete-cohort", cohort, call.start)):
             yield f"a cohort changed or came back: {call}"
-        lost = call.outcome == "not-found" and not history.tried("delete-cohort", cohort, call.end)
-        if lost and may_use(call.user, upload):
+        if call.outcome == "not-found" and must_be_usable(history, call, upload):
             yield f"a cohort was lost: {call}"
+    for call in first_tries(history):
+        if any(history.confirmed("delete-cohort", one.got["id"], call.start) for one in history.inputs(call)):
+            yield f"a deleted cohort was used: {call}"
+
+
+def first_tries(history: History) -> list[Call]:
+    """Of each job, the submission that began first: it cannot have been accepted earlier."""
+    by_start = sorted(history.of("submit"), key=lambda call: -call.start)
+    first = {call.sent["key"]: call for call in by_start}
+    return [first[life.submission.sent["key"]] for life in history.jobs.values()]
 
 
 def data_is_private(history: History) -> Iterator[str]:
@@ -227,30 +259,55 @@ def data_is_private(history: History) -> Iterator[str]:
     for call in history.of("trespass"):
         if call.ok and call.got != (401 if call.sent["forged"] else 404):
             yield f"let in: {call}"
+    for call in history.of("misuse-url"):
+        if call.ok and call.got not in (None, 403):
+            yield f"the store let in: {call}"
     for call in history.of("cohort"):
-        if call.ok and not may_use(call.user, history.cohorts[call.sent["cohort"]]):
+        if call.ok and not may_use(history, call, history.cohorts[call.sent["cohort"]]):
             yield f"let in: {call}"
+    for call in first_tries(history):
+        if not all(may_use(history, call, upload) for upload in history.inputs(call)):
+            yield f"another's cohort was used: {call}"
+    yield from reuse_stays_with_its_user(history)
     for call in history.of("inventory"):
         if call.ok:
             jobs = [
                 job for job, key in call.got["jobs"].items() if history.keys.get(key, call).user != call.user
             ]
             known = [cohort for cohort in call.got["cohorts"] if cohort in history.cohorts]
-            if shown := jobs + [one for one in known if not may_use(call.user, history.cohorts[one])]:
+            if shown := jobs + [one for one in known if not may_use(history, call, history.cohorts[one])]:
                 yield f"{call.user} was shown {shown}"
 
 
-def may_use(user: str, upload: Call) -> bool:
-    return upload.user == user or upload.sent["shared"]
+def reuse_stays_with_its_user(history: History) -> Iterator[str]:
+    """Or a job that is done at once would tell that somebody else has the same genotypes."""
+    asked = defaultdict(list)
+    for call in history.of("submit"):
+        asked[call.user, frozenset(recipes(history, call))].append(call)
+    for life in history.jobs.values():
+        own = life.submission
+        alike = asked[own.user, frozenset(recipes(history, own))]
+        if life.last["reused"] and not any(
+            call.sent["key"] != own.sent["key"] and call.start < life.reports[0].end for call in alike
+        ):
+            yield f"{life.id} reused a table that its user never asked for"
+
+
+def may_use(history: History, call: Call, upload: Call) -> bool:
+    """Whether the cohort may have been open to the caller at some time during the call."""
+    withdrawn = history.confirmed("unshare", upload.got["id"], call.start)
+    return upload.user == call.user or (upload.sent["shared"] and not withdrawn)
+
+
+def must_be_usable(history: History, call: Call, upload: Call) -> bool:
+    """Whether it was there, and open to the caller, all through the call."""
+    cohort = upload.got["id"]
+    shared = upload.sent["shared"] and not history.tried("unshare", cohort, call.end)
+    return (upload.user == call.user or shared) and not history.tried("delete-cohort", cohort, call.end)
 
 
 def given_up(history: History, job: str, before: float) -> bool:
     return history.tried("cancel", job, before) or history.tried("delete", job, before)
-
-
-def audit_start(history: History) -> float:
-    """Never, if there was none: then nothing counts as ended or read back."""
-    return max((call.start for call in history.of("audit")), default=float("inf"))
 
 
 def in_order(life: Life, level: Callable[[dict], int]) -> Iterator[tuple[Call, Call]]:

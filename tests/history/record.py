@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import asdict, dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -99,7 +100,7 @@ class Life:
     submission: Call
     reports: list[Call] = field(default_factory=list)
 
-    @property
+    @cached_property
     def last(self) -> dict[str, Any]:
         return max(self.reports, key=lambda call: call.start).got
 
@@ -119,16 +120,27 @@ class History:
                 job = call.sent.get("job", call.got["id"])
                 self.jobs.setdefault(job, Life(job, submission)).reports.append(call)
         self._asked: dict[tuple[str, str], list[Call]] = defaultdict(list)
-        for call in self.of("cancel", "delete", "delete-cohort"):
+        for call in self.of("cancel", "delete", "delete-cohort", "unshare"):
             self._asked[call.op, call.sent.get("job") or call.sent["cohort"]].append(call)
 
     def of(self, *ops: str) -> list[Call]:
         return [call for call in self.calls if call.op in ops]
 
-    @property
+    @cached_property
     def setting(self) -> dict[str, Any]:
-        """The users, the workers' names and whether the cluster is replicated."""
-        return self.of("begin")[0].got
+        """The users of every load, the workers' names and whether the cluster is replicated."""
+        loads = [call.got for call in self.of("begin")]
+        return loads[0] | {"users": [user for load in loads for user in load["users"]]}
+
+    @cached_property
+    def audited(self) -> float:
+        """When the audit began. Never, if there was none: then nothing counts as ended or read back."""
+        return max((call.start for call in self.of("audit")), default=float("inf"))
+
+    def inputs(self, submission: Call) -> tuple[Call, Call]:
+        """The uploads of its two cohorts."""
+        sent = submission.sent
+        return self.cohorts[sent["a"]], self.cohorts[sent["b"] or sent["a"]]
 
     def tried(self, op: str, target: str, before: float = float("inf")) -> bool:
         return any(call.start < before for call in self._asked.get((op, target), ()))

@@ -8,7 +8,7 @@ from tests.cluster import Cluster, running, wait_until
 from tests.history.audit import audit, settle
 from tests.history.faults import storm
 from tests.history.figures import figures
-from tests.history.load import Common, loaded
+from tests.history.load import Common, Habits, loaded
 from tests.history.promises import broken
 from tests.history.record import Fault, History, Recorder, read
 
@@ -17,7 +17,9 @@ def hold_to_the_promises(path: Path, *, replicated: bool, seed: int) -> None:
     recorder = Recorder(path)
     with running(workers=6, replicated=replicated) as cluster:
         absent = cluster.workers[-1]  # stays frozen until every job has ended, so none can be waiting for it
-        with loaded(cluster.url, cluster.token, recorder, replicated=replicated, seed=seed) as load:
+        with loaded(
+            cluster.url, cluster.token, recorder, replicated=replicated, habits=Habits(1200), seed=seed
+        ) as load:
             more_jobs(load)
             frozen_at = time.time()
             storm(cluster, recorder, replicated, absent, seed)

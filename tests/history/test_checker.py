@@ -9,9 +9,8 @@ import pytest
 from tests.cluster import Cluster, wait_until
 from tests.history import promises, truth
 from tests.history.audit import audit
-from tests.history.load import loaded
+from tests.history.load import Habits, loaded
 from tests.history.record import Call, Fault, History, Recorder, read
-from tests.history.truth import Recipe
 
 
 class Forgery:
@@ -56,9 +55,7 @@ class Forgery:
         ]
 
     def one_entry_off(self) -> None:
-        sent = self.submission.sent
-        recipes = History(self.events).cohorts
-        a, b = (Recipe(*recipes[one].sent["recipe"]) for one in (sent["a"], sent["b"] or sent["a"]))
+        a, b = promises.recipes(History(self.events), self.submission)
         table = truth.product(truth.genotypes(a), truth.genotypes(b))
         table[-1, 0] += 1
         self.ask("read", got=truth.fingerprint(table))
@@ -67,8 +64,24 @@ class Forgery:
         self.events.append(Fault("freeze", down, self.accepted - 1, self.after + 200))
         self.ask("status", got=self.job.last | {"state": "running"}, at=self.after + 100)
 
-    def new_job(self, state: str, **options: Any) -> None:
-        got = self.job.last | {"id": "j-new", "key": "new", "state": state, "waiting_for": None}
+    def stall_while_workers_come_and_go(self) -> None:
+        for second in range(0, int(self.after - self.accepted) + 100, 10):
+            at = self.accepted + second
+            self.events.append(Fault("kill", {self.workers[second // 10 % 2]: "worker"}, at, at + 9))
+        self.ask("status", got=self.job.last | {"state": "running"}, at=self.after + 100)
+
+    def stand_still(self) -> None:
+        self.add("submit", self.submission.sent, "unavailable", at=self.after + 100)
+        self.add("audit", {}, at=self.after + 200)
+
+    def use_after(self, op: str, user: str) -> None:
+        self.add(op, {"cohort": self.cohort.got["id"]})
+        self.user = user
+        self.new_job("done")
+
+    def new_job(self, state: str, plan: dict | None = None, **options: Any) -> None:
+        got = self.job.last | {"plan": self.job.last["plan"] | (plan or {})}
+        got |= {"id": "j-new", "key": "new", "state": state, "waiting_for": None}
         self.submit(got=got, key="new", options={"reuse": False, **options})
         self.add("status", {"job": "j-new"}, got=got, at=self.after + 30)
 
@@ -82,12 +95,20 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
         "made the jobs": lambda it: it.submit(got=it.job.last | {"id": "j-second"}),
         "another job was returned": lambda it: it.submit(got=it.job.last, key="other"),
         "a retry did not": lambda it: it.submit("too-few-workers", "4"),
+        "two things": lambda it: it.add("misuse-key", it.submission.sent),
         "nobody submitted": lambda it: it.add("inventory", {}, got={"jobs": {"j-x": "x"}, "cohorts": {}}),
     },
-    promises.tables_are_exact: {"WRONG": Forgery.one_entry_off},
+    promises.tables_are_exact: {
+        "WRONG": Forgery.one_entry_off,
+        "other inputs": lambda it: it.ask("provenance", got=["0", "0"]),
+    },
     promises.lost_workers_are_outlived: {
         "failed": lambda it: it.always(state="failed"),
         "stalled": lambda it: it.stall({it.workers[0]: "worker"}),
+        "s, with only": Forgery.stall_while_workers_come_and_go,
+        "too few spares": lambda it: it.new_job(
+            "done", plan={"scheme": "polynomial", "p": 3, "q": 3, "workers": 10}
+        ),
     },
     promises.versions_are_kept_apart: {
         "several plans": lambda it: it.report(plan=it.job.last["plan"] | {"digest": "other"}),
@@ -98,6 +119,9 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
     promises.nothing_is_half_run: {
         "afresh": lambda it: (it.new_job("done"), it.add("status", {"job": "j-new"}, got=reused(it), at=2e9)),
         "asked for": lambda it: it.new_job("done", workers=17),
+        "split both": lambda it: it.new_job("done", plan={"p": 1}, split_both=True),
+        "done in part": lambda it: it.report(stripes_done=0),
+        "before it was done": lambda it: (it.ask("manifest", got=200), it.report(state="running")),
         "too few workers": lambda it: it.new_job("running", p=5, q=5),
         "without a reason": lambda it: it.new_job("queued"),
         "without cause": lambda it: it.submit("too-few-workers", "4", key="new"),
@@ -116,12 +140,19 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
         "deleted job came back": lambda it: (it.ask("delete"), it.report()),
         "cancelled job went on": lambda it: (it.ask("cancel"), it.report(state="running")),
         "stripes were committed": lambda it: it.report(stripes_done=0),
+        "deleted cohort was used": lambda it: it.use_after("delete-cohort", it.user),
+        "stood still": Forgery.stand_still,
         "nothing was wrong": lambda it: it.ask("status", "unavailable", at=it.accepted),
         "no fault excuses": lambda it: it.ask("status", "unauthorized"),
     },
     promises.data_is_private: {
         "let in: eve's trespass": lambda it: it.add("trespass", {"forged": False}, got=200, user="eve"),
         "let in: eve's cohort": lambda it: it.add("cohort", {"cohort": it.private.got["id"]}, user="eve"),
+        "the store let in": lambda it: it.add("misuse-url", {}, got=204),
+        "another's cohort was used": lambda it: it.use_after("unshare", "eve"),
+        "never asked for": lambda it: it.add(
+            "submit", it.submission.sent | {"key": "new"}, got=reused(it) | {"id": "j-new"}, user="eve"
+        ),
         "eve was shown": lambda it: it.add(
             "inventory", {}, got={"jobs": {it.job.id: it.job.last["key"]}, "cohorts": {}}, user="eve"
         ),
@@ -136,7 +167,9 @@ def reused(forgery: Forgery) -> dict[str, Any]:
 @pytest.fixture(scope="module")
 def record(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> list[Call | Fault]:
     recorder = Recorder(tmp_path_factory.mktemp("history") / "record.jsonl")
-    with loaded(cluster.url, cluster.token, recorder, replicated=False, largest=200, pause_s=0.05) as load:
+    with loaded(
+        cluster.url, cluster.token, recorder, replicated=False, habits=Habits(200), pause_s=0.05
+    ) as load:
         wait_until(lambda: len(load.jobs) >= 80, "80 jobs")
     audit(cluster.url, cluster.token, recorder)
     return read(recorder.path)

@@ -38,14 +38,18 @@ class User:
             "delete-cohort", self.name, sent, lambda: self.client.cohort(cohort).delete()
         )
 
-    def submit(self, sent: dict[str, Any]) -> Call:
+    def unshare(self, cohort: str) -> Call:
+        sent = {"cohort": cohort}
+        return self.recorder.call("unshare", self.name, sent, lambda: self.client.cohort(cohort).share(False))
+
+    def submit(self, sent: dict[str, Any], op: str = "submit") -> Call:
         """`sent` has a, b, key, kinship and options."""
         method = self.client.kinship if sent["kinship"] else self.client.submit
 
         def act() -> dict[str, Any]:
             return report(method(sent["a"], sent["b"], key=sent["key"], **sent["options"]))
 
-        return self.recorder.call("submit", self.name, sent, act)
+        return self.recorder.call(op, self.name, sent, act)
 
     def status(self, job: str) -> Call:
         return self.recorder.call("status", self.name, {"job": job}, lambda: report(self.client.job(job)))
@@ -56,16 +60,26 @@ class User:
     def delete(self, job: str) -> Call:
         return self.recorder.call("delete", self.name, {"job": job}, lambda: self.client.job(job).delete())
 
-    def read(self, job: str, block: list[int] | None = None, timeout_s: float = 60) -> Call:
+    def read(
+        self, job: str, block: list[int] | None = None, timeout_s: float = 60, above: int | None = None
+    ) -> Call:
         """Through a new handle, so that nothing comes from the client's memory."""
 
         def act() -> str:
             result = self.client.job(job).result(timeout_s)
             if hasattr(result, "read"):
                 return fingerprint(result.read())
+            if above is not None:
+                return fingerprint(result.above(above))
             return fingerprint(result[block[0] : block[1], block[2] : block[3]] if block else result[:])
 
-        return self.recorder.call("read", self.name, {"job": job, "block": block}, act)
+        return self.recorder.call("read", self.name, {"job": job, "block": block, "above": above}, act)
+
+    def provenance(self, job: str) -> Call:
+        def act() -> list[str]:
+            return [one["digest"] for one in self.client.job(job).result(1).provenance["inputs"]]
+
+        return self.recorder.call("provenance", self.name, {"job": job}, act)
 
     def inventory(self, limit: int | None = None) -> Call:
         def act() -> dict[str, Any]:
