@@ -100,3 +100,5 @@
   Test: `test_mistakes_are_explained_and_leave_no_job_or_file`.
 - **A job waited for ever once three workers had hung on one chunk** while still answering, as on a dead disk, however many spares it had (found by reading). At most three
   may repeat a step, and only those that were down stopped counting. Now one that has had it for two minutes does too. Test: `tests/scheduling/test_hung_chores.py`.
+- **A plan had no spare** if exactly p·q workers were alive when its job came, however large the pool (found by the history test, with `split_both` and 4 of 9 alive).
+  The planner counted only the living. Now it adds a point for one who will be back. Test: `test_a_plan_has_a_spare_even_while_the_living_only_just_suffice`.

@@ -91,6 +91,13 @@ def test_impossible_jobs_are_refused_with_the_numbers(asked, reason, words):
     assert refusal.value.reason == reason
 
 
+@pytest.mark.parametrize("asked", [{"split_both": True}, {"p": 2, "q": 2}])
+def test_a_plan_has_a_spare_even_while_the_living_only_just_suffice(asked):
+    workers = [msgspec.structs.replace(worker, live=n < 4) for n, worker in enumerate(pool(16))]
+    plan = planner.plan(Request(a=cohort(900), b=cohort(900, name="b"), **asked), workers)
+    assert (plan.p, plan.q, plan.workers) == (2, 2, 5)
+
+
 def test_placement_avoids_the_dead_and_slow_prefers_the_warm_and_spreads_over_machines():
     workers = pool(40, per_machine=4)
     for n, change in {0: {"live": False}, 4: {"slow": True}, 9: {"cached": frozenset("ab")}}.items():

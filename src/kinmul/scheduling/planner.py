@@ -35,10 +35,7 @@ PRIME_BITS = (8, 10, 14, 16, 20)
 def plan(request: Request, pool: Sequence[WorkerView]) -> Plan:
     """Raises `Refused` if there is no such code, or if this pool could never run it."""
     _check_request(request, len(pool))
-    live = [worker for worker in pool if worker.live]
-    # With too few alive just now, plan for those who will be back. The job waits for them in the queue.
-    usable = live if len(live) >= _fewest_workers(request) else pool
-    capacity = Capacity.of(usable, (request.a, request.b))
+    capacity = Capacity.of(_usable(request, pool), (request.a, request.b))
     cpu_price = SHARING / capacity.cores + CROWDING * min(1, capacity.busy / CROWDED) / capacity.slots
 
     def badness(candidate: Plan) -> float:
@@ -131,9 +128,23 @@ def _check_request(request: Request, registered: int) -> None:
         )
 
 
-def _fewest_workers(request: Request) -> int:
+def _usable(request: Request, pool: Sequence[WorkerView]) -> Sequence[WorkerView]:
+    """With too few alive just now, plan for those who will be back. The job waits for them in the queue."""
+    live = [worker for worker in pool if worker.live]
+    if len(live) < _fewest_workers(request):
+        return pool
+    # If the living only just suffice the job can start, but its code must still have a spare point.
+    absent = [worker for worker in pool if not worker.live]
+    return live + absent[:1] if len(live) == _fewest_blocks(request) else live
+
+
+def _fewest_blocks(request: Request) -> int:
     least = 2 if request.split_both and request.scheme != "uncoded" else 1
-    return max(2, (request.p or least) * (request.q or least))
+    return (request.p or least) * (request.q or least)
+
+
+def _fewest_workers(request: Request) -> int:
+    return max(2, _fewest_blocks(request))
 
 
 def _drafts(request: Request, capacity: Capacity) -> Iterator[Plan]:
