@@ -14,7 +14,7 @@ MIB = 1 << 20
 GIB = 1 << 30
 
 # A node owns this many consecutive ports, starting at its `port`.
-PORTS: dict[Role, int] = {"worker": 10, "coordinator": 10, "head": 1, "ledger": 2, "store": 8, "etcd": 3}
+PORTS: dict[Role, int] = {"worker": 10, "coordinator": 10, "head": 1, "ledger": 2, "store": 9, "etcd": 3}
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -28,6 +28,15 @@ def api_context(config: Config) -> ssl.SSLContext | None:
     return context
 
 
+def store_context(config: Config) -> ssl.SSLContext | None:
+    """For a store node, whose callers show a signature instead of a certificate."""
+    if config.tls is None:
+        return None
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    _present(context, config.tls)
+    return context
+
+
 def _mutual(side: ssl._SSLMethod, tls: Tls) -> ssl.SSLContext:
     context = ssl.SSLContext(side)
     context.minimum_version = ssl.TLSVersion.TLSv1_3

@@ -11,7 +11,7 @@ import pytest
 
 import kinmul
 from kinmul.client.transfer import Transfer
-from kinmul.genotypes.chunks import chunk_count
+from kinmul.genotypes.chunks import chunk_bytes, chunk_count
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests import matrices
@@ -156,9 +156,17 @@ def test_expired_urls_are_signed_again(cluster):
         kind = path.split("/")[2]
         if not path.endswith("/urls") or kind in expired:
             return answer
-        verb, key = ("PUT", keys.staged("none", 0)) if kind == "uploads" else ("GET", "tables/none/none")
-        expired[kind] = asyncio.run(Store(cluster.config).sign(verb, [key], 1))
-        wait_until(lambda: httpx.request(verb, expired[kind][0][0]).status_code == 403, "the URL to expire")
+        if kind == "uploads":
+            verb, sizes = "PUT", [(keys.staged("none", 0), chunk_bytes(*SMALL.shape, 0))]
+            expired[kind] = Store(cluster.config).upload_urls(sizes, 1)
+        else:
+            verb = "GET"
+            expired[kind] = asyncio.run(Store(cluster.config).download_urls(["tables/none/none"], 1))
+        body = bytes(chunk_bytes(*SMALL.shape, 0)) if verb == "PUT" else None
+        wait_until(
+            lambda: httpx.request(verb, expired[kind][0][0], content=body).status_code == 403,
+            "the URL to expire",
+        )
         return json.dumps({"urls": expired[kind] * len(json.loads(answer)["urls"])}).encode()
 
     with through(cluster, meddle) as url:

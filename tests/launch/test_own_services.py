@@ -8,6 +8,7 @@ from psycopg.conninfo import make_conninfo
 
 from kinmul.ledger.connect import SUPERUSER, dsn
 from kinmul.store.client import Store
+from kinmul.store.gateway import access_key
 from tests import matrices
 from tests.client.support import run
 from tests.cluster import running, wait_until
@@ -36,7 +37,7 @@ def own_s3(tmp_path):
         yield {
             "external.store_endpoint": stores.gateway("store-0").url,
             "bucket": stores.config.bucket,
-            "secrets.store_access_key": stores.config.secrets.store_access_key,
+            "secrets.store_access_key": access_key(stores.config, "keeper"),
             "secrets.store_secret_key": stores.config.secrets.store_secret_key,
         }
 

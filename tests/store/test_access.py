@@ -18,6 +18,7 @@ from kinmul.errors import Unavailable
 from kinmul.launch import certificates
 from kinmul.store import keys
 from kinmul.store.client import Store
+from kinmul.store.gateway import INTAKE_PORT
 from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
@@ -91,7 +92,9 @@ async def test_no_port_gives_or_changes_anything_without_a_credential(
     ]
     answers = []
     for host, port in listening(stores):
-        scheme = "https" if stores.config.tls and port == stores.node(NAME).port else "http"
+        scheme = (
+            "https" if stores.config.tls and port - stores.node(NAME).port in (0, INTAKE_PORT) else "http"
+        )
         for path in paths:
             for method in ("GET", "PUT", "POST", "DELETE"):
                 with contextlib.suppress(httpx.TransportError):
@@ -136,21 +139,26 @@ def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: in
     assert [greeted(None), greeted(tls(None)), greeted(tls("other.pem"))] == [False] * 3
 
 
-async def test_a_signed_put_writes_its_staging_key_and_nothing_else(
+async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
     stores: Stores, http: httpx.Client
 ) -> None:
     store, staged = Store(stores.config), keys.staged("mine", 0)
-    [[url]] = await store.sign("PUT", [staged], 60)
-    source = f"/kinmul/{KEY}"
+    [[url]] = store.upload_urls([(staged, 4)], 60)
+    source, intake = f"/kinmul/{KEY}", httpx.URL(url).netloc.decode()
+    gateway = httpx.URL(stores.gateway(NAME).url).netloc.decode()
     tricks = [
-        http.put(url.replace(staged, KEY), content=b"x"),
-        http.put(url.replace(staged, f"{staged}/..%2F..%2F..%2F{KEY}"), content=b"x"),
-        http.put(url.replace(staged, keys.staged("mine", 1)), content=b"x"),
-        http.put(url, headers={"x-amz-copy-source": source}),
-        http.put(url, headers={"x-amz-rename-source": source}),
-        http.put(f"{url}&x-amz-copy-source={source}"),
-        http.put(url, headers={"x-amz-acl": "public-read"}, content=b"x"),
-        http.put(f"{url}&acl", content=b"x"),
+        http.put(url, content=b"x"),
+        http.put(url, content=bytes(30_000_000)),
+        http.put(url, content=iter([b"of no stated length"])),
+        http.put(url.replace(intake, gateway), headers={"Host": intake}, content=b"four"),
+        http.put(url.replace(staged, KEY), content=b"four"),
+        http.put(url.replace(staged, f"{staged}/..%2F..%2F..%2F{KEY}"), content=b"four"),
+        http.put(url.replace(staged, keys.staged("mine", 1)), content=b"four"),
+        http.put(url, headers={"x-amz-copy-source": source}, content=b"four"),
+        http.put(url, headers={"x-amz-rename-source": source}, content=b"four"),
+        http.put(f"{url}&x-amz-copy-source={source}", content=b"four"),
+        http.put(url, headers={"x-amz-acl": "public-read"}, content=b"four"),
+        http.put(f"{url}&acl", content=b"four"),
         http.get(url),
         http.delete(url),
     ]
@@ -159,12 +167,12 @@ async def test_a_signed_put_writes_its_staging_key_and_nothing_else(
     http.put(url, content=b"mine").raise_for_status()
     assert [await store.get(staged), await store.get(KEY)] == [b"mine", SECRET]
     with pytest.raises(ValueError, match="only staging"):
-        await store.sign("PUT", [KEY], 60)
+        store.upload_urls([(KEY, 4)], 60)
 
 
 async def test_a_signed_get_reads_its_key_until_it_expires(stores: Stores, http: httpx.Client) -> None:
     store = Store(stores.config)
-    [[url]], [[brief]] = await store.sign("GET", [KEY], 60), await store.sign("GET", [KEY], 1)
+    [[url]], [[brief]] = await store.download_urls([KEY], 60), await store.download_urls([KEY], 1)
     assert url.startswith("https:" if stores.config.tls else "http:")
     assert http.get(url).content == SECRET
     assert http.get(url.replace(KEY, keys.STATUS)).status_code == 403

@@ -142,7 +142,7 @@ async def test_a_bad_copy_is_passed_over_never_spread_and_replaced(stores: Store
 
 async def test_a_chunk_staged_on_a_lost_node_can_be_sent_to_another(stores: Stores, store: Store) -> None:
     key = keys.staged("cohort", 0)
-    [urls] = await store.sign("PUT", [key], 60)
+    [urls] = store.upload_urls([(key, 9)], 60)
     httpx.put(urls[0], content=b"genotypes").raise_for_status()
     stores.kill(ranking(key, stores.names)[0])
     with pytest.raises(Missing):

@@ -13,7 +13,7 @@ from kinmul.errors import Refused
 from kinmul.store import durability, keys
 from kinmul.store.client import Store
 from tests.store.images import mounted
-from tests.store.rig import Stores, fill, unreadable, until
+from tests.store.rig import Stores, chunk, fill, unreadable, until
 
 NAME = "store-0"
 
@@ -51,6 +51,15 @@ async def check_that_fullness_loses_nothing_and_passes(stores: Stores) -> None:
 async def test_a_store_at_its_capacity_refuses_until_something_is_deleted(tmp_path: Path) -> None:
     with Stores.of(tmp_path, 1, f"store.capacity_bytes={100 * MIB}") as stores:
         await check_that_fullness_loses_nothing_and_passes(stores)
+
+
+async def test_many_writers_at_once_pass_the_capacity_by_less_than_one_object(tmp_path: Path) -> None:
+    with Stores.of(tmp_path, 1, f"store.capacity_bytes={20 * MIB}") as stores:
+        store, objects = Store(stores.config), dict(chunk("rush", 2 * MIB) for _ in range(100))
+        outcomes = await asyncio.gather(*map(store.put, objects, objects.values()), return_exceptions=True)
+        assert {type(outcome) for outcome in outcomes} == {type(None), Refused}
+        assert 8 <= outcomes.count(None) <= 10
+        assert stores.bytes_on_disk(NAME) < 22 * MIB
 
 
 async def test_replicas_refuse_only_when_two_copies_no_longer_fit(tmp_path: Path) -> None:
@@ -95,7 +104,7 @@ async def test_a_disk_filled_by_someone_else_loses_nothing(tmp_path: Path) -> No
 
         hog = asyncio.to_thread(subprocess.run, ["fallocate", "-l", "1G", image.point / "hog"])
         await asyncio.gather(write_until_refused(), hog)
-        [[url]] = await store.sign("PUT", [keys.staged("cohort", 0)], 60)
+        [[url]] = store.upload_urls([(keys.staged("cohort", 0), 1)], 60)
         assert "<Code>AccessDenied<" in httpx.put(url, content=b"x").text
         assert await unreadable(store, objects) == []
         (image.point / "hog").unlink()

@@ -13,6 +13,7 @@ from kinmul.config import External
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.store import durability, keys
 from kinmul.store.client import Missing, Store
+from kinmul.store.gateway import access_key
 from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
@@ -58,7 +59,7 @@ async def test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour(st
 
 async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
     key = keys.staged("cohort", 0)
-    [[put]], [[get]] = await store.sign("PUT", [key], 60), await store.sign("GET", [key], 60)
+    [[put]], [[get]] = store.upload_urls([(key, 9)], 60), await store.download_urls([key], 60)
     httpx.put(put, content=b"genotypes").raise_for_status()
     answer = httpx.get(get, headers={"Origin": "http://page.invalid"})
     assert answer.content == b"genotypes"
@@ -121,10 +122,15 @@ async def test_calls_wait_out_a_kill_and_a_restart(stores: Stores, store: Store)
 
 async def test_an_operators_own_s3_serves_in_place_of_the_nodes(stores: Stores) -> None:
     external = External(store_endpoint=stores.gateway(NAME).url)
-    config = msgspec.structs.replace(stores.config, nodes=(), external=external)
+    secrets = msgspec.structs.replace(
+        stores.config.secrets, store_access_key=access_key(stores.config, "keeper")
+    )
+    config = msgspec.structs.replace(stores.config, nodes=(), external=external, secrets=secrets)
     store = Store(config)
     assert await unreadable(store, await fill(store, "external", 3)) == []
-    [[url]] = await store.sign("PUT", [keys.staged("external", 0)], 60)
+    [[url]] = store.upload_urls([(keys.staged("external", 0), 1)], 60)
+    assert httpx.put(url, content=b"xx").status_code == 403
+    assert httpx.put(url, content=iter([b"of no stated length"])).is_client_error
     httpx.put(url, content=b"x").raise_for_status()
     await store.delete_prefix("tables/external/")
     assert await store.keys("tables/external/") == []

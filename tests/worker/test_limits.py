@@ -1,5 +1,6 @@
 """Workers with little memory or no disk, and a store that fills up under them."""
 
+import asyncio
 import subprocess
 from pathlib import Path
 
@@ -8,6 +9,8 @@ import pytest
 
 import kinmul
 from kinmul.config import MIB
+from kinmul.store import keys
+from kinmul.store.client import Store
 from tests import matrices
 from tests.cluster import running, wait_until
 from tests.store.images import mounted
@@ -72,7 +75,9 @@ def test_a_researcher_cannot_fill_a_workers_memory_through_an_upload_url(cluster
             f"{cluster.url}/v1/uploads", json={"key": "k", "samples": 3 * 4096, "markers": 4}
         ).json()
         for [url] in api.post(f"{upload['id']}/urls", json={"chunks": [0, 1, 2]}).json()["urls"]:
-            httpx.put(url, content=bytes(150 * MIB), timeout=100).raise_for_status()
+            assert httpx.put(url, content=bytes(150 * MIB), timeout=100).status_code == 403
+        for index in range(3):  # as an S3 would that ignores a signed length
+            asyncio.run(Store(cluster.config).put(keys.staged(upload["id"], index), bytes(150 * MIB)))
         answer = api.post(f"{upload['id']}/complete", json={"digests": ["0" * 64] * 3})
     assert answer.json()["reason"] == "bad-input"
     assert max(kilobytes(worker.actor(), "VmHWM") for worker in cluster.workers) - idle < MEMORY // 1024
@@ -113,9 +118,8 @@ def test_a_worker_whose_disk_is_full_still_does_its_part(cluster, tmp_path):
 
 
 def test_a_job_that_fills_the_store_fails_with_the_reason_and_gives_its_space_back():
-    """Writes that are under way when it fills still succeed, so the table has far more chunks than that."""
-    a, small = matrices.cohort(32_000, 300, 1), matrices.cohort(40, 30, 2)
-    with running(workers=3, settings={"store.capacity_bytes": 40_000_000, "worker.cores": 1}) as cluster:
+    a, small = matrices.cohort(16_000, 300, 1), matrices.cohort(40, 30, 2)
+    with running(workers=3, settings={"store.capacity_bytes": 40_000_000}) as cluster:
         client = cluster.connect()
         before = kinmul.multiply(small, client=client)
         with pytest.raises(kinmul.JobFailed, match="no room"):

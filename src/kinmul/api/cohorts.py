@@ -6,7 +6,7 @@ from kinmul import wire
 from kinmul.api import labels
 from kinmul.api.service import Caller, Reference, Served, Service, not_found
 from kinmul.errors import Refused
-from kinmul.genotypes.chunks import MAX_MARKERS, chunk_count, cohort_digest, row_bytes
+from kinmul.genotypes.chunks import MAX_MARKERS, chunk_bytes, chunk_count, cohort_digest, row_bytes
 from kinmul.ledger.cohorts import CohortRecord, UploadRecord
 from kinmul.store import keys
 
@@ -38,13 +38,16 @@ async def begin_upload(asked: wire.NewUpload, user: Caller, service: Served) -> 
 
 @router.post("/uploads/{upload_id}/urls")
 async def upload_urls(upload_id: Reference, asked: wire.Chunks, user: Caller, service: Served) -> wire.Urls:
-    """Signed URLs to PUT chunks to. They reach only staging keys, which no cohort is ever read from."""
+    """Signed URLs, each for a chunk of its exact size. They reach only staging keys, which no job reads."""
     upload = await _upload(service, user.name, upload_id)
     chunks = chunk_count(upload.samples, upload.markers)
     if (last := max(asked.chunks, default=0)) >= chunks:
         raise Refused("bad-input", f"the upload has {chunks:,} chunks, so there is no chunk {last:,}")
-    staged = [keys.staged(upload.id, index) for index in asked.chunks]
-    return wire.Urls(urls=await service.store.sign("PUT", staged, wire.URL_LIFE_S))
+    sizes = [
+        (keys.staged(upload.id, index), chunk_bytes(upload.samples, upload.markers, index))
+        for index in asked.chunks
+    ]
+    return wire.Urls(urls=service.store.upload_urls(sizes, wire.URL_LIFE_S))
 
 
 @router.post("/uploads/{upload_id}/complete")

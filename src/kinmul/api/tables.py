@@ -27,7 +27,7 @@ async def table_urls(job_id: Reference, asked: wire.Chunks, user: Caller, servic
     """Signed URLs to GET chunks from. Check each chunk against its digest in the manifest."""
     placed = await _place(service, user.name, job_id, asked.chunks)
     stored = [keys.table_chunk(chunk.table_id, chunk.digest) for chunk in placed]
-    return wire.Urls(urls=await service.store.sign("GET", stored, wire.URL_LIFE_S))
+    return wire.Urls(urls=await service.store.download_urls(stored, wire.URL_LIFE_S))
 
 
 @router.post("/corrupt")

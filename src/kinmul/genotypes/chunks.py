@@ -28,6 +28,11 @@ def chunk_count(samples: int, markers: int) -> int:
     return -(-samples // chunk_rows(markers))
 
 
+def chunk_bytes(samples: int, markers: int, index: int) -> int:
+    rows = chunk_rows(markers)
+    return min(rows, samples - index * rows) * row_bytes(markers)
+
+
 def write_index(samples: int, markers: int, digests: Sequence[str]) -> bytes:
     """The list of a cohort's chunks."""
     return _HEADER.pack(b"kinmul01", samples, markers) + bytes.fromhex("".join(digests))

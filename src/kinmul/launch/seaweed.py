@@ -16,12 +16,15 @@ from pathlib import Path
 
 import tomli_w
 
-from kinmul.config import MIB, Config, Node
+from kinmul.config import MIB, Config, Node, Tls
 from kinmul.launch import certificates
 from kinmul.launch.children import Child, Children
 from kinmul.launch.store_disk import Disk
 from kinmul.store.gateway import Identity, access_key
-from kinmul.store.keys import STAGING
+from kinmul.store.node.calls import Calls
+from kinmul.store.node.intake import Intake
+from kinmul.store.node.needles import Needles
+from kinmul.store.node.room import Room
 
 WEED = Path(sysconfig.get_path("scripts"), "weed")
 OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on the next port
@@ -32,19 +35,18 @@ _MEMORY = {"GOMEMLIMIT": "1GiB"}  # a soft limit; without it a part grew to 5 GB
 
 
 class Admission:
-    """Whom the gateway lets in. The list is a file in memory, since it must change when the disk is full."""
+    """Whom the gateway lets in. The list is a file in memory, since it must change on a full disk too."""
 
     def __init__(self, config: Config) -> None:
         self.descriptor = os.memfd_create("identities")
         self._config = config
-        self.write(serving=False, full=False)
+        self.write(serving=False)
 
-    def write(self, *, serving: bool, full: bool) -> None:
+    def write(self, *, serving: bool) -> None:
         bucket = self._config.bucket
         actions: dict[Identity, list[str]] = {"keeper": ["Admin"]}
         if serving:
-            actions["service"] = [f"Read:{bucket}", f"List:{bucket}", *([] if full else [f"Write:{bucket}"])]
-            actions["uploader"] = [] if full else [f"Write:{bucket}/{STAGING}*"]
+            actions["service"] = [f"Read:{bucket}", f"List:{bucket}"]
         secret = self._config.secrets.store_secret_key
         identities = [
             {
@@ -64,9 +66,14 @@ class Admission:
 class Servers:
     children: tuple[Child, ...]
     admission: Admission
+    calls: Calls
+    needles: Needles
+    room: Room
+    intake: Intake
 
-    def admit(self, *, serving: bool, full: bool) -> None:
-        self.admission.write(serving=serving, full=full)
+    def admit_the_service(self) -> None:
+        self.intake.serving = True
+        self.admission.write(serving=True)
         self.children[-1].process.send_signal(signal.SIGHUP)
 
 
@@ -80,8 +87,9 @@ class Seaweed:
         self._inner = node.host if node.host.startswith("127.") else "127.0.0.1"
 
     def start(self) -> Servers:
-        """Returns once the gateway listens, with only the keeper admitted."""
-        self._write_settings()
+        """Returns once the intake listens, with only the keeper admitted."""
+        inner = certificates.new_authority(self._node.name, [self._inner, self._node.host])
+        self._write_settings(inner)
         admission = Admission(self._config)
         master = self._start("master", self._master_flags())
         self._await_port("master", master)
@@ -90,7 +98,17 @@ class Seaweed:
         self._await_port("volume", volume)
         self._await_port("filer", filer)
         s3 = self._start("s3", self._s3_flags(admission), admission.descriptor)
-        return Servers((master, volume, filer, s3), admission)
+        calls = Calls(self._grpc_address("filer"), self._grpc_address("volume"), inner)
+        needles = Needles(calls, (self._inner, self._node.port + OFFSETS["volume"]), self._config.bucket)
+        room = Room(self._disk.free_bytes)
+        intake = Intake(self._config, self._node, needles, room)
+        return Servers((master, volume, filer, s3), admission, calls, needles, room, intake)
+
+    def stop(self, servers: Servers) -> None:
+        servers.intake.close()
+        self._children.stop(*servers.children)
+        servers.calls.close()
+        os.close(servers.admission.descriptor)
 
     def compact(self, garbage: float) -> Child:
         """Rewrites the volumes of which at least this share was deleted."""
@@ -114,7 +132,7 @@ class Seaweed:
             f"-master={self._address('master')}",
             f"-dir={self._disk.volumes}",
             "-max=100000",
-            "-minFreeSpace=0",  # it would stop deletions too; `Disk.is_full` stops only writes
+            "-minFreeSpace=0",  # it would stop deletions too; the intake stops only writes
             "-preStopSeconds=0",
             "-readMode=local",
         ]
@@ -130,7 +148,7 @@ class Seaweed:
             "-iam=false",
             "-port.iceberg=0",
             "-port.lance=0",
-            "-concurrentFileUploadLimit=1024",
+            "-autoCreateBucket=false",
             "-readerCacheSizeMB=512",
             *(["-cert.file=public.pem", "-key.file=public.pem"] if self._config.tls else []),
         ]
@@ -152,6 +170,9 @@ class Seaweed:
         port = self._node.port + OFFSETS[part]
         return f"{self._inner}:{port}.{port + 1}"
 
+    def _grpc_address(self, part: str) -> str:
+        return f"{self._inner}:{self._node.port + OFFSETS[part] + 1}"
+
     def _await_port(self, part: str, child: Child) -> None:
         def listens() -> bool:
             with socket.socket() as probe:
@@ -159,11 +180,10 @@ class Seaweed:
 
         self._children.wait_for(f"SeaweedFS's {part}", listens, child, timeout_s=START_S)
 
-    def _write_settings(self) -> None:
+    def _write_settings(self, inner: Tls) -> None:
         """The keys and the certificate that join the parts are this node's alone, and new at every start."""
         shutil.rmtree(self._run, ignore_errors=True)
         (self._run / "master").mkdir(parents=True)
-        inner = certificates.new_authority(self._node.name, [self._inner, self._node.host])
         files = {
             "authority.pem": inner.authority,
             "inner.pem": inner.certificate + inner.key,

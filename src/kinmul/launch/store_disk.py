@@ -52,8 +52,12 @@ class Disk:
         return _unsynced(self._data, attribute_holds=not refused and _is_inherited(self.volumes))
 
     def is_full(self) -> bool:
+        return self.free_bytes() <= 0
+
+    def free_bytes(self) -> int:
         facts = os.statvfs(self.volumes)
-        return facts.f_bavail * facts.f_frsize < self._reserve or 0 < self._capacity <= self.used_bytes()
+        on_disk = facts.f_bavail * facts.f_frsize - self._reserve
+        return min(on_disk, self._capacity - self.used_bytes()) if self._capacity else on_disk
 
     def used_bytes(self) -> int:
         """By objects, deleted ones included. Every write and every deletion changes it."""

@@ -59,8 +59,7 @@ def run(config: Config, node: Node, directory: Path) -> None:
                 _supervise(children, servers, compactor, warden)
             except Wedged as error:
                 log.error("restarting SeaweedFS, which takes no writes: %s", error)
-                children.stop(*servers.children)
-                os.close(servers.admission.descriptor)
+                seaweed.stop(servers)
 
 
 class Compactor:
@@ -110,7 +109,6 @@ class Warden:
         self._own = Gateway(config, node, "keeper")
         self._keeper = Keeper(config, node)
         self._replicated = len(config.nodes_of("store")) > 1
-        self._serving = False
 
     async def run(self) -> None:
         await self._come_up()
@@ -119,20 +117,23 @@ class Warden:
     async def _come_up(self) -> None:
         """Until its volumes have reported to the master, a node would call intact objects unreadable."""
         deadline = time.monotonic() + FIRST_WRITE_S
-        while not (await self._tell() or await status.read(self._own)):  # reading will do on a full disk
+        while not await self._reads_itself():
             if time.monotonic() > deadline:
                 raise NodeFailed(
                     f"SeaweedFS took no write in {FIRST_WRITE_S} s; see {self._disk.directory}/logs"
                 )
             await asyncio.sleep(TICK_S)
 
+    async def _reads_itself(self) -> bool:
+        await self._tell()  # on a full disk, what it told before will do
+        return await status.read(self._own) is not None
+
     async def _serve(self) -> None:
         if self._replicated:
             await self._catch_up()
         self._disk.mark_whole()
         history.record(self._config, self._node, self._disk.directory)
-        self._serving = True
-        self._servers.admit(serving=True, full=self._keeper.full)
+        self._servers.admit_the_service()
         while not await status.read(Gateway(self._config, self._node)):  # a signal has no reply
             await asyncio.sleep(TICK_S / 5)
         (self._disk.directory / READY).touch()
@@ -155,10 +156,9 @@ class Warden:
 
     async def _watch_room(self) -> None:
         while True:
-            if (full := self._disk.is_full()) != self._keeper.full:
+            if (full := self._servers.room.measure() <= 0) != self._keeper.full:
                 log.warning("%s %s", self._node.name, "is full" if full else "has room again")
                 self._keeper.full = full
-                self._servers.admit(serving=self._serving, full=full)
             await asyncio.sleep(TICK_S)
 
     async def _probe(self) -> None:
@@ -166,7 +166,7 @@ class Warden:
         while True:
             await asyncio.sleep(PROBE_S)
             try:
-                await self._own.put(f"{NODE}probe", b"")
+                await self._own.put(f"{NODE}probe", b"?")
                 failures = 0
             except Unavailable as error:
                 failures = 0 if self._keeper.full else failures + 1

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from kinmul.config import Config
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.store.gateway import Data, Gateway, Identity, Method, Mismatch, Missing
+from kinmul.store.gateway import Data, Gateway, Identity, Mismatch, Missing
 from kinmul.store.hedging import Hedger, Outcome
 from kinmul.store.keys import is_staged
 from kinmul.store.placement import COPIES, ranking
@@ -33,7 +33,7 @@ class Store:
     def __init__(self, config: Config, *, deadline_s: float = DEADLINE_S) -> None:
         self._gateways = _gateways(config, "service")
         self._uploaders = _gateways(config, "uploader")
-        self._deleters = _gateways(config, "keeper")  # a full node takes no write of the service's
+        self._deleters = _gateways(config, "keeper")
         self._copies = min(COPIES, len(self._gateways))
         self._deadline_s = deadline_s
         self._puts = Hedger()
@@ -65,7 +65,7 @@ class Store:
     async def get_checked(self, key: str, digest: str, size: int | None = None) -> bytes:
         """The first copy with this digest. If there is none it raises `Corrupt`, `Mismatch` or `Missing`.
 
-        A copy of another `size` is not read at all: a signed URL takes any, and it would fill the memory.
+        A copy of another `size` is not read at all: an S3 that ignores a signed length takes any.
         """
         return await self._read(key, digest, size)
 
@@ -105,13 +105,18 @@ class Store:
                 if not advanced:
                     raise
 
-    async def sign(self, method: Method, keys: Sequence[str], seconds: float) -> list[list[str]]:
+    async def download_urls(self, keys: Sequence[str], seconds: float) -> list[list[str]]:
         """For each key a URL on every node, likeliest first. A reader goes on to the next on any failure."""
-        if method == "PUT" and not all(map(is_staged, keys)):
+        urls = {name: await one.download_urls(list(keys), seconds) for name, one in self._gateways.items()}
+        return _likeliest_first(keys, urls)
+
+    def upload_urls(self, sizes: Sequence[tuple[str, int]], seconds: float) -> list[list[str]]:
+        """As `download_urls`. Each takes exactly the number of bytes that is given with its key."""
+        keys = [key for key, _ in sizes]
+        if not all(map(is_staged, keys)):
             raise ValueError("only staging keys may be written through a signed URL")
-        signers = self._uploaders if method == "PUT" else self._gateways
-        urls = {name: await signer.sign(method, list(keys), seconds) for name, signer in signers.items()}
-        return [[urls[name][at] for name in ranking(key, urls)] for at, key in enumerate(keys)]
+        urls = {name: one.upload_urls(sizes, seconds) for name, one in self._uploaders.items()}
+        return _likeliest_first(keys, urls)
 
     def _ranked(self, key: str) -> list[Gateway]:
         return [self._gateways[name] for name in ranking(key, self._gateways)]
@@ -167,6 +172,10 @@ class Store:
 def _gateways(config: Config, identity: Identity) -> dict[str, Gateway]:
     nodes = [None] if config.external.store_endpoint else config.nodes_of("store")
     return {gateway.name: gateway for gateway in (Gateway(config, node, identity) for node in nodes)}
+
+
+def _likeliest_first(keys: Sequence[str], urls: dict[str, list[str]]) -> list[list[str]]:
+    return [[urls[name][at] for name in ranking(key, urls)] for at, key in enumerate(keys)]
 
 
 def _worst_refusal(key: str, outcome: Outcome[bytes]) -> Corrupt:

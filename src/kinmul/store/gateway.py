@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from datetime import timedelta
 from functools import cached_property
 from typing import TYPE_CHECKING, Literal
@@ -15,6 +15,7 @@ from obstore.store import S3Store
 
 from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
+from kinmul.store import signatures
 from kinmul.store.keys import STATUS, digest_of
 
 if TYPE_CHECKING:
@@ -23,12 +24,13 @@ if TYPE_CHECKING:
 # obstore otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
 os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 
-Method = Literal["GET", "PUT"]
 Data = bytes | bytearray | memoryview
 # A store node admits the keeper always, the service once it has caught up, the uploader only to staging/.
 Identity = Literal["service", "uploader", "keeper"]
 
+INTAKE_PORT = 8  # counted from a store node's first port, which serves all but writes
 ATTEMPT_S = 60
+IDLE_S = 30  # how long an unused connection is kept
 SOUND_READ_S = 5  # SeaweedFS takes 13 s over a rotted object
 PAGE = 1000  # the most keys that S3 lists or deletes in one request
 _BROKEN_SIGNS = ("<Code>InternalError<", "IncompleteBody")
@@ -62,14 +64,23 @@ class Gateway:
         self.name = node.name if node else config.external.store_endpoint
         scheme = "https" if config.tls else "http"
         self.url = f"{scheme}://{node.host}:{node.port}" if node else self.name
+        self._intake_url = f"{scheme}://{node.host}:{node.port + INTAKE_PORT}" if node else self.url
         self._config = config
         self._access_key = access_key(config, identity if node else "service")
 
     @cached_property
     def _s3(self) -> S3Store:
+        return self._connect(self.url)
+
+    @cached_property
+    def _intake(self) -> S3Store:
+        return self._connect(self._intake_url)
+
+    def _connect(self, url: str) -> S3Store:
         options: ClientConfig = {
-            "allow_http": self.url.startswith("http:"),
+            "allow_http": url.startswith("http:"),
             "timeout": timedelta(seconds=ATTEMPT_S),
+            "pool_idle_timeout": timedelta(seconds=IDLE_S),
             "pool_max_idle_per_host": "4",
             "default_content_type": "application/octet-stream",
         }
@@ -77,7 +88,7 @@ class Gateway:
             options["root_certificate"] = self._config.tls.authority
         return S3Store(
             self._config.bucket,
-            endpoint=self.url,
+            endpoint=url,
             region=self._config.external.store_region,
             access_key_id=self._access_key,
             secret_access_key=self._config.secrets.store_secret_key,
@@ -101,10 +112,10 @@ class Gateway:
     async def put(self, key: str, data: Data, mode: Literal["create", "overwrite"] = "overwrite") -> None:
         with self._sorting_failures(key):
             try:
-                await obstore.put_async(self._s3, key, data, mode=mode, use_multipart=False)
+                await obstore.put_async(self._intake, key, data, mode=mode, use_multipart=False)
             except PermissionDeniedError as error:
                 if "<Code>AccessDenied<" in str(error) and not self._config.external.store_endpoint:
-                    raise Full from error
+                    raise Full(f"{self.name} is full") from error
                 raise
 
     async def get(self, key: str, digest: str | None = None, size: int | None = None) -> bytes:
@@ -156,8 +167,18 @@ class Gateway:
             listing = await obstore.list_with_delimiter_async(self._s3, parent)
         return [f"{prefix}/" for prefix in listing["common_prefixes"]]
 
-    async def sign(self, method: Method, keys: list[str], seconds: float) -> list[str]:
-        return list(await obstore.sign_async(self._s3, method, keys, timedelta(seconds=seconds)))
+    async def download_urls(self, keys: list[str], seconds: float) -> list[str]:
+        return list(await obstore.sign_async(self._s3, "GET", keys, timedelta(seconds=seconds)))
+
+    def upload_urls(self, sizes: Sequence[tuple[str, int]], seconds: float) -> list[str]:
+        return signatures.upload_urls(
+            f"{self._intake_url.rstrip('/')}/{self._config.bucket}",
+            sizes,
+            seconds,
+            access_key=self._access_key,
+            secret=self._config.secrets.store_secret_key,
+            region=self._config.external.store_region,
+        )
 
     @contextlib.contextmanager
     def _sorting_failures(self, key: str) -> Iterator[None]:

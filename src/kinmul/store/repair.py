@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.store import placement, status
-from kinmul.store.gateway import Gateway
+from kinmul.store.gateway import Full, Gateway
 from kinmul.store.keys import digest_of, is_replicated
 from kinmul.store.placement import Duty
 
@@ -82,7 +82,7 @@ class Keeper:
                 else:
                     await self._drop(key, placement.homes(key, holders, view.takers))
                 done[duty] += 1
-            except Corrupt as error:  # also when it was deleted since it was listed
+            except (Corrupt, Full) as error:  # also when it was deleted since it was listed
                 log.info("passed over %s: %s", key, error)
             finally:
                 slots.release()
@@ -134,7 +134,7 @@ class Keeper:
             try:
                 await self._fetch(key, self._gateways.keys() - {self._me})
                 log.warning("replaced a bad copy: %s", damage)
-            except (Unavailable, Corrupt) as error:
+            except (Unavailable, Corrupt, Full) as error:
                 log.info("passed over %s: %s", key, error)
         return 0
 

@@ -1,0 +1,147 @@
+"""The four gRPC calls that a node makes to its own SeaweedFS, with only the fields that it uses.
+
+The numbers are those of filer.proto and volume_server.proto in the pinned release.
+"""
+
+import os
+from dataclasses import dataclass, field
+from typing import Annotated, TypeVar
+
+# The node forks only to exec, and gRPC's preparations for a fork would hold up every write.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+
+import grpc
+from pure_protobuf.annotations import Field
+from pure_protobuf.message import BaseMessage
+
+from kinmul.config import Tls
+from kinmul.errors import Unavailable
+
+M = TypeVar("M", bound=BaseMessage)
+
+CALL_S = 60
+_NO_SUCH_ENTRY = "no entry is found in filer store"
+_ALREADY_EXISTS = 5  # of FilerError
+
+
+@dataclass
+class Chunk(BaseMessage):
+    file_id: Annotated[str, Field(1)] = ""
+    size: Annotated[int, Field(3)] = 0
+    modified_ts_ns: Annotated[int, Field(4)] = 0
+
+
+@dataclass
+class Attributes(BaseMessage):
+    file_size: Annotated[int, Field(1)] = 0
+    mtime: Annotated[int, Field(2)] = 0
+    file_mode: Annotated[int, Field(3)] = 0o660
+    mime: Annotated[str, Field(7)] = "application/octet-stream"
+
+
+@dataclass
+class Entry(BaseMessage):
+    name: Annotated[str, Field(1)] = ""
+    chunks: Annotated[list[Chunk], Field(3)] = field(default_factory=list)
+    attributes: Annotated[Attributes | None, Field(4)] = None
+
+
+@dataclass
+class Assignment(BaseMessage):
+    file_id: Annotated[str, Field(1)] = ""
+    auth: Annotated[str, Field(5)] = ""
+    error: Annotated[str, Field(8)] = ""
+
+
+@dataclass
+class _Assign(BaseMessage):
+    count: Annotated[int, Field(1)]
+    path: Annotated[str, Field(6)]
+    expected_data_size: Annotated[int, Field(10)]
+
+
+@dataclass
+class _Create(BaseMessage):
+    directory: Annotated[str, Field(1)]
+    entry: Annotated[Entry, Field(2)]
+    o_excl: Annotated[bool, Field(3)]
+
+
+@dataclass
+class _Created(BaseMessage):
+    error: Annotated[str, Field(1)] = ""
+    error_code: Annotated[int, Field(3)] = 0
+
+
+@dataclass
+class _Lookup(BaseMessage):
+    directory: Annotated[str, Field(1)]
+    name: Annotated[str, Field(2)]
+
+
+@dataclass
+class _Found(BaseMessage):
+    entry: Annotated[Entry | None, Field(1)] = None
+
+
+@dataclass
+class _Delete(BaseMessage):
+    file_ids: Annotated[list[str], Field(1)]
+
+
+@dataclass
+class _Nothing(BaseMessage):
+    pass
+
+
+class Calls:
+    """Any thread may make them. Each raises `Unavailable` unless it has a definite answer."""
+
+    def __init__(self, filer: str, volume_server: str, inner: Tls) -> None:
+        credentials = grpc.ssl_channel_credentials(
+            inner.authority.encode(), inner.key.encode(), inner.certificate.encode()
+        )
+        self._filer, self._volume_server = (
+            grpc.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)])
+            for address in (filer, volume_server)
+        )
+
+    def close(self) -> None:
+        self._filer.close()
+        self._volume_server.close()
+
+    def assign(self, path: str, size: int) -> Assignment:
+        assigned = self._ask_filer("AssignVolume", _Assign(1, path, size), Assignment)
+        if assigned.error:
+            raise Unavailable(f"no volume takes {path}: {assigned.error}")
+        return assigned
+
+    def create(self, directory: str, entry: Entry, *, exclusive: bool) -> bool:
+        """False if the name is taken and must not be replaced."""
+        created = self._ask_filer("CreateEntry", _Create(directory, entry, exclusive), _Created)
+        if created.error and created.error_code != _ALREADY_EXISTS:
+            raise Unavailable(f"{directory}/{entry.name} was not recorded: {created.error}")
+        return not created.error
+
+    def look_up(self, directory: str, name: str) -> Entry | None:
+        try:
+            return self._ask_filer("LookupDirectoryEntry", _Lookup(directory, name), _Found).entry
+        except Unavailable as error:
+            if _NO_SUCH_ENTRY in str(error):
+                return None
+            raise
+
+    def free(self, file_id: str) -> None:
+        _call(self._volume_server, "volume_server_pb.VolumeServer/BatchDelete", _Delete([file_id]), _Nothing)
+
+    def _ask_filer(self, method: str, request: BaseMessage, reply: type[M]) -> M:
+        return _call(self._filer, f"filer_pb.SeaweedFiler/{method}", request, reply)
+
+
+def _call(channel: grpc.Channel, method: str, request: BaseMessage, reply: type[M]) -> M:
+    try:
+        return reply.loads(channel.unary_unary(f"/{method}")(bytes(request), timeout=CALL_S))
+    except grpc.RpcError as error:
+        raise Unavailable(f"{method}: {error.details()}") from error
+    except ValueError as error:  # the channel was closed
+        raise Unavailable(f"{method}: {error}") from error
