@@ -51,9 +51,6 @@ class Disk:
         refused = [path for path in (self._data, *self._data.rglob("*")) if not _make_synchronous(path)]
         return _unsynced(self._data, attribute_holds=not refused and _is_inherited(self.volumes))
 
-    def is_full(self) -> bool:
-        return self.free_bytes() <= 0
-
     def free_bytes(self) -> int:
         facts = os.statvfs(self.volumes)
         on_disk = facts.f_bavail * facts.f_frsize - self._reserve

@@ -19,6 +19,7 @@ from kinmul.launch.store_disk import Disk
 from kinmul.store import status
 from kinmul.store.gateway import Gateway
 from kinmul.store.keys import NODE
+from kinmul.store.node.room import Room
 from kinmul.store.repair import Keeper
 
 log = logging.getLogger(__name__)
@@ -54,7 +55,7 @@ def run(config: Config, node: Node, directory: Path) -> None:
         while True:
             servers = seaweed.start()
             warden = _in_background(Warden(config, node, disk, servers, unsynced).run)
-            compactor = Compactor(children, seaweed, disk, config.policy.erase_within_s)
+            compactor = Compactor(children, seaweed, disk, servers.room, config.policy.erase_within_s)
             try:
                 _supervise(children, servers, compactor, warden)
             except Wedged as error:
@@ -65,7 +66,10 @@ def run(config: Config, node: Node, directory: Path) -> None:
 class Compactor:
     """Gives the space of deleted objects back, sooner than the master's own rounds of a quarter hour."""
 
-    def __init__(self, children: Children, seaweed: Seaweed, disk: Disk, erase_every_s: float) -> None:
+    def __init__(
+        self, children: Children, seaweed: Seaweed, disk: Disk, room: Room, erase_every_s: float
+    ) -> None:
+        self._room = room
         self._children = children
         self._erase_every_s = erase_every_s
         self._erased = disk.directory / "erased"  # its time outlasts a restart
@@ -83,7 +87,7 @@ class Compactor:
                 self._children.stop(self._running)
                 self._running, self._ended = None, time.monotonic()
             return
-        every_s, garbage = COMPACTION_WHEN_FULL if self._disk.is_full() else COMPACTION
+        every_s, garbage = COMPACTION_WHEN_FULL if self._room.full else COMPACTION
         if time.time() > self._erased.stat().st_mtime + self._erase_every_s:
             # A deleted object's bytes stay in its volume until that is rewritten, and they are personal data.
             self._running = self._seaweed.compact(ANY_GARBAGE)
@@ -156,7 +160,8 @@ class Warden:
 
     async def _watch_room(self) -> None:
         while True:
-            if (full := self._servers.room.measure() <= 0) != self._keeper.full:
+            self._servers.room.measure()
+            if (full := self._servers.room.full) != self._keeper.full:
                 log.warning("%s %s", self._node.name, "is full" if full else "has room again")
                 self._keeper.full = full
             await asyncio.sleep(TICK_S)
