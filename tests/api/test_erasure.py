@@ -13,10 +13,6 @@ from tests import matrices
 from tests.cluster import running, signal_all, wait_until
 
 
-class Kept(Exception):
-    """A node that came back has not erased what was deleted."""
-
-
 def copies(nodes, genotypes):
     """How often a row of these genotypes stands in the nodes' files."""
     row, count = open_source(genotypes).packed(0, 1).tobytes(), 0
@@ -39,17 +35,7 @@ def delete_and_kill_halfway(cluster, cohort, store):
     store.kill()
 
 
-UNCOVERED = pytest.mark.xfail(
-    raises=Kept,
-    strict=True,
-    reason="nothing frees bytes that have lost their name, since the only purge there is can destroy live "
-    "objects; see journal/bytes-without-a-name.md",
-)
-
-
-@pytest.mark.parametrize(
-    ("killed", "limit_s"), [("between deletions", 120), pytest.param("in a deletion", 40, marks=UNCOVERED)]
-)
+@pytest.mark.parametrize(("killed", "limit_s"), [("between deletions", 120), ("in a deletion", 40)])
 def test_a_deleted_cohort_leaves_the_workers_and_a_store_node_that_was_away(killed, limit_s):
     deleted, kept = matrices.cohort(20, 4000, 1), matrices.cohort(4000, 4000, 2)
     with running(workers=2, replicated=True, settings={"policy.erase_within_s": 10}) as cluster:
@@ -69,10 +55,7 @@ def test_a_deleted_cohort_leaves_the_workers_and_a_store_node_that_was_away(kill
         present = [node for node in cluster.nodes if node is not away]
         wait_until(lambda: not copies(present, deleted), "the nodes that are there to erase it")
         away.restart()
-        try:
-            wait_until(lambda: not copies([away], deleted), "the node that was away to erase it", limit_s)
-        except TimeoutError as error:
-            raise Kept(away.name) from error
+        wait_until(lambda: not copies([away], deleted), "the node that was away to erase it", limit_s)
         wait_until(lambda: not copies(cluster.nodes, deleted), "the copies that its return made to go")
         assert np.array_equal(job.result()[:], matrices.product(deleted, kept))
         assert np.array_equal(client.submit(other).result(100)[:9], matrices.product(kept[:9], kept))

@@ -133,6 +133,7 @@ class Seaweed:
             f"-dir={self._disk.volumes}",
             "-max=100000",
             "-minFreeSpace=0",  # it would stop deletions too; the intake stops only writes
+            "-concurrentUploadLimitMB=1024",  # it holds each object in memory until it is written
             "-preStopSeconds=0",
             "-readMode=local",
         ]

@@ -19,6 +19,7 @@ from kinmul.launch.store_disk import Disk
 from kinmul.store import status
 from kinmul.store.gateway import Gateway
 from kinmul.store.keys import NODE
+from kinmul.store.node.orphans import keep_sweeping
 from kinmul.store.node.room import Room
 from kinmul.store.repair import Keeper
 
@@ -142,8 +143,10 @@ class Warden:
             await asyncio.sleep(TICK_S / 5)
         (self._disk.directory / READY).touch()
         log.info("%s serves on port %d", self._node.name, self._node.port)
-        if self._replicated:
-            await asyncio.gather(self._keeper.keep(), self._keeper.scrub())
+        sweeps = keep_sweeping(self._disk.volumes, self._servers.needles, self._config.policy.erase_within_s)
+        await asyncio.gather(
+            sweeps, *([self._keeper.keep(), self._keeper.scrub()] if self._replicated else [])
+        )
 
     async def _catch_up(self) -> None:
         """With the nodes that answer. Readers never take one node's word that an object is missing."""

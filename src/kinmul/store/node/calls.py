@@ -81,7 +81,7 @@ class _Lookup(BaseMessage):
 
 @dataclass
 class _Found(BaseMessage):
-    entry: Annotated[Entry | None, Field(1)] = None
+    entry: Annotated[Entry, Field(1)]
 
 
 @dataclass
@@ -124,6 +124,7 @@ class Calls:
         return not created.error
 
     def look_up(self, directory: str, name: str) -> Entry | None:
+        """None only if the filer says that there is none. A damaged database gives another error."""
         try:
             return self._ask_filer("LookupDirectoryEntry", _Lookup(directory, name), _Found).entry
         except Unavailable as error:

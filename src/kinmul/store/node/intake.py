@@ -28,9 +28,9 @@ from kinmul.store.signatures import Denied
 
 log = logging.getLogger(__name__)
 
-MAX_CONNECTIONS = 4096
+MAX_CONNECTIONS = 8192  # a thousand workers keep up to four each when idle
 BODY_S = 600
-PIECE_BYTES = 1 << 20
+PIECE_BYTES = 256 << 10
 
 Answer = tuple[HTTPStatus, str, str]  # with S3's code for an error, and a message
 

@@ -1,0 +1,151 @@
+"""Bytes that lose their name leave the disk, and no object that can be read is ever taken for such."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+import pytest
+
+from kinmul.config import Tls
+from kinmul.errors import Corrupt, Unavailable
+from kinmul.launch.seaweed import OFFSETS
+from kinmul.store.client import Store
+from kinmul.store.node.calls import Calls, Entry
+from kinmul.store.node.needles import Needles
+from kinmul.store.node.orphans import sweep
+from tests.cluster import signal_all
+from tests.store.rig import Stores, chunk, fill, unreadable, until
+
+NAME = "store-0"
+
+
+@pytest.fixture
+def stores(tmp_path: Path) -> Iterator[Stores]:
+    with Stores.of(tmp_path, 1, "policy.erase_within_s=1") as stores:
+        yield stores
+
+
+def part(stores: Stores, command: str) -> list[psutil.Process]:
+    found = []
+    for process in stores.family(NAME):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            found += [process] if command in process.cmdline() else []
+    return found
+
+
+def on_disk(stores: Stores, data: bytes) -> bool:
+    for path in (stores.root / NAME / "data" / "volumes").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if data[:64] in path.read_bytes():
+                return True
+    return False
+
+
+async def orphan(stores: Stores) -> bytes:
+    """Leaves the node killed halfway through a deletion."""
+    key, data = chunk("zz-orphan")
+    await Store(stores.config).put(key, data)
+    signal_all(part(stores, "volume"), signal.SIGSTOP)
+    await stores.gateway(NAME).delete([key])
+    stores.kill(NAME)
+    assert on_disk(stores, data)
+    return data
+
+
+async def until_swept(stores: Stores) -> None:
+    await until(lambda: asyncio.to_thread(lambda: "had lost their names" in stores.output(NAME)))
+
+
+async def until_erased(stores: Stores, *objects: bytes) -> None:
+    await until(lambda: asyncio.to_thread(lambda: not any(on_disk(stores, data) for data in objects)))
+
+
+async def readable(stores: Stores, objects: dict[str, bytes]) -> dict[str, bytes]:
+    gateway, found = stores.gateway(NAME), {}
+    for key in objects:
+        with contextlib.suppress(Corrupt, Unavailable):
+            found[key] = await gateway.get(key)
+    return found
+
+
+async def test_what_a_kill_cut_off_is_erased_once_its_table_is_deleted(stores: Stores) -> None:
+    """The kills fall between a needle and its index entry, between bytes and name, and in compactions."""
+    kept, sent = await fill(Store(stores.config), "kept", 20), []
+
+    async def write(store: Store) -> None:
+        while True:
+            key, data = chunk("cut")
+            sent.append(data)
+            await store.put(key, data)
+
+    for _ in range(3):
+        store, enough = Store(stores.config), len(sent) + 60
+        writers = [asyncio.create_task(write(store)) for _ in range(16)]
+        async with asyncio.timeout(90):
+            while len(sent) < enough:
+                await asyncio.sleep(0.001)
+        stores.kill(NAME)
+        for writer in writers:
+            writer.cancel()
+        stores.start(NAME)
+    await Store(stores.config).delete_prefix("tables/cut/")
+    await until_erased(stores, *sent)
+    assert await unreadable(Store(stores.config), kept) == []
+
+
+async def test_a_damaged_database_of_names_costs_no_further_object(stores: Stores) -> None:
+    """A listing stops at the damaged block and reports no error, while lookups still find the rest."""
+    objects = await fill(Store(stores.config), "live", 400, 1000)
+    stores.kill(NAME)
+    stores.start(NAME)  # which turns the database's log into a table file
+    data = await orphan(stores)
+    table = max((stores.root / NAME / "data" / "names").rglob("*.ldb"), key=os.path.getsize)
+    content = bytearray(table.read_bytes())
+    content[len(content) // 3] ^= 1
+    table.write_bytes(content)
+    stores.start(NAME)
+    await until_swept(stores)
+    await until_erased(stores, data)
+    assert 300 < len(await readable(stores, objects)) < 400
+    assert all(on_disk(stores, each) for each in objects.values())
+
+
+async def test_an_object_whose_label_has_rotted_is_kept(stores: Stores) -> None:
+    objects = await fill(Store(stores.config), "live", 20)
+    data = await orphan(stores)
+    for path in (stores.root / NAME).rglob("kinmul_*.dat"):
+        path.write_bytes(path.read_bytes().replace(b"%2Flive%2F", b"%2Fmive%2F"))
+    assert on_disk(stores, b"%2Fmive%2F")
+    stores.start(NAME)
+    await until_swept(stores)
+    await until_erased(stores, data)
+    assert await unreadable(Store(stores.config), objects) == []
+
+
+async def test_bytes_whose_name_is_on_its_way_are_kept(tmp_path: Path) -> None:
+    """Even when the call that records it was given up on, since it may yet arrive."""
+    with Stores.of(tmp_path, 1) as stores:
+        node, delayed = stores.node(NAME), []
+        pem, authority = (
+            (tmp_path / NAME / "run" / name).read_text() for name in ("inner.pem", "authority.pem")
+        )
+
+        class Late(Calls):
+            def create(self, directory: str, entry: Entry, *, exclusive: bool) -> bool:
+                delayed.append(functools.partial(super().create, directory, entry, exclusive=exclusive))
+                raise Unavailable("no answer")
+
+        addresses = (f"{node.host}:{node.port + OFFSETS[name] + 1}" for name in ("filer", "volume"))
+        calls = Late(*addresses, Tls(authority=authority, authority_key="", certificate=pem, key=pem))
+        needles = Needles(calls, (node.host, node.port + OFFSETS["volume"]), stores.config.bucket)
+        key, data = chunk("late")
+        with pytest.raises(Unavailable, match="no answer"):
+            needles.put(key, len(data), [memoryview(data)], exclusive=True)
+        assert await sweep(tmp_path / NAME / "data" / "volumes", needles)
+        assert delayed[0]()
+        assert await unreadable(Store(stores.config), {key: data}) == []
