@@ -32,6 +32,10 @@ alike, so a drill's culprit never got a chunk to decode in 60 jobs. The parts to
 A later run on 32 cores showed the opposite assumption. A table of 16 chunks was to fill a small store, but all 16 were on their
 way before it was full, and the job ended well. That test now has four times the table, on workers of one core.
 
+**A fault that nobody asked for.** The ledger's tests began by waking all nodes, and the helper that signals a node froze it first, to list its processes.
+psutil reads all of `/proc` for each listing, so on a busy machine the whole cluster stood still, once for 5 s, and the primary was deposed in the middle of the
+next test. Waking no longer freezes, and process trees are read from `/proc/PID/task/*/children`: 0.5 ms in place of 28, among 840 processes.
+
 **What is left behind.** A killed PostgreSQL leaves a System V segment of 56 bytes, and after an hour's tests there were about 300 of
 the 4,096 that Linux allows. The tests now free those of the servers that they kill. About one a run remains, from a replica
 that the tests did not kill themselves.

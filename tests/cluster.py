@@ -20,7 +20,7 @@ import psutil
 
 import kinmul
 from kinmul.config import Config, Role, load
-from kinmul.launch import configure, ports
+from kinmul.launch import children, configure, ports
 from kinmul.launch.children import alive, tail
 
 KINMUL = [sys.executable, "-m", "kinmul"]
@@ -82,10 +82,7 @@ def free_segments() -> None:
 
 
 def tree(root: psutil.Process) -> list[psutil.Process]:
-    try:
-        return [root, *root.children(recursive=True)] if alive(root) else []
-    except psutil.NoSuchProcess:
-        return []
+    return children.tree(root.pid) if alive(root) else []
 
 
 @dataclass

@@ -19,9 +19,11 @@ from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.launch import configure
 from kinmul.launch.children import alive
+from kinmul.launch.replication.credentials import Credentials
+from kinmul.launch.replication.etcd import Etcd
 from kinmul.ledger import connect
 from kinmul.ledger.connect import SUPERUSER
-from tests.cluster import KINMUL, freeze_tree, local_configuration, signal_all
+from tests.cluster import KINMUL, freeze_tree, local_configuration, signal_all, tree
 
 T = TypeVar("T")
 
@@ -65,7 +67,8 @@ class Ledgers:
 
     def signal(self, number: signal.Signals, *nodes: Node) -> list[psutil.Process]:
         roots = [psutil.Process(self.processes[n].pid) for n in nodes if self.processes[n].poll() is None]
-        family = [process for root in roots for process in freeze_tree(root)]
+        find = tree if number == signal.SIGCONT else freeze_tree  # waking a running node must not stall it
+        family = [process for root in roots for process in find(root)]
         signal_all(family, number)
         return family
 
@@ -109,6 +112,9 @@ class Ledgers:
     def wake(self, *nodes: Node) -> None:
         self.signal(signal.SIGCONT, *(node for node in nodes if node in self.processes))
         self.start(*(node for node in nodes if node not in self.processes))
+
+    def etcd(self) -> Etcd:
+        return Etcd(self.etcds, Credentials.within(self.folder(self.etcds[0])))
 
     def folder(self, node: Node) -> Path:
         return self.root / node.name

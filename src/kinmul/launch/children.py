@@ -124,7 +124,7 @@ class Children:
     def stop(self, *children: Child) -> None:
         """Stops these children side by side, and their descendants, even if they are frozen."""
         began = time.monotonic()
-        family = [process for child in children if child.alive for process in _family(child.process.pid)]
+        family = [process for child in children if child.alive for process in tree(child.process.pid)]
         for child in children:
             child.process.send_signal(child.stop_signal)
         _signal(family, signal.SIGCONT)
@@ -209,7 +209,8 @@ def require_alive(children: Sequence[Child]) -> None:
             raise NodeFailed(child.last_words())
 
 
-def _family(pid: int) -> list[psutil.Process]:
+def tree(pid: int) -> list[psutil.Process]:
+    """The process and its descendants."""
     try:
         return [psutil.Process(pid), *_descendants(pid)]
     except psutil.NoSuchProcess:
@@ -225,7 +226,7 @@ def _descendants(pid: int) -> list[psutil.Process]:
         for thread in Path(f"/proc/{pid}/task").iterdir():
             with contextlib.suppress(OSError):
                 for child in (thread / "children").read_text().split():
-                    found += _family(int(child))
+                    found += tree(int(child))
     return found
 
 
