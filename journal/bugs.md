@@ -102,3 +102,6 @@
   may repeat a step, and only those that were down stopped counting. Now one that has had it for two minutes does too. Test: `tests/scheduling/test_hung_chores.py`.
 - **A plan had no spare** if exactly p·q workers were alive when its job came, however large the pool (found by the history test, with `split_both` and 4 of 9 alive).
   The planner counted only the living. Now it adds a point for one who will be back. Test: `test_a_plan_has_a_spare_even_while_the_living_only_just_suffice`.
+- **A standby on an old disk did not count for half a minute**, waiting for log that the primary no longer had, and a partition in that time stopped the service.
+  It now sees that at once. [The story](promoting-a-standby.md#how-long-a-standby-stays-suspect). Test: `test_a_standby_too_old_for_the_primarys_log_is_copied_anew`.
+- **Three ledger nodes, all up, elected nobody** after the only disk with the latest timeline was lost. Test: `test_they_do_not_wait_for_a_timeline_that_no_disk_holds`.

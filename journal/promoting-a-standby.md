@@ -44,6 +44,32 @@ A first start takes under 8 s. A replica's process tree takes 125 MB, an etcd no
 **The price.** With one node dead for good, a restart of the primary stops the service until a third node is there again, if only
 on an empty disk. Patroni's own list of voters would allow that case, but we could not convince ourselves that the list is true.
 
+## How long a standby stays suspect
+
+In a long run on separate machines, no ledger was promoted while the primary was cut off for 75 s. The supervisors' logs, which we had thought
+lost, explain it. `ledger-2` came back on a disk ten minutes old, 35 s before the cut, and never caught up. A commit could have been on the
+primary and on the disk that `ledger-2` lost, and nowhere else, so **the refusal was necessary**. The 35 s were not. The primary had itself been copied anew
+a minute earlier, and a copy holds no log from before it, whatever `wal_keep_size` says. The standby asked for that log until a count of 60 polls
+without progress ran out. When it did run out, after the power cut that followed, copying the data took 2.3 s.
+
+Now the standby asks where the primary's log begins. If it has replayed all that it holds and still ends before that, it copies at once. The count
+remains for causes that we do not know. Seconds from the start on an old disk until the standby counts again, with each machine in a network namespace,
+under writes, on two to four cores of a machine at a load of about 70:
+
+| the old disk | before | after |
+| --- | --- | --- |
+| is within the primary's log: a standby's or a primary's, on this timeline or an earlier one | 3.3 to 4.1 (4 runs); 15.0 in place of the running primary's | not affected |
+| is older than the primary's log | 40.6 | 6.9 to 12.5 (4 runs) |
+| is older than the primary, a fresh copy | about 34 on the separate machines | 17.5 |
+
+In every run the primary was then cut off, by dropping its packets, and the next commit came 8.4 to 13.4 s later. Most of that is the 10 s for which a standby
+listens to a silent primary. Not built: reading PostgreSQL's error from its log, whose wording is not a contract (it was a missing history file in one run and a removed
+segment in another); and replication slots, which a fresh copy would not inherit.
+
+**A wait for nothing, found on the way.** Patroni keeps the last timeline in etcd, and no node behind it stands for election. If the only disk with that timeline
+was lost, all three nodes sat there for ever. Switching `check_timeline` off would let a second primary take the same timeline number while the first is merely
+away. So the supervisors erase that record only when there has been no leader for 10 s and every node answers as a standby or is empty. The gate still decides.
+
 ## Answers, as well as commits
 
 Cancelling a commit that waits for standbys reports success, and the row becomes visible; a retry then "succeeds" without writing.

@@ -22,6 +22,26 @@ FROM pg_stat_activity
 WHERE backend_type = 'startup' AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')
 """
 
+# A file of log is named by its timeline, the upper half of its position, and its number within that.
+_PROGRESS = """
+SELECT (SELECT min((('x' || substr(name, 9, 8))::bit(32)::bigint << 32)
+                   + ('x' || substr(name, 17, 8))::bit(32)::bigint
+                   * pg_size_bytes(current_setting('wal_segment_size')))
+        FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'),
+       (pg_current_wal_flush_lsn() - '0/0')::bigint,
+       coalesce(max(replay_lsn - '0/0'), 0)::bigint
+FROM pg_stat_replication WHERE application_name = %s
+"""
+
+
+@dataclass(frozen=True)
+class Progress:
+    """Positions in the primary's log, in bytes."""
+
+    oldest: int  # that the primary still holds
+    written: int
+    replayed: int  # by one standby; 0 unless it is streaming
+
 
 @dataclass(frozen=True)
 class Standby:
@@ -48,17 +68,14 @@ def standby(config: Config, node: Node) -> Standby | None:
     return Standby((int(identity[1]), replayed), suspect, frozenset(filter(None, sources)))
 
 
-def progress(config: Config, primary: Node, node: Node) -> tuple[int, int] | None:
-    """The primary's bytes of log and how many of them `node` has replayed; None if it is no primary."""
-    query = """
-        SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint, coalesce(max(replay_lsn - '0/0'), 0)::bigint
-        FROM pg_stat_replication WHERE application_name = %s
-    """
+def progress(config: Config, primary: Node, node: Node) -> Progress | None:
+    """As the primary sees it; None if it is no primary."""
     try:
         with connect.briefly(_dsn(config, primary), _DEADLINE_S) as link:
-            return link.execute(query, [node.name]).fetchone()
+            row = link.execute(_PROGRESS, [node.name]).fetchone()
     except psycopg.Error:
         return None
+    return Progress(*row) if row else None
 
 
 def _dsn(config: Config, node: Node, **options: str) -> str:

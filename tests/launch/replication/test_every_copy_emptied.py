@@ -9,7 +9,6 @@ import pytest
 
 from kinmul.config import Node
 from kinmul.launch.replication import presence
-from kinmul.launch.replication.credentials import Credentials
 from kinmul.launch.replication.etcd import Etcd
 from tests.launch.ledgers import Ledgers, configuration, running, until
 
@@ -24,7 +23,7 @@ def ledgers(tmp_path: Path) -> Iterator[Ledgers]:
 
 @pytest.fixture
 def etcd(ledgers: Ledgers) -> Etcd:
-    return Etcd(ledgers.etcds, Credentials.within(ledgers.folder(ledgers.etcds[0])))
+    return ledgers.etcd()
 
 
 def stop_and_prolong_its_word(ledgers: Ledgers, etcd: Etcd, node: Node, disk: str) -> None:

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.launch.ledgers import Ledgers
+from kinmul.launch.replication import patroni
+from tests.launch.ledgers import Ledgers, until
 
 
 @pytest.mark.parametrize("missing", [1, 200])
@@ -37,5 +38,20 @@ def test_after_a_power_cut_the_one_disk_with_every_commit_wins(ledgers: Ledgers)
     ledgers.write()
     ledgers.kill(*ledgers.config.nodes)
     ledgers.roll_back(primary)
+    ledgers.revive()
+    assert not ledgers.lost()
+
+
+def test_they_do_not_wait_for_a_timeline_that_no_disk_holds(ledgers: Ledgers) -> None:
+    primary, old, other = ledgers.roles()
+    ledgers.snapshot(old)
+    before = until("etcd", lambda: [ledgers.etcd().read(patroni.HISTORY_KEY)])[0]
+    ledgers.kill(primary)
+    until("a new timeline", lambda: ledgers.etcd().read(patroni.HISTORY_KEY) != before)
+    ledgers.kill(old, other)
+    ledgers.roll_back(old)
+    ledgers.empty(other)
+    ledgers.start(primary)
+    until("the leader to be deposed", lambda: patroni.leader(ledgers.etcd()) is None)
     ledgers.revive()
     assert not ledgers.lost()

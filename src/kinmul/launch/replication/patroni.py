@@ -15,6 +15,7 @@ from kinmul.ledger.connect import SUPERUSER
 
 PREFIX = "/kinmul/ledger/"
 CONFIG_KEY = PREFIX + "config"
+HISTORY_KEY = PREFIX + "history"  # the timelines so far
 LEADER_KEY = PREFIX + "leader"
 
 SHARED_SETTINGS = {

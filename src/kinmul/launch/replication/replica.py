@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 _PATIENCE_S = 900
 _POLL_S = 0.5
 _EXITS = 5  # of Patroni, without catching up in between
+_LEADERLESS = 20  # polls; an election takes about 5
 _STALLS = 60  # counted in polls, so that time spent frozen is not held against a standby
 
 
@@ -37,7 +38,7 @@ class Replica:
         self._presence = presence.Presence(server, self._etcd)
         self._target: tuple[str, int] | None = None  # a primary, and how far its log reached
         self._replayed = 0
-        self._stalls = self._exits = 0
+        self._stalls = self._exits = self._leaderless = 0
 
     def run(self) -> None:
         while True:
@@ -136,6 +137,20 @@ class Replica:
             if self._is_stuck():
                 log.warning("this standby cannot follow the primary; copying its data anew")
                 return True
+            if self._leaderless > _LEADERLESS:
+                self._leaderless = 0
+                self._forget_lost_timelines()
+
+    def _forget_lost_timelines(self) -> None:
+        """No Patroni stands for election from behind the last timeline in etcd. That is right while the disk
+        with that timeline may return, but once every node is there it would be a wait for nothing."""
+        config = self._server.config
+        with contextlib.suppress(Unavailable):
+            disks = presence.disks(self._etcd)
+            holders = (self._nodes[name] for name, disk in disks.items() if disk == "data")
+            if disks.keys() == self._nodes.keys() and all(positions.standby(config, n) for n in holders):
+                log.warning("every ledger node is here, and none stands for election; letting them all stand")
+                self._etcd.delete_prefix(patroni.HISTORY_KEY)
 
     def _excuse(self, child: Child) -> None:
         """Patroni exits if etcd fails while it starts, which is no reason to give the node up."""
@@ -150,12 +165,15 @@ class Replica:
         reached = None
         with contextlib.suppress(Unavailable):
             leader = patroni.leader(self._etcd)
+            self._leaderless = 0 if leader else self._leaderless + 1
             found = positions.progress(server.config, self._nodes[leader], server.node) if leader else None
             reached = found if patroni.leader(self._etcd) == leader else None
         if reached is None or leader is None:
             self._target = None
             return False
-        written, replayed = reached
+        if self._is_stranded(reached):
+            return True
+        written, replayed = reached.written, reached.replayed
         if self._target is None or self._target[0] != leader:
             self._target, self._stalls = (leader, written), 0
         if leader == server.node.name or replayed >= self._target[1]:
@@ -169,3 +187,13 @@ class Replica:
             self._stalls = 0 if replayed > self._replayed else self._stalls + 1
         self._replayed = replayed
         return self._stalls > _STALLS
+
+    def _is_stranded(self, reached: positions.Progress) -> bool:
+        """Whether the log that we need next is gone. No time is to be lost: a failover needs us caught up."""
+        own = None if reached.replayed else positions.standby(self._server.config, self._server.node)
+        if own is None or own.position[1] >= reached.oldest:
+            return False
+        log.warning(
+            "our log ends at byte %d, and the primary's begins at %d", own.position[1], reached.oldest
+        )
+        return True
