@@ -60,7 +60,7 @@ under writes, on two to four cores of a machine at a load of about 70:
 | --- | --- | --- |
 | is within the primary's log: a standby's or a primary's, on this timeline or an earlier one | 3.3 to 4.1 (4 runs); 15.0 in place of the running primary's | not affected |
 | is older than the primary's log | 40.6 | 6.9 to 12.5 (4 runs) |
-| is older than the primary, a fresh copy | about 34 on the separate machines | 17.5 |
+| is older than the primary, a fresh copy | about 34 on the separate machines | 6.9 to 17.5 (3 runs) |
 
 In every run the primary was then cut off, by dropping its packets, and the next commit came 8.4 to 13.4 s later. Most of that is the 10 s for which a standby
 listens to a silent primary. Not built: reading PostgreSQL's error from its log, whose wording is not a contract (it was a missing history file in one run and a removed
