@@ -13,6 +13,7 @@ fuzzing and reading found.
 - [Multiplying genotypes by genotypes](multiplying-genotypes.md)
 - [The price of coded products, and of the chores around them](the-price-of-coded-products.md)
 - [The race of the codes](race-of-the-codes.md)
+- [The race again, on separate machines](race-on-separate-machines.md)
 - [The first whole version, and the gain since](first-whole-version.md)
 
 ## Scheduling and moving bytes
