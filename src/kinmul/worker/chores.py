@@ -75,10 +75,8 @@ async def verify(context: JobContext, task: Check, effort: Effort) -> Result:
 
 
 async def freivalds(context: JobContext, chunk: int, products: Products, effort: Effort) -> bool:
-    row, column = context.plan.bands_of(chunk)
     for product, entries in zip(context.plan.products, products, strict=True):
-        left = await sketching.band_sketch(context, 0, row, product.left, effort)
-        right = await sketching.band_sketch(context, 1, column, product.right, effort)
+        left, right = await sketching.chunk_sketches(context, chunk, product, effort)
         if not await context.equipment.chore_threads.run(effort, partial(check.passes, entries, left, right)):
             sketching.forget_sketches(context)
             return False

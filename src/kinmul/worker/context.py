@@ -2,8 +2,10 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from kinmul.coding.check import Sketch
 from kinmul.kernel import Lens
@@ -21,7 +23,14 @@ from kinmul.worker.held import Held
 from kinmul.worker.inputs import Input, Inputs
 from kinmul.worker.turns import Effort, Gate, Threads
 
-SketchKey = tuple[str, int, int, int, Lens]  # job, epoch, side, band
+
+class SketchKey(NamedTuple):
+    job: str
+    epoch: int
+    cohort: str  # its digest
+    rows: range
+    lens: Lens
+    second: bool = False  # for a chunk that has these rows on both sides
 
 
 @dataclass(frozen=True)
@@ -49,6 +58,8 @@ class JobContext:
         self.plan: Plan = brief.plan
         self.equipment = equipment
         self.roster: tuple[Address, ...] = brief.roster
+        # Checks that come together often want one sketch, which only the first should make.
+        self.sketching: dict[SketchKey, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._trees = Trees(self.plan, brief.roster, equipment.name)
         self._sides: list[Input] = []
 

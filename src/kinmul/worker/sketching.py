@@ -12,7 +12,8 @@ from kinmul.coding.check import Sketch
 from kinmul.genotypes.chunks import chunk_rows
 from kinmul.kernel import Lens, Rows
 from kinmul.scheduling import tiling
-from kinmul.worker.context import JobContext
+from kinmul.scheduling.plan import Product
+from kinmul.worker.context import JobContext, SketchKey
 from kinmul.worker.turns import Effort
 
 CHUNKS_AT_ONCE = 8
@@ -26,20 +27,36 @@ async def prefetch_bands(context: JobContext, chunk: int, effort: Effort) -> Non
         await context.equipment.inputs.prefetch(source, indices, effort)
 
 
-async def band_sketch(context: JobContext, side: int, band: int, lens: Lens, effort: Effort) -> Sketch:
+async def chunk_sketches(context: JobContext, chunk: int, product: Product, effort: Effort) -> list[Sketch]:
+    """Of its band of A, and of B. In A·Aᵀ one sketch of a band serves on either side, but never on both.
+
+    Equal weights on both sides would pass any error that is the negative of its transpose.
+    """
+    plan = context.plan
+    left, right = (
+        SketchKey(context.job, context.epoch, cohort.digest, tiling.band_rows(plan, side, band), lens)
+        for side, cohort, band, lens in zip(
+            (0, 1), (plan.a, plan.b), plan.bands_of(chunk), (product.left, product.right), strict=True
+        )
+    )
+    keys = left, right._replace(second=left == right)
+    return [await _band_sketch(context, side, key, effort) for side, key in enumerate(keys)]
+
+
+async def _band_sketch(context: JobContext, side: int, key: SketchKey, effort: Effort) -> Sketch:
     """Its weights are secret, so they are as fresh for a band's second chunk as for its first."""
-    key = context.job, context.epoch, side, band, lens
-    if (known := context.equipment.sketches.get(key)) is None:
-        span = tiling.band_rows(context.plan, side, band)
-        known = await sketch(context, side, span, lens, check.fresh_weights(len(span)), effort)
-        context.equipment.sketches.put(key, known, known.sums.nbytes)
+    async with context.sketching[key]:
+        if (known := context.equipment.sketches.get(key)) is None:
+            weights = check.fresh_weights(len(key.rows))
+            known = await sketch(context, side, key.rows, key.lens, weights, effort)
+            context.equipment.sketches.put(key, known, known.sums.nbytes)
     return known
 
 
 def forget_sketches(context: JobContext) -> None:
     """A failed check says something about the weights, and may have been their fault."""
     for key in context.equipment.sketches.keys():  # noqa: SIM118 (not a dict)
-        if key[0] == context.job:
+        if key.job == context.job:
             context.equipment.sketches.discard(key)
 
 
