@@ -47,6 +47,8 @@ def _cuts(plan: Plan, side: int) -> Iterator[tuple[tuple[int, int], bool]]:
     if plan.symmetric:
         yield _grain(plan, side, True), True
     yield _grain(plan, side, False), False
+    if plan.needed == 1:  # a task is then at least a chunk, and squares alone would go in steps of four
+        yield (_even_share(plan.a.samples, 1, side), _even_share(plan.b.samples, 1, max(1, side // 2))), False
     # Blocks of whole input chunks, so that a worker fetches no rows of its neighbours'.
     step = chunk_rows(plan.markers)
     split = 0 if plan.q == 1 else 1

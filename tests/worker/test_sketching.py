@@ -1,0 +1,60 @@
+"""A checker of A·Aᵀ sketches each band as seldom as it safely can."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+import pytest
+
+from kinmul import kernel
+from kinmul.config import Node
+from kinmul.genotypes import chunks, packing
+from kinmul.launch import configure
+from kinmul.scheduling import planner
+from kinmul.scheduling.messages import Address, Brief
+from kinmul.scheduling.plan import Cohort, Request
+from kinmul.worker import chores, service
+from kinmul.worker.context import JobContext
+from kinmul.worker.turns import Effort
+from tests import matrices
+from tests.scheduling.examples import pool
+
+BAND, BANDS, MARKERS = 12, 3, 200
+A = matrices.cohort(BAND * BANDS, MARKERS, 1)
+TABLE = matrices.product(A, A).astype(np.int32).reshape(BANDS, BAND, BANDS, BAND)
+
+
+@pytest.fixture
+async def context(tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "Heap", lambda _: None)  # it would retune this process's allocator
+    node = Node(name="checker", role="worker", host="127.0.0.1", port=1)
+    store = msgspec.structs.replace(node, name="store", role="store")
+    equipment = service._equip(configure.fresh([node, store]), node, tmp_path, slots=2)
+    packed = packing.pack(A).tobytes()
+    index = chunks.write_index(len(A), MARKERS, [chunks.digest(packed)])
+    for data in (packed, index):
+        await equipment.inputs.keep(chunks.digest(data), data)
+    a = Cohort(id="a", digest=chunks.digest(index), samples=len(A), markers=MARKERS, max_square_norm=800)
+    plan = planner.plan(Request(a=a, b=a, p=1, q=2, workers=3), pool(3, 1))
+    plan = msgspec.structs.replace(plan, grain=(BAND, BAND // 2), symmetric=True)
+    roster = tuple(Address(name, node.host, node.port) for name in (node.name, "second", "third"))
+    return JobContext("job", 1, Brief(plan, roster), equipment)
+
+
+async def passes(context, row, column, error=0):
+    return await chores.freivalds(context, row * BANDS + column, [TABLE[row, :, column] + error], Effort(0))
+
+
+async def test_checks_that_come_together_sketch_a_band_once_for_both_sides(context, monkeypatch):
+    made, sketch = [], kernel.sketch
+    monkeypatch.setattr(kernel, "sketch", lambda *arguments: made.append(1) or sketch(*arguments))
+    assert all(await asyncio.gather(*(passes(context, *at) for at in [(0, 1), (0, 2), (1, 2)])))
+    assert len(made) == BANDS
+
+
+@pytest.mark.parametrize("column", [0, 1], ids=["on the diagonal", "beside it"])
+async def test_an_error_that_equal_weights_would_cancel_is_caught(context, column):
+    error = np.zeros((BAND, BAND), np.int32)
+    error[0, 1], error[1, 0] = 1, -1
+    assert await passes(context, 0, column)
+    assert not await passes(context, 0, column, error)
