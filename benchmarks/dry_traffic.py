@@ -6,29 +6,30 @@ the store's own limits and the nodes' upkeep are left out, so compare options by
 """
 
 import argparse
-import heapq
 import itertools
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
 
-from benchmarks import results, workload
+from benchmarks import results, spells, workload
+from benchmarks.dry_machines import Action, Clock, Machine
 from kinmul.coding.encode import blocks_read
 from kinmul.genotypes.chunks import chunk_rows, digest, row_bytes
 from kinmul.scheduling import costs, placement, planner, tiling
 from kinmul.scheduling.job import Job
-from kinmul.scheduling.messages import Check, Decode, Multiply, Outcome, Task
+from kinmul.scheduling.messages import Check, Decode, Fault, Multiply, Outcome, Task
 from kinmul.scheduling.plan import Cohort, Plan, Request
 from kinmul.scheduling.pool import WorkerView
 from kinmul.worker.cache import Recent
 
 COORDINATORS = 3
 REPORT_S = 4.0  # between a worker's reports to a coordinator that has no job on it
+NOTICE_S = 1.0  # until a coordinator that is calling a worker knows it for silent or slow
 TICK_S = 0.1
 MESSAGE_S = 0.005
 STORED_BYTES = 1.3  # an entry
@@ -37,62 +38,6 @@ SYSTEMS: dict[str, dict] = {
     "split-both": {"split_both": True},
     "uncoded": {"scheme": "uncoded"},
 }
-
-Action = Callable[[], None]
-
-
-class Clock:
-    def __init__(self) -> None:
-        self.now = 0.0
-        self._events: list[tuple[float, int, Action]] = []
-        self._count = itertools.count()
-
-    def after(self, delay_s: float, action: Action) -> None:
-        heapq.heappush(self._events, (self.now + delay_s, next(self._count), action))
-
-    def run(self) -> None:
-        while self._events:
-            self.now, _, action = heapq.heappop(self._events)
-            action()
-
-
-class Machine:
-    """Shares its cores equally among what is running."""
-
-    def __init__(self, clock: Clock, cores: float) -> None:
-        self.busy_s = 0.0
-        self._clock = clock
-        self._cores = cores
-        self._left: dict[Action, float] = {}  # CPU seconds, by what follows them
-        self._since = 0.0
-        self._version = 0
-
-    def run(self, cpu_s: float, then: Action) -> None:
-        self._advance()
-        self._left[then] = cpu_s
-        self._await_next()
-
-    def _speed(self) -> float:
-        return min(1, self._cores / max(1, len(self._left)))
-
-    def _advance(self) -> None:
-        each = (self._clock.now - self._since) * self._speed()
-        self._since = self._clock.now
-        self.busy_s += each * len(self._left)
-        self._left = {then: left - each for then, left in self._left.items()}
-
-    def _await_next(self) -> None:
-        self._version += 1
-        if self._left:
-            wait_s = max(0, min(self._left.values())) / self._speed()
-            self._clock.after(wait_s, partial(self._finish, self._version))
-
-    def _finish(self, version: int) -> None:
-        if version == self._version:
-            self._advance()
-            del self._left[then := min(self._left, key=self._left.__getitem__)]
-            self._await_next()
-            then()
 
 
 @dataclass(eq=False)
@@ -149,23 +94,30 @@ class Pool:
 
     def submit(self, order: workload.Order) -> None:
         number = next(self._numbers)
-        views = [self._view(worker, number % COORDINATORS) for worker in self._workers.values()]
+        views = self._views(number % COORDINATORS)
         a, b = (self._cohort(source) for source in (order.a, order.b))
         plan = planner.plan(Request(a=a, b=b, **SYSTEMS[self._asked.system]), views)
         crew = placement.choose(plan, views, plan.seats)
         running = Running(order, Job(str(number), 1, plan, (), crew, self.clock.now), number % COORDINATORS)
         self.seats[order.size_class].append(plan.seats)
+        self._brief(running, crew)
+        self.clock.after(costs.JOB_S, partial(self._tick, running))
+
+    def _brief(self, running: Running, crew: list[WorkerView]) -> None:
         for worker in (self._workers[each.name] for each in crew):
             worker.jobs.append(running)
-            for name, size in costs.kept(plan).items():
-                worker.cohorts.put(name, True, size)
-        self.clock.after(costs.JOB_S, partial(self._tick, running))
+            if worker.machine.answers(self.clock.now):
+                for name, size in costs.kept(running.job.plan).items():
+                    worker.cohorts.put(name, True, size)
 
     def _cohort(self, source: workload.Source) -> Cohort:
         name, markers = digest(str(source).encode()), workload.MARKERS
         samples = max(1, round(source.samples * self._asked.scale))
         norm = round(markers * costs.USUAL_SQUARE)
         return Cohort(id=name, digest=name, samples=samples, markers=markers, max_square_norm=norm)
+
+    def _views(self, coordinator: int) -> list[WorkerView]:
+        return [self._view(worker, coordinator) for worker in self._workers.values()]
 
     def _view(self, worker: Worker, coordinator: int) -> WorkerView:
         """A coordinator knows its own jobs, and the others' as they stood at the worker's last report."""
@@ -178,15 +130,34 @@ class Pool:
             each.remaining_s(heard) for each in others
         )
         return msgspec.structs.replace(
-            worker.view, backlog_s=backlog_s, cached=frozenset(worker.cohorts.keys()[-64:])
+            worker.view,
+            live=worker.machine.answers(heard - NOTICE_S),
+            slow=worker.machine.ailment(heard - NOTICE_S) == "slowed",
+            backlog_s=backlog_s,
+            cached=frozenset(worker.cohorts.keys()[-64:]),
         )
 
     def _tick(self, running: Running) -> None:
         if not running.job.finished:
+            self._watch(running)
             running.job.tick(self.clock.now)
             running.history.append(running.job.remaining_s)
             self._decide(running)
             self.clock.after(TICK_S, partial(self._tick, running))
+
+    def _watch(self, running: Running) -> None:
+        job, now = running.job, self.clock.now
+        for seat in job.crew.seats if now > running.order.at + NOTICE_S else ():
+            machine = self._workers[seat.name].machine
+            if machine.answers(now) and not seat.up:
+                job.worker_up(seat.name, now)
+            elif seat.up and not (machine.answers(now) or machine.answers(now - NOTICE_S)):
+                job.worker_down(seat.name, now, for_good=machine.ailment(now) == "rebooting")
+        if job.vacancies > 0:
+            crew = [self._workers[name].view for name in job.crew.by_name]
+            recruits = placement.choose(job.plan, self._views(running.coordinator), job.vacancies, crew)
+            job.recruit(recruits, now)
+            self._brief(running, recruits)
 
     def _decide(self, running: Running) -> None:
         for name in sorted(running.job.decide(self.clock.now).changed):
@@ -254,16 +225,26 @@ class Pool:
         return moving_s + sketch_s + (entries * costs.ENTRY_S + costs.CHUNK_S) / 4
 
     def _report(self, running: Running, worker: Worker, task: Task) -> None:
+        job, order = running.job, running.order
+        outcome, delay_s = Outcome(job.id, 1, task.id, "done"), MESSAGE_S
+        if type(task) is Decode:
+            silent = tuple(
+                Fault(point, seat, "silent")
+                for point, seat in task.holders
+                if not self._workers[job.crew.seats[seat].name].machine.answers(self.clock.now)
+            )
+            if len(task.holders) - len(silent) < job.plan.needed:
+                outcome, delay_s = Outcome(job.id, 1, task.id, "short", faults=silent), task.patience_s
+
         def hear() -> None:
-            job, order = running.job, running.order
             if not job.finished:
-                job.reported(worker.view.name, Outcome(job.id, 1, task.id, "done"), self.clock.now)
+                job.reported(worker.view.name, outcome, self.clock.now)
                 self._decide(running)
                 if job.finished:
                     running.ended = self.clock.now
                     self.seconds[order.size_class].append(self.clock.now - order.at)
 
-        self.clock.after(MESSAGE_S, hear)
+        self.clock.after(delay_s, hear)
 
 
 def _is_wanted(running: Running, worker: Worker, task: Task) -> bool:
@@ -310,9 +291,9 @@ def summary(pool: Pool, seconds: float) -> str:
     ]
     for name in workload.CLASSES:
         if took := pool.seconds[name]:
-            p50, p99 = (results.percentile(took, share) for share in (0.5, 0.99))
+            p50, p90, p99 = (results.percentile(took, share) for share in (0.5, 0.9, 0.99))
             seats = results.percentile(pool.seats[name], 0.5)
-            lines.append(f"{name}: p50 {p50:.2f} s, p99 {p99:.2f} s, {seats:.0f} workers")
+            lines.append(f"{name}: p50 {p50:.2f} s, p90 {p90:.2f} s, p99 {p99:.2f} s, {seats:.0f} workers")
     return "\n".join(lines)
 
 
@@ -332,8 +313,11 @@ def main(argv: Sequence[str] | None = None) -> Pool:
     add("--memory-bytes", type=int, default=620_000_000)
     add("--cache-bytes", type=int, default=1_500_000_000)
     add("--shared-cache", action="store_true", help="the workers of a machine read each other's")
+    add("--impair", type=float, nargs="?", const=spells.SHARE, default=0, metavar="SHARE")
     asked = parser.parse_args(argv)
     pool = Pool(asked)
+    for spell in spells.changing(asked.machines, asked.impair, asked.seed, 0, asked.seconds + 60):
+        pool.machines[spell.machine].suffer(spell)
     for order in workload.orders(workload.Traffic(asked.seed, asked.jobs, asked.seconds, asked.jobs // 10)):
         if order.kind != "repeat":
             pool.clock.after(order.at, partial(pool.submit, order))
