@@ -72,16 +72,18 @@ class DiskCache:
     def __init__(self, directory: Path, limit: int, neighbours: Callable[[], Iterable[Path]] = tuple) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
-        self._neighbours = neighbours
+        self._find_neighbours = neighbours
+        self._neighbours = list(neighbours())
         self._files: Recent[str, bool] = Recent(limit, self._remove)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
             self._files.put(entry.name, True, entry.stat().st_size, entry.stat().st_mtime)
 
     def expire(self, age_s: float) -> None:
         self._files.expire(age_s)
+        self._neighbours = list(self._find_neighbours())
 
     def has(self, digest: str) -> bool:
-        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self._neighbours())
+        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self._neighbours)
 
     def read(self, digest: str) -> bytes | None:
         if not self.has(digest):
@@ -107,7 +109,9 @@ class DiskCache:
 
     def _link(self, neighbour: Path, digest: str) -> bool:
         try:
-            (self._directory / digest).hardlink_to(neighbour / digest)
+            os.link(
+                f"{neighbour}/{digest}", f"{self._directory}/{digest}"
+            )  # pathlib takes longer than a miss
             self._files.put(digest, True, (self._directory / digest).stat().st_size)
         except OSError:
             return False

@@ -195,11 +195,16 @@ class Worker:
                     del self._callers[name]
 
 
+def _caches_beside(directory: Path) -> list[Path]:
+    """Also those that are not there yet, since the workers of a machine start together."""
+    return [folder / "cache" for folder in directory.parent.glob("*/") if folder != directory]
+
+
 def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment:
     budget = Budget(config.worker.memory_bytes, slots)
     store = Store(config, deadline_s=STORE_DEADLINE_S)
     links = lanes.Lanes(config.secrets.lane_key.encode(), tls.client_context(config))
-    neighbours = partial(directory.parent.glob, "*/cache") if config.worker.share_cache else tuple
+    neighbours = partial(_caches_beside, directory) if config.worker.share_cache else tuple
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
     return Equipment(
         name=node.name,
