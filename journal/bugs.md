@@ -105,3 +105,6 @@
 - **A standby on an old disk did not count for half a minute**, waiting for log that the primary no longer had, and a partition in that time stopped the service.
   It now sees that at once. [The story](promoting-a-standby.md#how-long-a-standby-stays-suspect). Test: `test_a_standby_too_old_for_the_primarys_log_is_copied_anew`.
 - **Three ledger nodes, all up, elected nobody** after the only disk with the latest timeline was lost. Test: `test_they_do_not_wait_for_a_timeline_that_no_disk_holds`.
+- **An exception in one job's machine would have ended its coordinator,** and with it every other job and request there. No such exception is known; it was found by
+  reading. Fix: the job alone is let go, and is claimed afresh when its lease lapses. One that fails every time is still tried for ever, with a line in the log each time.
+  Test: `tests/coordinator/test_runner.py`.

@@ -69,8 +69,12 @@ class Runner:
 
     async def _tick(self) -> None:
         self._pool.tick()
-        for job, _ in list(self._owned.values()):
-            job.tick()
+        for job_id, (job, task) in list(self._owned.items()):
+            try:
+                job.tick()
+            except Exception:  # a bug in one job must not end everybody's
+                log.exception("the job's owner failed", extra={"job": job_id})
+                task.cancel()
 
     async def _renew(self) -> None:
         # Jobs that cannot go on here are let go: this coordinator may be the one that is cut off.
