@@ -12,7 +12,7 @@ from typing import TypeVar
 from kinmul.config import Config
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.store.gateway import Data, Gateway, Identity, Mismatch, Missing
-from kinmul.store.hedging import Hedger, Outcome
+from kinmul.store.hedging import Hedger, Outcome, Suspects
 from kinmul.store.keys import is_staged
 from kinmul.store.placement import COPIES, ranking
 
@@ -36,8 +36,9 @@ class Store:
         self._deleters = _gateways(config, "keeper")
         self._copies = min(COPIES, len(self._gateways))
         self._deadline_s = deadline_s
-        self._puts = Hedger()
-        self._gets = Hedger()
+        suspects = Suspects()
+        self._puts = Hedger(suspects)
+        self._gets = Hedger(suspects)
 
     async def put(self, key: str, data: Data) -> None:
         """Returns once two nodes, or the only one, have it on disk. Raises `Refused` if the store is full."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
@@ -14,6 +15,9 @@ T = TypeVar("T")
 
 LEAST_PATIENCE_S = 0.2
 MOST_PATIENCE_S = 5
+LEAST_HASTE_S = 0.03
+HASTY_SHARE = 0.05  # of requests, over time
+HASTY_BURST = 2
 SHUN_S = 5
 MOST_BACKOFF_S = 1
 
@@ -31,12 +35,37 @@ class Outcome(Generic[T]):
         return "; ".join(str(self.failures.get(name, f"{name}: no reply")) for name in silent)
 
 
-class Hedger:
-    """Learns how long one kind of request takes, so that a busy store is not sent everything twice."""
+class Suspects:
+    """Gateways that let a request down. None is waited for again until it has answered."""
 
     def __init__(self) -> None:
+        self._next_trial: dict[str, float] = {}
+
+    def arrange(self, gateways: Sequence[Gateway], need: int) -> tuple[list[Gateway], list[Gateway]]:
+        """The suspects to try again, beside the others; and all the rest in the order in which to ask."""
+        now = time.monotonic()
+        trials = [one for one in gateways[:need] if self._next_trial.get(one.name, math.inf) <= now]
+        self._next_trial.update((one.name, now + SHUN_S) for one in trials)
+        rest = [one for one in gateways if one not in trials]
+        return trials, sorted(rest, key=lambda one: one.name in self._next_trial)
+
+    def add(self, name: str, shun_s: float) -> None:
+        self._next_trial[name] = max(self._next_trial.get(name, 0), time.monotonic() + shun_s)
+
+    def clear(self, name: str) -> None:
+        self._next_trial.pop(name, None)
+
+
+class Hedger:
+    """Learns how long one kind of request takes, so that a busy store is not sent everything twice.
+
+    It gives up on a gateway in haste while that stays rare, and otherwise only when its patience ends.
+    """
+
+    def __init__(self, suspects: Suspects) -> None:
+        self._suspects = suspects
         self._usual_s = 0.05
-        self._shunned_until: dict[str, float] = {}
+        self._hasty_credit: float = HASTY_BURST
 
     async def gather(
         self,
@@ -51,30 +80,48 @@ class Hedger:
         """
         outcome: Outcome[T] = Outcome()
         changed = asyncio.Event()
-        began = time.monotonic()
-        order = sorted(gateways, key=lambda gateway: self._shunned_until.get(gateway.name, 0) > began)
+        deadline = time.monotonic() + seconds
+        trials, unasked = self._suspects.arrange(gateways, need)
         asked: dict[str, float] = {}
+        awaited: list[str] = []
         tasks: list[asyncio.Task[None]] = []
+
+        def ask(gateway: Gateway) -> None:
+            asked[gateway.name] = time.monotonic()
+            tasks.append(asyncio.create_task(self._insist(gateway, attempt, outcome, changed)))
+            tasks[-1].add_done_callback(lambda _: changed.set())
+
+        self._hasty_credit = min(HASTY_BURST, self._hasty_credit + HASTY_SHARE)
         try:
-            while len(outcome.values) < need <= len(order) - len(outcome.refusals):
-                now, patience = time.monotonic(), self._patience()
-                if now >= began + seconds:
+            for gateway in trials:
+                ask(gateway)
+            while len(outcome.values) < need <= len(gateways) - len(outcome.refusals):
+                if (now := time.monotonic()) >= deadline:
                     break
-                hopeful = [at for name, at in asked.items() if now < at + patience and _open(outcome, name)]
-                if len(hopeful) + len(outcome.values) < need and len(asked) < len(order):
-                    gateway = order[len(asked)]
-                    asked[gateway.name] = now
-                    tasks.append(asyncio.create_task(self._insist(gateway, attempt, outcome, changed)))
-                    tasks[-1].add_done_callback(lambda _: changed.set())
+                awaited = [name for name in awaited if _open(outcome, name)]
+                if unasked and len(awaited) + len(outcome.values) < need:
+                    awaited.append(unasked[0].name)
+                    ask(unasked.pop(0))
                     continue
-                await _wait(changed, min([began + seconds, *(at + patience for at in hopeful)]) - now)
+                due = asked[awaited[0]] + self._allowance(need - len(outcome.values)) if unasked else math.inf
+                if now >= due:
+                    self._hasty_credit -= now < asked[awaited.pop(0)] + self._patience()
+                    continue
+                await _wait(changed, min(deadline, due) - now)
                 for task in filter(asyncio.Task.done, tasks):
                     task.result()  # a bug must surface, not look like a silent gateway
         finally:
             for task in tasks:
                 task.cancel()
-        self._shun(outcome, asked)
+        self._judge(outcome, asked)
         return outcome
+
+    def _allowance(self, lacking: int) -> float:
+        """While two are late, it is more likely this process or the whole store that is busy."""
+        return self._haste() if lacking == 1 and self._hasty_credit >= 1 else self._patience()
+
+    def _haste(self) -> float:
+        return min(MOST_PATIENCE_S, LEAST_HASTE_S + 2 * self._usual_s)
 
     def _patience(self) -> float:
         return min(MOST_PATIENCE_S, LEAST_PATIENCE_S + 4 * self._usual_s)
@@ -104,14 +151,15 @@ class Hedger:
             await asyncio.sleep(backoff)
             backoff = min(MOST_BACKOFF_S, 2 * backoff)
 
-    def _shun(self, outcome: Outcome[T], asked: dict[str, float]) -> None:
-        """A gateway that let this request down is asked last for a while."""
+    def _judge(self, outcome: Outcome[T], asked: dict[str, float]) -> None:
         now = time.monotonic()
         for name, at in asked.items():
             if name in outcome.values or name in outcome.refusals:
-                self._shunned_until.pop(name, None)
+                self._suspects.clear(name)
             elif name in outcome.failures or now >= at + self._patience():
-                self._shunned_until[name] = now + SHUN_S
+                self._suspects.add(name, SHUN_S)
+            elif now >= at + self._haste():
+                self._suspects.add(name, 0)
 
 
 def _open(outcome: Outcome[T], name: str) -> bool:

@@ -1,0 +1,50 @@
+"""Whom a request asks, when gateways are frozen or merely uneven."""
+
+import asyncio
+from dataclasses import dataclass
+
+from kinmul.store import hedging
+from kinmul.store.hedging import Hedger, Suspects
+
+
+@dataclass(eq=False)
+class Stub:
+    name: str
+    delay_s: float = 0
+
+
+async def write(hedger, gateways):
+    """The gateways that were asked before any had answered, and all that were asked."""
+    at_once, asked, answered = set(), set(), []
+
+    async def attempt(gateway):
+        asked.add(gateway.name)
+        if not answered:
+            at_once.add(gateway.name)
+        await asyncio.sleep(gateway.delay_s)
+        answered.append(gateway)
+
+    assert len((await hedger.gather(gateways, attempt, 2, 60)).values) >= 2
+    return at_once, asked
+
+
+async def test_a_frozen_gateway_is_waited_for_once_and_used_again_when_it_thaws(monkeypatch):
+    monkeypatch.setattr(hedging, "SHUN_S", 0)
+    hedger, gateways = Hedger(Suspects()), [Stub("a", 3600), Stub("b"), Stub("c")]
+    assert await write(hedger, gateways) == ({"a", "b"}, {"a", "b", "c"})
+    for _ in range(3):
+        at_once, _ = await write(hedger, gateways)
+        assert at_once == {"a", "b", "c"}
+    gateways[0].delay_s = 0
+    await write(hedger, gateways)
+    assert await write(hedger, gateways) == ({"a", "b"}, {"a", "b"})
+
+
+async def test_haste_sends_few_extra_copies_however_often_a_gateway_lags(monkeypatch):
+    monkeypatch.setattr(Hedger, "_haste", lambda _: 0)
+    monkeypatch.setattr(Hedger, "_patience", lambda _: 60)
+    hedger, extra = Hedger(Suspects()), 0
+    for turn in range(100):
+        _, asked = await write(hedger, [Stub(f"lagging-{turn}", 0.02), Stub("b"), Stub("c")])
+        extra += len(asked) - 2
+    assert 1 <= extra <= hedging.HASTY_BURST + 100 * hedging.HASTY_SHARE
