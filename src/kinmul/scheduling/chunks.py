@@ -52,14 +52,7 @@ class OpenChunk:
 
 class Chunks:
     def __init__(
-        self,
-        plan: Plan,
-        todo: dict[int, set[int]],
-        crew: Crew,
-        stripes: Stripes,
-        guess_s: float,
-        *,
-        slow_links: bool,
+        self, plan: Plan, todo: dict[int, set[int]], crew: Crew, stripes: Stripes, guess_s: float
     ) -> None:
         self._plan = plan
         self._crew = crew
@@ -69,7 +62,6 @@ class Chunks:
         self._begun: set[int] = set()
         self._pace = {step: Pace(guess_s, weight=3) for step in (Decode, Check, Audit)}
         self._cursor = 0
-        self._queueing = int(slow_links)
         self.todo = todo  # by stripe
         self.verified: list[Verified] = []
         self.accused: list[tuple[Seat, str]] = []
@@ -229,8 +221,11 @@ class Chunks:
     def _familiar(self, chunk: OpenChunk, team: int, now: float) -> Seat | None:
         """One who has at hand what this step reads. On slow links that is worth a short queue."""
         if chunk.made:
-            groups = self._stripes.readers.of(chunk.index, team)
-            return next(filter(None, (self._best(chunk, each, now, self._queueing) for each in groups)), None)
+            readers = self._stripes.readers
+            groups = readers.of(chunk.index, team)
+            return next(
+                filter(None, (self._best(chunk, each, now, int(readers.slow_links)) for each in groups)), None
+            )
         makers = self._stripes.open[chunk.stripe].replies.values() if self._plan.needed == 1 else ()
         return self._best(chunk, makers, now, tolerated=0)
 

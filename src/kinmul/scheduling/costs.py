@@ -156,10 +156,6 @@ def unread_bytes(plan: Plan) -> int:
     return rows * row_bytes(plan.markers)
 
 
-def band_outlasts_check(plan: Plan, link_bytes_s: float) -> bool:
-    return unread_bytes(plan) / link_bytes_s > math.prod(plan.chunk_shape) * ENTRY_S / 2
-
-
 def part_of(digest: str) -> str:
     """How a worker lists a cohort of which it has read only its team's rows."""
     return f"{digest}/part"

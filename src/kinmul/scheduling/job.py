@@ -11,6 +11,7 @@ from kinmul.scheduling.memory import Budget
 from kinmul.scheduling.messages import Multiply, Outcome, Task
 from kinmul.scheduling.plan import Plan
 from kinmul.scheduling.pool import WorkerView
+from kinmul.scheduling.readers import Readers
 from kinmul.scheduling.stripes import Stripes
 
 REST_S = 1.0  # for a worker whose task ended in an error
@@ -48,9 +49,9 @@ class Job:
         todo = {index: chunks for index, chunks in todo.items() if chunks}
         product_s, chore_s = costs.first_guesses(plan, workers)
         budget = Budget(workers[0].memory_bytes, workers[0].slots)
-        self._stripes = Stripes(plan, todo, self.crew, budget, product_s)
-        slow_links = costs.band_outlasts_check(plan, workers[0].link_bytes_s)
-        self._chunks = Chunks(plan, todo, self.crew, self._stripes, chore_s, slow_links=slow_links)
+        readers = Readers(plan, workers[0].link_bytes_s)
+        self._stripes = Stripes(plan, todo, self.crew, readers, budget, product_s)
+        self._chunks = Chunks(plan, todo, self.crew, self._stripes, chore_s)
         self._errors: Counter[Seat] = Counter()
         self._down: dict[int, None] = {}  # seats
         self._first_error = 0.0

@@ -1,5 +1,6 @@
 """Who has been sent to read which bands. A check reads two whole, so it is cheapest for those who have."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -12,8 +13,11 @@ Band = tuple[int, int]  # its side, and its number there
 
 
 class Readers:
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, link_bytes_s: float) -> None:
         self._plan = plan
+        # Whether fetching a band takes longer than a check, which is about half of what an entry costs.
+        check_s = math.prod(plan.chunk_shape) * costs.ENTRY_S / 2
+        self.slow_links = costs.unread_bytes(plan) / link_bytes_s > check_s
         # Of the other sides, every worker has all that its team works on.
         self._scarce = [side for side in (0, 1) if not costs.reads_whole(plan, side)]
         self._read: dict[Band, Seats] = defaultdict(dict)
@@ -44,6 +48,9 @@ class Readers:
             yield self._read[shorter]
         else:
             scarce, common = bands[:: -1 if costs.reads_whole(self._plan, 0) else 1]
-            # The last group gathers several scarce bands on one checker, where a common sketch serves all.
-            for seats in (self._sketched[scarce], self._read[scarce], self._sketched[common]):
+            groups = [self._sketched[scarce], self._read[scarce]]
+            # One common sketch can serve several scarce bands, but these are then fetched in turn.
+            if not self.slow_links:
+                groups.append(self._sketched[common])
+            for seats in groups:
                 yield (seat for seat in seats if seat.team == team)

@@ -68,7 +68,9 @@ def _most_open(plan: Plan, budget: Budget) -> int:
 
 
 class Stripes:
-    def __init__(self, plan: Plan, todo: Iterable[int], crew: Crew, budget: Budget, unit_s: float) -> None:
+    def __init__(
+        self, plan: Plan, todo: Iterable[int], crew: Crew, readers: Readers, budget: Budget, unit_s: float
+    ) -> None:
         self._plan = plan
         self._needed = plan.needed
         self._crew = crew
@@ -81,7 +83,7 @@ class Stripes:
         self._to_feed: dict[Seat, None] = {}  # a set that keeps its order, so that runs can be replayed
         self._feed_all = True
         self.open: dict[int, OpenStripe] = {}
-        self.readers = Readers(plan)
+        self.readers = readers
         self.pace = Pace(unit_s, weight=min(16, max(4, plan.needed)))
 
     def is_answered(self, index: int) -> bool:
