@@ -60,14 +60,11 @@ def _delays(plan: Plan, live: list[WorkerView]) -> list[float]:
 def _seated(plan: Plan, chosen: list[WorkerView]) -> list[WorkerView]:
     """By their lots, machines get about the same rows of a cohort again, and find them in their caches."""
     by_team, by_point = _divided(plan)
-    # A machine's second worker goes to another team than its first, or one fault would take two of a team.
-    rounds: Counter[str] = Counter()
-    lots = {}
-    for worker in chosen:
-        lots[worker.name] = rounds[worker.machine], _lot(by_team, "rows", worker.machine)
-        rounds[worker.machine] += 1
-    chosen = sorted(chosen, key=lambda worker: lots[worker.name])
+    chosen = sorted(chosen, key=lambda worker: _lot(by_team, "rows", worker.machine))
     teams = [chosen[first : first + plan.workers] for first in range(0, len(chosen), plan.workers)]
+    if len({worker.machine for worker in chosen}) < len(chosen):
+        # Dealt out in turn, a machine's workers go to different teams, and its fault costs each one spare.
+        teams = [chosen[first :: len(teams)] for first in range(len(teams))]
     for team in teams:
         team.sort(key=lambda worker: (worker.slow, _lot(by_point, "rows", worker.machine)))
     return [team[point] for point in range(plan.workers) for team in teams if point < len(team)]
