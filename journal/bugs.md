@@ -108,3 +108,5 @@
 - **An exception in one job's machine would have ended its coordinator,** and with it every other job and request there. No such exception is known; it was found by
   reading. Fix: the job alone is let go, and is claimed afresh when its lease lapses. One that fails every time is still tried for ever, with a line in the log each time.
   Test: `tests/coordinator/test_runner.py`.
+- **A pattern such as `york.*` took a file and its conversion for two chromosomes,** so every marker counted twice and no check could tell (found by reading).
+  Fix: a pattern that finds one name in two formats is refused. Test: `test_a_pattern_that_finds_one_file_in_two_formats_is_refused`.

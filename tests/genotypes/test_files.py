@@ -76,6 +76,14 @@ def test_split_files_must_list_the_same_samples_and_each_come_once(tmp_path):
         open_source([paths[0], paths[0]])
 
 
+def test_a_pattern_that_finds_one_file_in_two_formats_is_refused(tmp_path):
+    """A conversion usually lies beside its original."""
+    for name in ("york.v2.bed", "york.v2.vcf.gz"):
+        write(DATA, tmp_path / name)
+    with pytest.raises(Refused, match="twice"):
+        open_source(tmp_path / "york.*", missing="pairwise")
+
+
 def test_split_files_whose_ids_repeat_in_each_family_must_list_the_families_in_the_same_order(tmp_path):
     """Pedigrees often number the members of every family from 1."""
     paths = [write(DATA.take(slice(4)), tmp_path / name) for name in ("1.bed", "2.bed")]

@@ -36,6 +36,7 @@ def find(locations: Sequence[Location]) -> list[Path]:
     for location in locations:
         if not (found := _expand(os.fspath(location))):
             raise bad_file(Path(location), "no such file")
+        _refuse_conversions(found)
         paths += dict.fromkeys(found)
     for path in paths:
         if not _reader(path):
@@ -54,8 +55,21 @@ def open_panel(path: Path) -> Panel:
     return bed.read(path) if reader == "bed" else isolated.read(reader, path)
 
 
+def _refuse_conversions(found: Sequence[Path]) -> None:
+    by_stem: dict[str, Path] = {}
+    for path in filter(_reader, found):
+        if (other := by_stem.setdefault(str(path).removesuffix(_suffix(path)), path)) != path:
+            raise bad_file(
+                path, f"matches beside {other.name}, so markers could count twice; name one format"
+            )
+
+
+def _suffix(path: Path) -> str:
+    return next(filter(path.name.endswith, _READERS), "")
+
+
 def _reader(path: Path) -> str:
-    return next((reader for suffix, reader in _READERS.items() if path.name.endswith(suffix)), "")
+    return _READERS.get(_suffix(path), "")
 
 
 def _expand(text: str) -> list[Path]:
