@@ -13,7 +13,7 @@ from typing import Any
 from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.launch import history
-from kinmul.launch.children import Child, Children, NodeFailed
+from kinmul.launch.children import Child, Children, NodeFailed, require_alive
 from kinmul.launch.seaweed import Seaweed, Servers
 from kinmul.launch.store_disk import Disk
 from kinmul.store import status
@@ -202,9 +202,7 @@ class Warden:
 def _supervise(children: Children, servers: Servers, compactor: Compactor, warden: Future[None]) -> None:
     while not warden.done():
         children.pause(1)
-        for child in servers.children:
-            if not child.alive:
-                raise NodeFailed(child.last_words())
+        require_alive(servers.children)
         compactor.tick()
     warden.result()
 

@@ -98,8 +98,7 @@ def _square_norm(cohort: Cohort, lens: Lens) -> int:
 
 def _check_request(request: Request, registered: int) -> None:
     a, b, p, q, workers = request.a, request.b, request.p, request.q, request.workers
-    least = 2 if request.split_both and request.scheme != "uncoded" else 1
-    needed = (p or least) * (q or least)
+    least, needed = _fewest_on_each_side(request), _fewest_blocks(request)
     problem = None
     if a.markers != b.markers:
         problem = (
@@ -138,8 +137,12 @@ def _usable(request: Request, pool: Sequence[WorkerView]) -> Sequence[WorkerView
     return live + absent[:1] if len(live) == _fewest_blocks(request) else live
 
 
+def _fewest_on_each_side(request: Request) -> int:
+    return 2 if request.split_both and request.scheme != "uncoded" else 1
+
+
 def _fewest_blocks(request: Request) -> int:
-    least = 2 if request.split_both and request.scheme != "uncoded" else 1
+    least = _fewest_on_each_side(request)
     return (request.p or least) * (request.q or least)
 
 
@@ -209,7 +212,7 @@ def _codes(request: Request, capacity: Capacity) -> Iterator[tuple[int, int, int
             1,
         )
         return
-    least = 2 if request.split_both else 1
+    least = _fewest_on_each_side(request)
     for workers in _pool_sizes(request, capacity):
         most = max(workers - spares(workers), (request.p or least) * (request.q or least))
         if request.p:
@@ -228,7 +231,7 @@ def _teamed_codes(request: Request, capacity: Capacity) -> Iterator[tuple[int, i
     if request.p or request.q or request.workers:
         return
     for seats in _pool_sizes(request, capacity):
-        for p, q in _splits(SMALLEST_TEAM, 1 + request.split_both, request, capacity)[:1]:
+        for p, q in _splits(SMALLEST_TEAM, _fewest_on_each_side(request), request, capacity)[:1]:
             whole, split = (request.a, request.b) if p <= q else (request.b, request.a)
             teams = min(seats // SMALLEST_TEAM, round(math.sqrt(seats * whole.samples / split.samples / 2)))
             if teams > 1:
