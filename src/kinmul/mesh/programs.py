@@ -38,6 +38,7 @@ _SETTINGS = {
     # While anything calls a dead node, gRPC tries its address ever more rarely, up to two minutes apart, and
     # whoever comes back at that address waits as long. A channel that falls idle forgets its failures.
     "grpc_client_idle_timeout_ms": 2000,
+    "raylet_liveness_self_check_interval_ms": 60_000,
     "gcs_rpc_server_reconnect_timeout_s": 20 * 86400,
     "worker_register_timeout_seconds": 600,
     "raylet_client_connect_timeout_milliseconds": 50,  # between attempts, one of which fails at most starts
@@ -72,6 +73,13 @@ _SETTINGS = {
     "object_manager_rpc_threads_num": 1,
     "gcs_server_rpc_server_thread_num": 2,
     "gcs_server_rpc_client_thread_num": 2,
+}
+
+# The head tells every raylet five things about each start, one by one, so its load would grow as the square
+# of the pool. It takes 64 requests for news at a time. Delaying each allows 128 a second whatever the pool's
+# size, and an answer then carries several things (journal/a-worker-comes-back.md).
+_NEWS_IN_BATCHES = {
+    "testing_asio_delay_us": "ControlPlanePubSubGcsService.grpc_server.GcsSubscriberPoll=500000:500000"
 }
 
 # -1 is none. Left at 0, the raylet would wait for its agents to say which they chose.
@@ -133,7 +141,7 @@ def environment(config: Config) -> dict[str, str]:
 def head_command(ip: str, port: int) -> list[str]:
     return _command(
         "gcs/gcs_server",
-        config_list=base64.b64encode(json.dumps(_SETTINGS).encode()).decode(),
+        config_list=base64.b64encode(json.dumps(_SETTINGS | _NEWS_IN_BATCHES).encode()).decode(),
         gcs_server_port=port,
         node_ip_address=ip,
         node_id=new_id(),
