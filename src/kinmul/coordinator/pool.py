@@ -23,7 +23,6 @@ log = logging.getLogger(__name__)
 
 MOST_CALLS = 2  # unanswered, to one worker; more would pile up for a frozen one and swamp it on thawing
 GRACE_S = 0.8  # beyond when an answer is due, on a pool that is answering promptly
-CALL_S = 20.0
 SLOW_FOR_S = 8.0
 STALLED = 0.2
 SLOW_FACTOR = 2.5  # times as long as most workers take to get a second of CPU
@@ -165,9 +164,8 @@ class Pool:
 
     async def _exchange(self, line: Line, orders: Orders, briefs: dict[Tenant, int]) -> None:
         try:
-            async with asyncio.timeout(CALL_S):
-                report = _decode_report(await self._links.call(line.member.actor, "sync", _encode(orders)))
-        except (Unavailable, TimeoutError, msgspec.DecodeError) as error:
+            report = _decode_report(await self._links.call(line.member.actor, "sync", _encode(orders)))
+        except (Unavailable, msgspec.DecodeError) as error:
             log.debug("%s did not answer: %r", line.member.name, error)
             line.failures += 1
             line.answering, line.retry_at = (
@@ -212,7 +210,7 @@ class Pool:
 
     def _gauge(self, line: Line, report: Report) -> None:
         """Slow means short of CPU. A late task says less: it may only have waited for its inputs."""
-        slow = _stands_out(self._stalls, report.stalled) and report.stalled > STALLED
+        slow = _stands_out(self._stalls, report.stalled, least=STALLED)
         if (cpu_s := sum(each.cpu_s for each in report.outcomes)) > 0.02:
             slow |= _stands_out(self._stretches, sum(each.wall_s for each in report.outcomes) / cpu_s)
             line.slow_until = 0
@@ -240,6 +238,6 @@ class Pool:
             tenant.worker_changed(line.member.name, up=False, for_good=True)
 
 
-def _stands_out(recent: deque[float], value: float) -> bool:
+def _stands_out(recent: deque[float], value: float, least: float = 0) -> bool:
     recent.append(value)
-    return value > SLOW_FACTOR * statistics.median(recent)
+    return value > least and value > SLOW_FACTOR * statistics.median(recent)

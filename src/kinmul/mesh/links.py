@@ -19,6 +19,7 @@ from kinmul.mesh import lanes, messages
 from kinmul.mesh.messages import Call, Card
 
 SILENT_S = 12.0  # twice the longest that a report is held. After a partition, a new connection is quicker.
+MEET_S = 20.0
 _UNSENT_BYTES = 1 << 20
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -35,7 +36,7 @@ class Links:
         self._reading: asyncio.Task[None] | None = None
 
     async def call(self, actor: str, method: str, payload: bytes) -> bytes:
-        """The actor's answer. It may never come from a frozen one, so the caller sets a deadline.
+        """The actor's answer, unless it has been silent for too long.
 
         Raises the `Refused` or `Corrupt` that the worker raised, and `Unavailable` for any other failure,
         after which the call may or may not have run.
@@ -62,7 +63,10 @@ class Links:
         answer = self._waiting[number] = asyncio.get_running_loop().create_future()
         try:
             writer.write(messages.frame(number, actor, messages.MEET))
-            card = msgspec.msgpack.decode(messages.open_answer(await answer), type=Card)
+            async with asyncio.timeout(MEET_S):
+                card = msgspec.msgpack.decode(messages.open_answer(await answer), type=Card)
+        except TimeoutError:
+            raise Unavailable(f"{actor} has not answered an actor call in {MEET_S:.0f} s") from None
         finally:
             del self._waiting[number]
         if writer is self._writer:
