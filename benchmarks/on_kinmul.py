@@ -107,7 +107,8 @@ def _up(directory: Path, options: argparse.Namespace) -> Iterator[tuple[str, str
             local.append(Node(node["role"], node["argv"], directory / "restarted.log", pid=node["pid"]))
         yield cluster["url"], cluster["token"], local
     finally:
-        nodes.stop([node for node in local if node.role == "worker"])  # `up` does not know the rebooted
+        # `up` does not know those that were restarted.
+        nodes.stop([node for node in local if node.role in ("worker", "coordinator")])
         nodes.stop([up])
 
 
