@@ -7,7 +7,7 @@ from threadpoolctl import threadpool_limits
 from tests.cluster import Cluster, free_segments, running
 
 # Timings belong in benchmarks: a busy machine must not fail a property.
-settings.register_profile("untimed", settings.default, suppress_health_check=list(HealthCheck))
+settings.register_profile("untimed", settings.default, deadline=None, suppress_health_check=list(HealthCheck))
 settings.load_profile("untimed")
 
 # These start first, or the run would end with one of them alone. `pytest --durations=30` finds them.

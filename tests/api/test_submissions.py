@@ -146,7 +146,7 @@ def test_an_upload_resumes_and_completes_only_when_whole(ann: Caller):
     upload, digests = ann.begin(tall, "k"), [digest(part) for part in parts]
     complete = ("POST", f"/uploads/{upload['id']}/complete")
     ann.put(upload["id"], 0, parts[0])
-    ann.put(upload["id"], 2, parts[0])
+    ann.put(upload["id"], 2, parts[0][: len(parts[2])])
     assert ann.at(1).begin(tall, "k") == upload | {"staged": [0, 2]}
     ann.refused("bad-input", *complete, digests=digests)
     ann.refused("bad-input", "POST", "/uploads", key="k", samples=9001, markers=12)

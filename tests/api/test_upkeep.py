@@ -48,7 +48,7 @@ def spoil(cluster: Cluster, user: Caller, job_id: str, how: str) -> int:
     """Damages the table's last chunk, and returns its number."""
     chunk, digest = list(user.ask("GET", f"/jobs/{job_id}/manifest")["chunks"].items())[-1]
     key = keys.table_chunk(job_id, digest)
-    gateway = Gateway(cluster.config, cluster.config.nodes_of("store")[0])
+    gateway = Gateway(cluster.config, cluster.config.nodes_of("store")[0], "keeper")
     asyncio.run(gateway.put(key, b"rot") if how == "rots" else gateway.delete([key]))
     return int(chunk)
 
