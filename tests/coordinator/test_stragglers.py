@@ -1,0 +1,131 @@
+"""Workers that are overloaded, or paused alone or a rack at a time."""
+
+import contextlib
+import signal
+import statistics
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from kinmul.ledger import members
+from tests import matrices
+from tests.cluster import running, signal_all, wait_until
+
+A, B = matrices.cohort(2500, 20_000, 1), matrices.cohort(3100, 20_000, 2)
+EXACT = matrices.product(A, B)
+
+
+@pytest.fixture(scope="module")
+def service():
+    # So little memory that a job has many stripes, however fast the machine.
+    with running(workers=8, settings={"worker.memory_bytes": 96 << 20, "worker.cores": 1}) as cluster:
+        client = cluster.connect()
+        yield cluster, client, client.upload(A), client.upload(B)
+
+
+@pytest.fixture(autouse=True)
+def _whole_again(service):
+    service[0].wait_for_state("live")
+    yield
+    for node in service[0].nodes:
+        node.thaw()
+
+
+@contextlib.contextmanager
+def overloaded(worker):
+    """It runs for a twentieth of the time, in turns so short that it is never taken for down."""
+    processes, over = worker.processes(), threading.Event()
+
+    def throttle():
+        while not over.is_set():
+            signal_all(processes, signal.SIGSTOP)
+            over.wait(0.19)
+            signal_all(processes, signal.SIGCONT)
+            time.sleep(0.01)
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(throttle)
+        try:
+            yield
+        finally:
+            over.set()
+
+
+def state_of(client, worker):
+    return next(each.state for each in client.workers() if each.name == worker.name)
+
+
+def unread_bytes(worker):
+    """What waits in the kernel for it to thaw."""
+    _, *rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    port = f":{worker.ports[0]:04X}"
+    return sum(int(row[4].split(":")[1], 16) for row in rows if row[1].endswith(port) and row[3] != "0A")
+
+
+def test_an_overloaded_worker_is_slow_though_it_has_no_work_and_live_again_afterwards(service):
+    cluster, client, _, _ = service
+    worker = cluster.workers[0]
+    wait_until(lambda: state_of(client, worker) == "live", "it to be live at first")
+    with overloaded(worker):
+        wait_until(lambda: state_of(client, worker) == "slow", "it to be slow")
+    wait_until(lambda: state_of(client, worker) == "live", "it to be live again")
+
+
+def test_an_overloaded_worker_is_given_less_of_a_job_that_needs_it(service):
+    cluster, client, a, b = service
+    worker = cluster.workers[1]
+    with overloaded(worker):
+        job = client.submit(a, b, p=2, q=4, workers=8, reuse=False)  # no point is spare
+        assert (job.result(timeout=200)[:] == EXACT).all()
+    done = Counter(
+        span.worker for span in job.timeline() if (span.kind, span.outcome) == ("multiply", "done")
+    )
+    assert worker.name in job.report()["workers"]
+    assert done[worker.name] < statistics.median(done[each.name] for each in cluster.workers) / 2
+
+
+def test_nothing_piles_up_for_a_paused_worker_and_it_takes_new_work_on_thawing(service):
+    cluster, client, a, b = service
+    worker, (store,), few = cluster.workers[2], cluster.role("store"), client.upload(A[:200])
+    store.freeze()
+    held = client.submit(a, b, p=2, q=3, workers=8, reuse=False)
+    wait_until(lambda: worker.name in held.report()["workers"], "it to have work")
+    worker.freeze()
+    store.thaw()
+    assert (held.result(timeout=200)[:] == EXACT).all()
+    wait_until(lambda: state_of(client, worker) == "down", "it to be missed")
+    before = unread_bytes(worker)
+    for job in [client.submit(few, reuse=False) for _ in range(10)]:
+        job.wait(200)
+    assert unread_bytes(worker) <= before + 100  # one empty order may follow
+    worker.thaw()
+    wait_until(lambda: state_of(client, worker) == "live", "it to be live")
+    job = client.submit(a, b, p=2, q=4, workers=8, reuse=False)
+    assert (job.result(timeout=200)[:] == EXACT).all()
+    assert worker.name in {span.worker for span in job.timeline() if span.outcome == "done"}
+
+
+def test_a_burst_drains_while_a_rack_that_paused_at_its_peak_stays_paused(service):
+    cluster, client, a, b = service
+    rack, (store,), before = cluster.workers[5:], cluster.role("store"), members.registered(cluster.config)
+    other = cluster.connect(client.add_user("other"))
+    store.freeze()
+    burst = [client.submit(a, b, reuse=False) for _ in range(12)]
+    crews = lambda: {name for job in burst for name in job.report()["workers"]}  # noqa: E731
+    wait_until(lambda: crews() >= {worker.name for worker in rack}, "the rack to have work")
+    for worker in rack:
+        worker.freeze()
+    store.thaw()
+    new = matrices.cohort(700, 20_000, 3)  # uploaded and planned before the rack is missed
+    assert (other.submit(other.upload(new)).result(timeout=200)[:] == matrices.product(new, new)).all()
+    for job in burst:
+        assert (job.result(timeout=200)[:] == EXACT).all()
+        assert not job.report()["quarantined"]
+    for worker in rack:
+        worker.thaw()
+    cluster.wait_for_state("live")
+    assert members.registered(cluster.config) == before
