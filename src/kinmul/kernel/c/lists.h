@@ -10,7 +10,7 @@
 
 enum {
     COLUMNS = 16 * LANES,  /* right rows in a table: bits 2c and 2c + 1 of lane d are row c · LANES + d */
-    LIST_SPAN = 512,       /* packed bytes in a slab: a table of 128 KiB, whose busiest vectors stay in L1 */
+    LIST_SPAN = 8 * WIDTH, /* packed bytes in a slab, so few that a table's busiest vectors stay in L1 */
     ZEROS = 4 * LIST_SPAN, /* a last vector in the table, with which lists are padded to a multiple of 16 */
     UNIT = WIDTH / 8,      /* lists hold offsets in eights of bytes, which an address can scale */
     LONGEST_LIST = 2 * ZEROS,
@@ -56,6 +56,21 @@ APART void make_table(const struct side *side, int64_t top, struct slab slab, ve
             EACH(j, LANES) first[16 * j] = x[j];
         }
     table[ZEROS] = all(0);
+}
+
+/* The rows of the next table. They come from main memory, each from a page of its own, and making a table is
+ * too little work to hide that wait. So they are asked for a few at a time, while the last table is used. */
+struct coming {
+    const struct share *share;
+    int64_t top, at;
+    int asked;
+};
+
+INLINE void ask_ahead(struct coming *next, int rows) {
+    int64_t end = least(next->at + LIST_SPAN + 63, next->share->width);
+    for (; next->asked < least(rows, next->share->height - next->top); next->asked++)
+        for (int64_t at = next->at; at < end; at += 64)
+            __builtin_prefetch(next->share->rows[next->top + next->asked] + at, 0, 2);
 }
 
 /* What each byte of four u adds to a list. */

@@ -43,8 +43,12 @@ INLINE void add_slab_by_lists(const struct product *p, const struct listing *lis
         lists[row + 1] = make_list(&p->left, listing, row, slab, lists[row]);
     for (int64_t panel = 0; panel < p->panels && !stopped(p); panel++) {
         make_table(&p->right, panel * COLUMNS, slab, p->right_room);
-        for (int64_t row = 0; row < p->lines; row++)
+        int last = panel + 1 == p->panels;
+        struct coming next = {p->right.share, last ? 0 : (panel + 1) * COLUMNS, slab.at + last * LIST_SPAN};
+        for (int64_t row = 0; row < p->lines; row++) {
+            ask_ahead(&next, parts((row + 1) * COLUMNS, p->lines));
             add_list(p->right_room, lists[row], lists[row + 1], p->cell, sums_at(p, panel, row));
+        }
     }
 }
 
