@@ -77,11 +77,13 @@ async def test_an_owner_frozen_at_any_moment_holds_up_no_takeover(desk: Desk, se
             await asyncio.sleep(turn / 2000)  # moves the moment of the freeze through the owner's loop
             owner.suspend()
             async with asyncio.timeout(30):
-                while not (claims := await desk.claim("heir", lease_s=0)):
+                # A real lease, since a claim that the owner has already sent may yet be carried out.
+                while not (claims := await desk.claim("heir", lease_s=600)):
                     pass
             open_transactions = "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'"
             assert not server.sql(open_transactions)
             await desk.ledger.ownership.commit(job.id, claims[0].epoch, [], Progress(), finished=False)
+            await desk.ledger.ownership.renew("heir", {job.id: claims[0].epoch}, 0)
             owner.resume()
     finally:
         owner.kill()
