@@ -22,12 +22,14 @@ fuzzing and reading found.
 - [Who multiplies which stripe](who-multiplies-what.md)
 - [When multiplying became cheap, bytes became the job](teams-and-bytes.md)
 - [Workers talk to each other over TCP, not through Ray](lanes.md)
+- [Orders take lanes too](orders-take-lanes.md)
 - [A flood of submissions](a-flood-of-submissions.md)
 
 ## Nodes
 
 - [The weight of a node](the-weight-of-a-node.md)
 - [A head that holds nothing](a-head-that-holds-nothing.md)
+- [A worker comes back](a-worker-comes-back.md)
 
 ## The ledger and the store
 

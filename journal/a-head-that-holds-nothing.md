@@ -11,8 +11,8 @@ replicate. We kept only that second way, so that every head restart exercises it
 a new cluster ID, which it writes to the ledger with its address. The price is that a mere restart of the head also
 restarts every actor, and the stripes under way are done again. While the head is only *down*, nothing restarts.
 
-- **Coordinators** read the ledger every 2 s. On a change their relay first tells every worker, over the old direct
-  connections, and then rejoins.
+- **Coordinators** read the ledger every 2 s. On a change their relay first tells every worker, by direct calls,
+  and then rejoins.
 - **Workers** do not poll, since a thousand of them would keep the ledger busy with connections. They look only when
   told to, or after 10 s without a call, and then ever more rarely.
 - **A standby** takes over after 8 looks in a row, 2 s apart, at a lease that has not moved. With an expiry time instead,
@@ -33,7 +33,7 @@ Single runs on a busy 32-core machine.
 | worker frozen for 120 s, for 480 s | live 0.2 s and 0.3 s after the thaw |
 | worker frozen for 23 minutes | written off by Ray; live with a new actor 3.5 s after the thaw |
 
-By default Ray writes off a node that is frozen for a minute. We allow 60 failed checks, 10 s apart, because
+By default Ray writes off a node that is frozen for a minute. We allow ten minutes, because
 coordinators judge liveness themselves, within seconds. A node that is written off all the same loses its raylet, and its
 supervisor starts another.
 
@@ -54,5 +54,5 @@ We had expected TCP's backoff, and so a wait that grows with the partition. Inst
 45 s after they began, which was the deadline of the coordinator's call. The likely cause is that the worker's side gave
 the connection up during the cut, and the coordinator learnt of it only when it next sent. Now a node that could reach
 neither the ledger nor the head takes itself to have been cut off, and opens new connections when they answer: a
-coordinator at once, a worker if no call comes within about 7 s. A cut between one coordinator and one worker alone
-still lasts until that deadline.
+coordinator at once, a worker if no call comes within about 7 s. These figures are from when orders were actor calls. A [lane](orders-take-lanes.md)
+is given up after 12 s of silence, which also ends a cut between one coordinator and one worker alone.

@@ -110,3 +110,5 @@
   Test: `tests/coordinator/test_runner.py`.
 - **A pattern such as `york.*` took a file and its conversion for two chromosomes,** so every marker counted twice and no check could tell (found by reading).
   Fix: a pattern that finds one name in two formats is refused. Test: `test_a_pattern_that_finds_one_file_in_two_formats_is_refused`.
+- **A worker that had been down for a minute or more waited up to two more to rejoin** (found in the logs of 568 workers). gRPC in the head was backing off from its address.
+  [The story](a-worker-comes-back.md). Test: `test_the_head_keeps_no_connection_to_a_raylet`.

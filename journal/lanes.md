@@ -16,12 +16,10 @@ down. And decoding by chunks sends 256 small messages for each.
 A piece of a 16 x 16 code is worth about 7 ms of multiplying, so by actor calls a fifth of the job would be messages.
 
 **Choice.** Lanes for all that passes between workers: 250 lines on asyncio, with a challenge for the cluster's key
-and the cluster's TLS. We did not build the Ray form a second time. Ray remains what starts and names the workers,
-and carries the coordinators' orders.
+and the cluster's TLS. We did not build the Ray form a second time. Ray remained what starts and names the workers,
+and carried the coordinators' orders.
 
-**In hindsight** those orders are now the dearest thing that a coordinator does: its relay takes two thirds of its
-CPU, nine tenths of that inside Ray. Sending them over lanes too would leave Ray with nothing to do, and remove the
-head and its failover. We have kept Ray because the project was planned on it.
+**In hindsight** those orders became the dearest thing that a coordinator did, and they [take lanes too](orders-take-lanes.md) now.
 
 **What went wrong.** A fixed half second of silence meant "frozen", and so did a fixed second between coordinator
 and worker. With 300 workers on 32 busy cores that declared 5,396 deaths in 80 s where there were 44; each moved a

@@ -34,10 +34,11 @@ actor and the worker inside it:
 104 MB. `kinmul up --workers 300` was ready after 66 s and stopped in 6.5 s; a killed worker was live again after
 3.3 s in a pool of 10 and 4.5 s in the pool of 300. The idle head took 136 MB and 5% of a core. Most of the actor's
 idle CPU is its main thread, which Ray wakes 100 times a second; none of the settings we tried changed that.
+([Now it dozes](orders-take-lanes.md#an-idle-actor-dozes).)
 
 The head tells every raylet of every join, so its CPU for starting a pool grows faster than the pool: 10 s for 150 workers
 and 35 s for 300. Batching its broadcasts of resources brought the first down to 8.5 s. By extrapolation 1,000 take some
-minutes of CPU, spread over several threads, so the head of a large pool should have several cores.
+minutes of CPU, spread over several threads, so the head of a large pool should have several cores. ([Since bounded](a-worker-comes-back.md#the-head-told-everyone).)
 
 The price is that these flags, and the way a driver attaches, are private to Ray. So Ray is pinned to 2.61, and
 `tests/launch` has to pass before that changes.
@@ -55,7 +56,7 @@ The price is that these flags, and the way a driver attaches, are private to Ray
 
 Ray ends a driver whose raylet dies, and a driver belongs to one head. In the coordinator's own process that would
 make every change of head a loss of the API and of all leases. So the driver is a separate process, and `Links` talks
-to it over a Unix socket. CPU for one call of 200 bytes:
+to it over a Unix socket. It carried every order until they [took lanes](orders-take-lanes.md). CPU for one call of 200 bytes:
 
 | | coordinator's process | relay | worker |
 | --- | --- | --- | --- |

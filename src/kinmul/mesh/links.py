@@ -1,6 +1,6 @@
 """A coordinator's calls to workers.
 
-An actor call asks each worker where it listens, and from then on calls take a lane, at a tenth of the cost
+An actor call asks each worker where it listens, and from then on calls take a lane, at a third of the cost
 (journal/orders-take-lanes.md). The actor call passes through the node's relay, because Ray ends any process
 whose raylet dies and cannot move one to another head. So the coordinator keeps its leases and its API
 whatever becomes of Ray.
