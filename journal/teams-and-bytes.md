@@ -54,7 +54,7 @@ An idle owner now repeats its own point if a borrower has it.
    but the try also had a third more jobs a second and no warm caches, so the change alone is not measured.
 3. *Bytes still.* The healthy run moved 6.2 GB a machine, 880 GB in all, for 4% of the cores' worth of arithmetic. Teams cut what one job moves;
    they do nothing about four workers of a machine keeping four caches, or about the planner spreading a job widely because the pool looks idle.
-   We would try those two next.
+   [jobs-that-share-the-pool.md](jobs-that-share-the-pool.md) takes up both.
 
 The impaired p99 was within half a second of the healthy one. We do not credit the code for much of that: the uncoded yardstick was not far behind
 in a shorter run, and both owe most to avoiding known stragglers and to second attempts at fetching, decoding and checking.
