@@ -7,8 +7,8 @@
 It reads KINMUL_URL, KINMUL_CA and an administrator's KINMUL_TOKEN. Write each fault down as a line like
 {"kind": "power cut", "nodes": {"store-1": "store"}, "start": UNIX_TIME, "end": UNIX_TIME}; a drill's kind
 begins with "drill". A fault that is not written down excuses nothing. SIGTERM ends the load early.
-Several loads may write to one record. With --large, jobs are large enough for teams, and a third ask for
-the code 16 x 16 on 300 workers.
+Several loads may write to one record. Of their habits, "large" asks for the code 16 x 16 and needs 300
+workers, and "wide" makes tables of several hundred megabytes, which the planner gives to teams.
 """
 
 import argparse
@@ -20,7 +20,7 @@ from pathlib import Path
 
 from tests.history.audit import audit
 from tests.history.figures import figures
-from tests.history.load import LARGE, SMALL, loaded
+from tests.history.load import HABITS, loaded
 from tests.history.promises import broken
 from tests.history.record import History, Recorder, read
 
@@ -43,7 +43,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--users", type=int, default=4)
     parser.add_argument("--threads", type=int, default=3, help="for each user")
-    parser.add_argument("--large", dest="habits", action="store_const", const=LARGE, default=SMALL)
+    parser.add_argument("--habits", choices=HABITS, default="small")
     parser.add_argument("--pause-s", type=float, default=0.3, help="between a thread's steps")
     parser.add_argument("--seed", type=int, default=0)
     options = vars(parser.parse_args())
@@ -54,7 +54,7 @@ def main() -> int:
     if step == "audit":
         audit(*service)
         return 0
-    with loaded(*service, **options) as load:
+    with loaded(*service, habits=HABITS[options.pop("habits")], **options) as load:
         signal.signal(signal.SIGTERM, lambda *_: load.stop.set())
         load.stop.wait(seconds)
     return 0

@@ -33,9 +33,11 @@ class Habits:
     code: tuple[int, int, int] | None = None  # p, q and N in place of the small codes
 
 
-SMALL = Habits(1600)
-# Large enough that the planner forms teams. It needs 300 workers.
-LARGE = Habits(6000, small_share=0, markers=(9_000,), recipes=9, code=(16, 16, 300))
+HABITS = {
+    "small": Habits(1600),
+    "large": Habits(6000, small_share=0, markers=(9_000,), recipes=9, code=(16, 16, 300)),
+    "wide": Habits(18_000, small_share=0, markers=(1_000,), recipes=4),  # what the planner gives to teams
+}
 
 
 @dataclass(frozen=True)
@@ -299,7 +301,7 @@ def loaded(
     replicated: bool,
     users: int = 3,
     threads: int = 2,
-    habits: Habits = SMALL,
+    habits: Habits,
     pause_s: float = 0.2,
     seed: int = 0,
 ) -> Iterator[Common]:

@@ -61,10 +61,7 @@ def tables_are_exact(history: History) -> Iterator[str]:
     """2. Whatever was read equals what numpy makes of the cohorts that were sent."""
     reads = [call for call in history.of("read") if call.ok]
     questions = [question_of(history, call) for call in reads]
-    asked = defaultdict(set)
-    for a, b, question in questions:
-        asked[a, b].add(question)
-    right = truth.answers(asked)
+    right = truth.answers(questions)
     for call, question in zip(reads, questions, strict=True):
         if call.got != right[question]:
             yield f"WRONG, should be {right[question]}: {call}"
@@ -74,13 +71,13 @@ def tables_are_exact(history: History) -> Iterator[str]:
             yield f"the provenance names other inputs: {call}"
 
 
-def question_of(history: History, read: Call) -> tuple[Recipe, Recipe, Question]:
+def question_of(history: History, read: Call) -> Question:
     submission = history.jobs[read.sent["job"]].submission
     sent, block = submission.sent, read.sent["block"]
     a, b = recipes(history, submission)
     if sent["kinship"]:
-        return a, b, Question(kinship=True, within=sent["b"] is None, minimum=sent["options"].get("min"))
-    return a, b, Question(kinship=False, block=block and tuple(block), above=read.sent.get("above"))
+        return Question(a, b, kinship=True, within=sent["b"] is None, minimum=sent["options"].get("min"))
+    return Question(a, b, block=block and tuple(block), above=read.sent.get("above"))
 
 
 def recipes(history: History, submission: Call) -> list[Recipe]:

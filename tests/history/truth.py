@@ -2,7 +2,8 @@
 
 import hashlib
 import os
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
 from typing import NamedTuple
@@ -11,7 +12,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 MISSING = -1
-MOST_AT_ONCE = 16  # products; one of the large load's takes a gigabyte
+MOST_AT_ONCE = 8  # products; one of the wide load's takes several gigabytes
 COUNTS = ("row", "column", "nsnp", "hethet", "ibs0", "het1", "het2")
 
 
@@ -50,34 +51,35 @@ def product(a: np.ndarray, b: np.ndarray) -> np.ndarray:
 class Question(NamedTuple):
     """What was read of the product of two cohorts."""
 
-    kinship: bool
+    a: Recipe
+    b: Recipe
+    kinship: bool = False
     within: bool = False
     minimum: float | None = None
     block: tuple[int, ...] | None = None
     above: int | None = None
 
 
-def answers(asked: dict[tuple[Recipe, Recipe], set[Question]]) -> dict[tuple[Recipe, Recipe, Question], str]:
-    """Each product is computed once, whatever was read of it, and one on each core."""
-    cores = min(len(os.sched_getaffinity(0)), MOST_AT_ONCE)
+def answers(questions: Iterable[Question]) -> dict[Question, str]:
+    """Each product is computed once, whatever was read of it or its transpose, and one on each core."""
+    asked = defaultdict(set)
+    for question in questions:
+        asked[min(question.a, question.b), max(question.a, question.b)].add(question)
     largest_first = sorted(asked, key=lambda pair: -pair[0].samples * pair[1].samples * pair[0].markers)
+    cores = min(len(os.sched_getaffinity(0)), MOST_AT_ONCE)
     with threadpool_limits(1), ThreadPoolExecutor(cores) as pool:
-        found = pool.map(lambda pair: list(_answer(*pair, asked[pair])), largest_first)
-        return {
-            (*pair, question): answer
-            for pair, some in zip(largest_first, found, strict=True)
-            for question, answer in some
-        }
+        found = pool.map(lambda pair: _answer(*pair, asked[pair]), largest_first)
+        return {question: answer for some in found for question, answer in some.items()}
 
 
-def _answer(first: Recipe, second: Recipe, questions: set[Question]) -> Iterator[tuple[Question, str]]:
-    a, b = genotypes(first), genotypes(second)
-    if of_table := [question for question in questions if not question.kinship]:
-        table = product(a, b)
-        yield from ((question, fingerprint(_part(table, question))) for question in of_table)
-    if of_pairs := [question for question in questions if question.kinship]:
-        counts = _counts(a, b)
-        yield from ((question, fingerprint(_pairs(counts, question))) for question in of_pairs)
+def _answer(first: Recipe, second: Recipe, questions: set[Question]) -> dict[Question, str]:
+    table = product(genotypes(first).clip(0), genotypes(second).clip(0))
+    return {
+        question: fingerprint(
+            (_pairs if question.kinship else _part)(table if question.a == first else table.T, question)
+        )
+        for question in questions
+    }
 
 
 def _part(table: np.ndarray, question: Question) -> np.ndarray:
@@ -88,22 +90,29 @@ def _part(table: np.ndarray, question: Question) -> np.ndarray:
     return table[top:bottom, left:right]
 
 
-def _counts(a: np.ndarray, b: np.ndarray) -> dict[str, np.ndarray]:
-    """Those of KING-robust kinship, over the markers called in both samples."""
-    return {
-        "nsnp": product(a != MISSING, b != MISSING),
-        "hethet": product(a == 1, b == 1),
-        "ibs0": product(a == 0, b == 2) + product(a == 2, b == 0),
-        "het1": product(a == 1, b != MISSING),
-        "het2": product(a != MISSING, b == 1),
-    }
+def _pairs(table: np.ndarray, question: Question) -> np.ndarray:
+    """The counts of KING-robust kinship, over the markers called in both samples."""
+    a, b = genotypes(question.a), genotypes(question.b)
+    kept = np.ones(table.shape, bool) if question.minimum is None else _related(a, b, table, question.minimum)
+    kept = np.triu(kept, 1) if question.within else kept
+    rows, columns = kept.any(axis=1), kept.any(axis=0)
+    a, b, among = a[rows], b[columns], kept[np.ix_(rows, columns)]
+    counts = (
+        product(a != MISSING, b != MISSING),
+        product(a == 1, b == 1),
+        product(a == 0, b == 2) + product(a == 2, b == 0),
+        product(a == 1, b != MISSING),
+        product(a != MISSING, b == 1),
+    )
+    return np.stack([*np.nonzero(kept), *(count[among] for count in counts)], axis=1)
 
 
-def _pairs(counts: dict[str, np.ndarray], question: Question) -> np.ndarray:
-    kept = np.ones(counts["nsnp"].shape, bool)
-    if question.within:
-        kept = np.triu(kept, 1)
-    if question.minimum is not None:
-        distance = 4 * counts["ibs0"] + counts["het1"] + counts["het2"] - 2 * counts["hethet"]
-        kept &= distance <= (0.5 - question.minimum) * 4 * np.minimum(counts["het1"], counts["het2"])
-    return np.stack([*np.nonzero(kept), *(counts[name][kept] for name in COUNTS[2:])], axis=1)
+def _related(a: np.ndarray, b: np.ndarray, table: np.ndarray, minimum: float) -> np.ndarray:
+    distance = _where_called(a.clip(0) ** 2, b) + _where_called(b.clip(0) ** 2, a).T - 2 * table
+    return distance <= (0.5 - minimum) * 4 * np.minimum(_where_called(a == 1, b), _where_called(b == 1, a).T)
+
+
+def _where_called(values: np.ndarray, other: np.ndarray) -> np.ndarray:
+    """The sum of each row of `values` over the markers called in each sample of `other`."""
+    called = other != MISSING
+    return product(values, called[:1] if called.all() else called)
