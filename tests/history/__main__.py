@@ -8,7 +8,7 @@ It reads KINMUL_URL, KINMUL_CA and an administrator's KINMUL_TOKEN. Write each f
 {"kind": "power cut", "nodes": {"store-1": "store"}, "start": UNIX_TIME, "end": UNIX_TIME}; a drill's kind
 begins with "drill". A fault that is not written down excuses nothing. SIGTERM ends the load early.
 Several loads may write to one record. Of their habits, "large" asks for the code 16 x 16 and needs 300
-workers, and "wide" makes tables of several hundred megabytes, which the planner gives to teams.
+workers, and "wide" makes large tables of few markers, which the planner gives to teams.
 """
 
 import argparse

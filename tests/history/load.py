@@ -36,7 +36,7 @@ class Habits:
 HABITS = {
     "small": Habits(1600),
     "large": Habits(6000, small_share=0, markers=(9_000,), recipes=9, code=(16, 16, 300)),
-    "wide": Habits(18_000, small_share=0, markers=(1_000,), recipes=4),  # what the planner gives to teams
+    "wide": Habits(11_000, small_share=0, markers=(300,), recipes=6),  # what the planner gives to teams
 }
 
 

@@ -12,7 +12,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 MISSING = -1
-MOST_AT_ONCE = 8  # products; one of the wide load's takes several gigabytes
+MOST_AT_ONCE = 8  # products; one of the wide load's takes gigabytes
 COUNTS = ("row", "column", "nsnp", "hethet", "ibs0", "het1", "het2")
 
 
