@@ -39,6 +39,14 @@ fault to the next confirmed commit, on one busy machine:
 | primary killed and started at once | | 3.2 to 3.5 |
 | all six nodes killed and started | | 4.7 to 5.4 |
 
+A primary that restarted within its lease used to keep the leader's key, so the others waited for it to recover and, on an old disk, to make way: 21 s
+once on one-core machines. It now gives the key up first. Both versions side by side, on two cores each at a load of 130, four runs each:
+
+| primary killed and started at once | keeping the key | giving it up |
+| --- | --- | --- |
+| on its own disk | 4.6 to 6.7 | 2.5 to 5.1 |
+| on an old disk | 8.2 to 9.2 | 3.4 to 5.4 |
+
 A first start takes under 8 s. A replica's process tree takes 125 MB, an etcd node's 40 to 60.
 
 **The price.** With one node dead for good, a restart of the primary stops the service until a third node is there again, if only

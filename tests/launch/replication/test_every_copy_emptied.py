@@ -12,8 +12,6 @@ from kinmul.launch.replication import presence
 from kinmul.launch.replication.etcd import Etcd
 from tests.launch.ledgers import Ledgers, configuration, running, until
 
-KEY = "/kinmul/present/"
-
 
 @pytest.fixture
 def ledgers(tmp_path: Path) -> Iterator[Ledgers]:
@@ -29,10 +27,10 @@ def etcd(ledgers: Ledgers) -> Etcd:
 def stop_and_prolong_its_word(ledgers: Ledgers, etcd: Etcd, node: Node, disk: str) -> None:
     """Freezes the node. Its word stays until it is replaced, as if all that follows fell within its lease."""
     until(f"{node.name} to say {disk}", lambda: presence.disks(etcd).get(node.name) == disk)
-    word = until("its word", lambda: etcd.read(KEY).get(node.name))
+    word = until("its word", lambda: etcd.read(presence.PREFIX).get(node.name))
     ledgers.signal(signal.SIGSTOP, node)
     until("its lease to end", lambda: node.name not in presence.disks(etcd))
-    until("etcd", lambda: etcd.put(KEY + node.name, word) is None)
+    until("etcd", lambda: etcd.put(presence.PREFIX + node.name, word) is None)
 
 
 def runs_patroni(ledgers: Ledgers, node: Node) -> bool:
@@ -55,7 +53,7 @@ def test_those_misled_by_a_dead_nodes_word_refuse_when_it_returns_empty(ledgers:
     until("both to look for its data", lambda: all(runs_patroni(ledgers, node) for node in misled))
     ledgers.start(last)
     see_refusal(ledgers, last)
-    until("its word to end", lambda: etcd.delete_prefix(KEY + last.name) is None)
+    until("its word to end", lambda: etcd.delete_prefix(presence.PREFIX + last.name) is None)
     see_refusal(ledgers, *misled)
 
 

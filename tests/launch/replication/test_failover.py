@@ -2,6 +2,7 @@
 
 import signal
 
+from kinmul.launch.replication import patroni, presence
 from kinmul.ledger import durability
 from tests.launch.ledgers import Ledgers, until
 
@@ -18,6 +19,18 @@ def test_a_killed_primary_is_replaced_and_rejoins(ledgers: Ledgers) -> None:
     ledgers.start(primary)
     ledgers.await_whole()
     until("full health", lambda: all("tmpfs" in problem for problem in durability.problems(ledgers.config)))
+
+
+def test_a_primary_that_restarts_within_its_leases_makes_way(ledgers: Ledgers) -> None:
+    primary, *_ = ledgers.roles()
+    before, etcd = ledgers.said(primary), ledgers.etcd()
+    ledgers.kill(primary)
+    for key, value in {presence.PREFIX + primary.name: "data", patroni.LEADER_KEY: primary.name}.items():
+        until("etcd", lambda key=key, value=value: etcd.put(key, value) is None)  # leases that never end
+    ledgers.start(primary)
+    ledgers.await_whole()
+    assert "letting the others elect" in ledgers.said(primary).removeprefix(before)
+    assert not ledgers.lost()
 
 
 def test_a_frozen_primary_is_replaced_and_confirms_nothing_when_it_thaws(ledgers: Ledgers) -> None:

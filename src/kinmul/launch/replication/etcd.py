@@ -43,15 +43,16 @@ class Etcd:
     def delete_prefix(self, prefix: str) -> None:
         self.call("kv/deleterange", **_range(prefix))
 
-    def delete_if(self, key: str, value: str, *, absent: str, put_instead: str | None = None) -> bool:
+    def delete_if(
+        self, key: str, value: str, *, absent: str | None = None, put_instead: str | None = None
+    ) -> bool:
         """Deletes `key` if it holds `value` while the key `absent` does not exist, which it may then fill."""
-        conditions = [
-            {"key": _encode(key), "target": "VALUE", "value": _encode(value)},
-            {"key": _encode(absent), "target": "CREATE", "create_revision": "0"},
-        ]
+        conditions = [{"key": _encode(key), "target": "VALUE", "value": _encode(value)}]
         changes = [{"request_delete_range": {"key": _encode(key)}}]
-        if put_instead is not None:
-            changes.append({"request_put": {"key": _encode(absent), "value": _encode(put_instead)}})
+        if absent is not None:
+            conditions.append({"key": _encode(absent), "target": "CREATE", "create_revision": "0"})
+            if put_instead is not None:
+                changes.append({"request_put": {"key": _encode(absent), "value": _encode(put_instead)}})
         return bool(self.call("kv/txn", compare=conditions, success=changes).get("succeeded"))
 
     def grant(self, seconds: int) -> str:

@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 
 Disk = Literal["data", "emptied", "new"]
 
-_PREFIX = "/kinmul/present/"  # each node's word: its `Disk`, and a token that no other word has
+PREFIX = "/kinmul/present/"  # each node's word: its `Disk`, and a token that no other word has
 _HOPELESS_KEY = "/kinmul/hopeless"  # the words of a moment at which no node held data
 _LEASE_S = 4
 _BEAT_S = 0.4
@@ -26,7 +26,7 @@ _BEAT_S = 0.4
 
 def disks(etcd: Etcd) -> dict[str, str]:
     """The `Disk` of each node that is alive."""
-    return {name: _disk_of(word) for name, word in etcd.read(_PREFIX).items()}
+    return {name: _disk_of(word) for name, word in etcd.read(PREFIX).items()}
 
 
 def _disk_of(word: str) -> str:
@@ -59,7 +59,7 @@ class Presence:
 
         Whoever sees that leaves, and its word lapses, so it first writes down what it saw for the rest.
         """
-        words = self._etcd.read(_PREFIX)
+        words = self._etcd.read(PREFIX)
         others = {node.name for node in self._server.config.nodes_of("ledger")} - {self._server.node.name}
         if all(name in words and _disk_of(words[name]) != "data" for name in others):
             self._etcd.put(_HOPELESS_KEY, "\n".join(words[name] for name in others))
@@ -83,12 +83,12 @@ class Presence:
         if (now := disk(self._server)) != _disk_of(self._word):
             self._word = f"{now} {secrets.token_hex(8)}"
         if self._word != self._announced:
-            self._etcd.put(_PREFIX + self._server.node.name, self._word, self._lease)
+            self._etcd.put(PREFIX + self._server.node.name, self._word, self._lease)
             self._announced = self._word
 
     def _depose_silent_leader(self) -> None:
         if time.monotonic() - self._leased_at < _LEASE_S:
             return  # in a new etcd the others may not have announced themselves yet
         leader = patroni.leader(self._etcd)
-        if leader and self._etcd.delete_if(patroni.LEADER_KEY, leader, absent=_PREFIX + leader):
+        if leader and self._etcd.delete_if(patroni.LEADER_KEY, leader, absent=PREFIX + leader):
             log.warning("%s has been silent for %d s, and is deposed", leader, _LEASE_S)

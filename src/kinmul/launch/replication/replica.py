@@ -45,6 +45,7 @@ class Replica:
             self._children.wait_for(
                 "etcd, and a ledger node that holds data", self._can_start, timeout_s=_PATIENCE_S
             )
+            self._resign()
             self._become_standby()
             self._presence.lapsed.clear()
             settings = patroni.configure(self._server, self._credentials, self._etcd)
@@ -80,6 +81,12 @@ class Replica:
 
     def _can_copy(self, disks: dict[str, str]) -> bool:
         return any(disk == "data" for name, disk in disks.items() if name != self._server.node.name)
+
+    def _resign(self) -> None:
+        """A primary that restarts within its lease still leads, and the others would wait for it."""
+        with contextlib.suppress(Unavailable):
+            if self._etcd.delete_if(patroni.LEADER_KEY, self._server.node.name):
+                log.info("this node was the primary; letting the others elect one")
 
     def _become_standby(self) -> None:
         """Patroni would recover a crashed primary as a primary. The log that this writes would make an old
