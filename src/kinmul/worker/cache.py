@@ -109,9 +109,8 @@ class DiskCache:
 
     def _link(self, neighbour: Path, digest: str) -> bool:
         try:
-            os.link(
-                f"{neighbour}/{digest}", f"{self._directory}/{digest}"
-            )  # pathlib takes longer than a miss
+            # Most calls miss, and building two Paths would take longer than that.
+            os.link(f"{neighbour}/{digest}", f"{self._directory}/{digest}")
             self._files.put(digest, True, (self._directory / digest).stat().st_size)
         except OSError:
             return False
