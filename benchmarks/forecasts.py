@@ -57,6 +57,7 @@ class Measured:
     pool: int
     cores: float
     core_rate: float  # in G multiply-adds a second
+    kernel: str
     scheme: plan.Scheme
     basis: plan.Basis
     p: int
@@ -89,6 +90,7 @@ class Measured:
             rate=self.core_rate * 1e9 * self.cores,
             memory_bytes=1 << 32,
             cores=self.cores,
+            kernel=self.kernel,
             cached=frozenset("ab"),
         )
         return costs.forecast(msgspec.convert(whole, plan.Plan, strict=False), [worker] * self.pool)
@@ -138,7 +140,8 @@ def measure(service: Kinmul, rounds: int, scale: float) -> Iterator[Measured]:
             seconds, cpu_s = (round(statistics.median(run[at] for run in runs), 3) for at in (0, 1))
             say(f"{a.samples} x {b.samples} x {markers}, {system}: {seconds} s")
             yield Measured(
-                *(a.samples, 0 if alone else b.samples, markers, norm, len(pool), pool[0].cores, rate),
+                *(a.samples, 0 if alone else b.samples, markers, norm),
+                *(len(pool), pool[0].cores, rate, pool[0].kernel),
                 *(used.scheme, used.basis, used.p, used.q, used.workers),
                 *(" ".join(map(str, each)) for each in (used.primes, used.grain, used.stripe_bands)),
                 *(seconds, cpu_s),

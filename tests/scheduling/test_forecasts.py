@@ -10,8 +10,8 @@ from kinmul.scheduling.planner import SHARING
 
 MEASURED = forecasts.load(Path(forecasts.__file__).parent / "results" / "forecasts.csv")
 FACTOR = 2.0
-IDLE_CPU_S = 0.2  # the cluster's own, while a job is measured; the model rightly leaves it out
-CLEARLY = 1.5  # a smaller difference between two single runs may be chance
+IDLE_CPU_S = 0.1  # the cluster's own, while a job is measured; the model rightly leaves it out
+CLEARLY = 1.5  # a smaller difference between two medians of three may be chance
 
 
 def test_forecasts_are_within_a_factor_of_two():
@@ -23,8 +23,12 @@ def test_forecasts_are_within_a_factor_of_two():
 
 @pytest.mark.parametrize(
     "cost",
-    [lambda took, _: took.cpu_s, lambda took, cores: took.seconds + SHARING * took.cpu_s / cores],
-    ids=["cpu", "the planner's score"],
+    [
+        lambda took, _: took.seconds,
+        lambda took, _: took.cpu_s,
+        lambda took, cores: took.seconds + SHARING * took.cpu_s / cores,
+    ],
+    ids=["seconds", "cpu", "the planner's score"],
 )
 def test_a_code_that_was_clearly_worse_for_a_job_is_forecast_to_be_worse(cost):
     (cores,) = {row.pool * row.cores for row in MEASURED}

@@ -115,3 +115,10 @@ def test_small_jobs_pass_large_ones_and_sweeps_but_a_large_job_gets_its_turn():
     assert fairness.rank(5, small, [large], rate) < big
     assert fairness.rank(5, small, [], rate) < fairness.rank(0, small, [small] * 100, rate)
     assert fairness.rank(big, small, [], rate) > big
+
+
+@pytest.mark.parametrize(("kernel", "basis"), [("avx512vnni", "monomial"), ("avx2", "lagrange")])
+def test_primes_of_a_byte_are_chosen_only_where_bytes_multiply_fast(kernel, basis):
+    a, b = (cohort(6000, norm=100_000, name=name) for name in "ab")
+    workers = [msgspec.structs.replace(worker, kernel=kernel) for worker in pool(16, cores=2)]
+    assert planner.plan(Request(a=a, b=b, p=4, q=3), workers).basis == basis

@@ -96,6 +96,7 @@ class Pool:
                 rate=line.member.rate,
                 memory_bytes=line.member.memory_bytes,
                 cores=line.member.cores,
+                kernel=line.member.kernel,
                 link_bytes_s=self._link_bytes_s,
                 live=line.live,
                 slow=line.slow_until > now,

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from kinmul.genotypes.chunks import chunk_rows, row_bytes
 from kinmul.kernel import residue_type
 from kinmul.scheduling.plan import Cohort, Plan
-from kinmul.scheduling.pool import WorkerView
+from kinmul.scheduling.pool import VNNI, WorkerView
 
 # In raw multiply-adds, so that they scale with the worker's kernel.
 BYTES = 4.2  # a multiply-add of residues under 2⁸
@@ -53,6 +53,7 @@ class Capacity:
     cores: float
     slots: int
     core_rate: float
+    byte_price: float  # only VNNI multiplies bytes exactly; other kernels widen them to words
     memory_bytes: int
     link_bytes_s: float  # a byte moved is also counted as a core's time for that long
     holding: Counter[str]  # workers that have each cohort, and that have a team's part of it
@@ -73,6 +74,7 @@ class Capacity:
             cores=sum(worker.cores for worker in pool),
             slots=slots,
             core_rate=statistics.median(worker.rate / worker.cores for worker in pool),
+            byte_price=statistics.median_high(BYTES if w.kernel == VNNI else WORDS for w in pool),
             memory_bytes=min(worker.memory_bytes * slots // worker.slots for worker in pool),
             link_bytes_s=pool[0].link_bytes_s,
             holding=Counter(name for name, _ in held),
@@ -84,13 +86,14 @@ class Capacity:
         return min(workers * self.slots, self.cores)
 
 
-def unit_price(plan: Plan, point: int) -> float:
+def unit_price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
     """What this point pays for an entry and a marker in all its layers, in raw multiply-adds."""
     left, right = plan.code.blocks_mixed(point)
     one_by_one = left * right * _raw_price(plan)
     if plan.code.is_small(point):
         return one_by_one * len(plan.products)
-    return sum(min(one_by_one, _residue_price(min(left, right) == 1, prime)) for _, prime in plan.layers)
+    one_raw = min(left, right) == 1
+    return sum(min(one_by_one, _residue_price(one_raw, prime, byte_price)) for _, prime in plan.layers)
 
 
 def _raw_price(plan: Plan) -> float:
@@ -99,9 +102,9 @@ def _raw_price(plan: Plan) -> float:
     return min(DENSE, max(1.0, square / USUAL_SQUARE))
 
 
-def _residue_price(one_raw: bool, prime: int) -> float:
+def _residue_price(one_raw: bool, prime: int, byte_price: float) -> float:
     if prime < 1 << 8:
-        return BYTES
+        return byte_price
     if prime < 1 << 16:
         return WORDS if one_raw or prime < 1 << 13 else SPLIT_WORDS
     return FLOATS
@@ -117,11 +120,11 @@ def band_prices(plan: Plan, point: int) -> tuple[float, float]:
     return left, right
 
 
-def price(plan: Plan, point: int) -> float:
+def price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
     """The raw multiply-adds that a point pays for each entry and marker of its pieces, encoding included."""
     tall, wide = (grain * bands for grain, bands in zip(plan.grain, plan.stripe_bands, strict=True))
     left, right = band_prices(plan, point)
-    return unit_price(plan, point) + left / wide + right / tall
+    return unit_price(plan, point, byte_price) + left / wide + right / tall
 
 
 def chunk_count(plan: Plan) -> int:
@@ -152,6 +155,8 @@ def reads_whole(plan: Plan, side: int) -> bool:
 
 def unread_bytes(plan: Plan) -> int:
     """A chunk's checker must first fetch the whole of any band of which it has multiplied only a block."""
+    if plan.a.digest == plan.b.digest and plan.teams == 1 and (reads_whole(plan, 0) or reads_whole(plan, 1)):
+        return 0
     rows = sum(plan.chunk_shape[side] for side in (0, 1) if not reads_whole(plan, side))
     return rows * row_bytes(plan.markers)
 
@@ -227,7 +232,7 @@ def predict(plan: Plan, capacity: Capacity) -> Forecast:
     cores = capacity.cores_for(workers)
     slots = workers * capacity.slots
     piece_s = math.prod(plan.grain) * plan.markers / capacity.core_rate
-    first, last = price(plan, 0), price(plan, plan.workers - 1)
+    first, last = (price(plan, point, capacity.byte_price) for point in (0, plan.workers - 1))
     stripes = max(1, chunks / math.prod(plan.stripe_bands))
     task_s = piece_s * chunks / stripes * first + TASK_S
 

@@ -4,6 +4,8 @@ import math
 
 import msgspec
 
+VNNI = "avx512vnni"
+
 
 class WorkerView(msgspec.Struct, frozen=True, kw_only=True):
     name: str
@@ -11,6 +13,7 @@ class WorkerView(msgspec.Struct, frozen=True, kw_only=True):
     rate: float  # byte multiply-adds a second, over all its cores
     memory_bytes: int
     cores: float = 1  # a fraction if it shares one
+    kernel: str = VNNI
     link_bytes_s: float = 500e6
     live: bool = True  # it answers, and is neither quarantined nor draining
     slow: bool = False
