@@ -46,6 +46,8 @@ def _cuts(plan: Plan, side: int) -> Iterator[tuple[tuple[int, int], bool]]:
     """Grains that give chunks of about side² entries, and whether each is for a triangle."""
     if plan.symmetric:
         yield _grain(plan, side, True), True
+        if side >= 1024:  # half of each chunk on the diagonal is wasted, so the size is worth a finer search
+            yield _grain(plan, side * 3 // 4, True), True
     yield _grain(plan, side, False), False
     if plan.needed == 1:  # a task is then at least a chunk, and squares alone would go in steps of four
         yield (_even_share(plan.a.samples, 1, side), _even_share(plan.b.samples, 1, max(1, side // 2))), False
