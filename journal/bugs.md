@@ -112,3 +112,5 @@
   Fix: a pattern that finds one name in two formats is refused. Test: `test_a_pattern_that_finds_one_file_in_two_formats_is_refused`.
 - **A worker that had been down for a minute or more waited up to two more to rejoin** (found in the logs of 568 workers). gRPC in the head was backing off from its address.
   [The story](a-worker-comes-back.md). Test: `test_the_head_keeps_no_connection_to_a_raylet`.
+- **A job's `stripes_done` fell to 0** while a new owner had no worker yet (found by the history test on separate machines). It now counts the committed chunks.
+  Test: `test_committed_stripes_still_count_while_a_new_owner_has_no_worker`.

@@ -218,7 +218,9 @@ class OwnedJob:
 
     def _progress(self, with_timeline: bool) -> Progress:
         if (job := self._job) is None:
-            return Progress([], 0, "workers: none is answering", [], {}, None)
+            claim = self.claim
+            done = sum(all(chunk in claim.done for chunk in stripe.chunks) for stripe in claim.plan.stripes)
+            return Progress([], done, "workers: none is answering", [], {}, None)
         return Progress(
             workers=[seat.name for seat in job.crew.seats],
             stripes_done=job.stripes_done,
