@@ -114,3 +114,7 @@
   [The story](a-worker-comes-back.md). Test: `test_the_head_keeps_no_connection_to_a_raylet`.
 - **A job's `stripes_done` fell to 0** while a new owner had no worker yet (found by the history test on separate machines). It now counts the committed chunks.
   Test: `test_committed_stripes_still_count_while_a_new_owner_has_no_worker`.
+- **Confirming uploads fed a store that was already too busy** (32 uploads at once on 44 small store nodes; nothing was confirmed in four minutes). A late batch
+  went to one more worker every few seconds without limit, and a client that had waited asked the other coordinators too, each of which began the whole
+  upload again. Now every coordinator sends a batch to the same worker, which does it once and remembers a good answer; at most three answering workers have
+  one batch, and a fifth of the batches a second worker. `tests/coordinator/test_confirming_under_load.py`.

@@ -32,7 +32,8 @@ class Runner:
         self._name = name
         self._ledger = ledger
         self._pool = Pool(name, links, config.worker.link_bytes_s)
-        self._confirmer = Confirmer(self._pool, links, store, len(config.nodes_of("store")))
+        stores = len(config.nodes_of("store")) / len(config.nodes_of("coordinator"))
+        self._confirmer = Confirmer(self._pool, links, store, stores)
         self._owned: dict[str, tuple[OwnedJob, asyncio.Task[None]]] = {}
         self._woken = asyncio.Event()
         self._knows_members = False

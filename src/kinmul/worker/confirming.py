@@ -9,14 +9,38 @@ from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.scheduling.messages import Confirm, Confirmed
 from kinmul.store import keys
+from kinmul.worker.cache import Recent
 from kinmul.worker.context import Equipment
+
+REMEMBERED = 4096  # requests
 
 
 class BadChunk(Exception):
     """It is not what the uploader said it was."""
 
 
-async def confirm(equipment: Equipment, request: Confirm) -> Confirmed:
+class Confirmations:
+    """A request that is repeated, by any coordinator, joins the first or gets its good answer again."""
+
+    def __init__(self, equipment: Equipment) -> None:
+        self._equipment = equipment
+        self._known: Recent[Confirm, asyncio.Task[Confirmed]] = Recent(REMEMBERED)
+
+    async def answer(self, request: Confirm) -> Confirmed:
+        if (task := self._known.get(request)) is None:
+            task = asyncio.create_task(_confirm(self._equipment, request))
+            self._known.put(request, task, 1)
+        try:
+            result = await asyncio.shield(task)
+        except Exception:
+            self._known.discard(request)
+            raise
+        if result.bad or result.no_room or result.unavailable:  # the next try may fare better
+            self._known.discard(request)
+        return result
+
+
+async def _confirm(equipment: Equipment, request: Confirm) -> Confirmed:
     results = await asyncio.gather(
         *(_confirm_chunk(equipment, request, *chunk) for chunk in request.chunks), return_exceptions=True
     )

@@ -76,6 +76,7 @@ class Worker:
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # two lanes for each peer
         self._equipment = _equip(self._config, self._node, self._directory, slots_for(self._cores))
+        self._confirmations = confirming.Confirmations(self._equipment)
         endpoint, key = (self._node.host, self._node.port), self._config.secrets.lane_key.encode()
         self._server = await lanes.serve(endpoint, key, tls.server_context(self._config), self._answer)
         self._beating = asyncio.create_task(self._pulse.beat())
@@ -117,7 +118,7 @@ class Worker:
             return requests.encode(await self._sync(_decode_orders(payload)))
         if method == "confirm":
             request = msgspec.msgpack.decode(payload, type=Confirm)
-            return requests.encode(await confirming.confirm(self._equipment, request))
+            return requests.encode(await self._confirmations.answer(request))
         raise ValueError(f"a worker has no method {method!r}")
 
     async def _sync(self, orders: Orders) -> Report:

@@ -1,0 +1,99 @@
+"""A store that is too busy is not given the same upload's chunks again and again.
+
+The coordinators' and the workers' parts are the real ones. Between them calls are direct, and the store's
+answers are held back until every batch has been late several times over.
+"""
+
+import asyncio
+import time
+from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from kinmul.coordinator import confirming
+from kinmul.errors import Refused
+from kinmul.genotypes.chunks import chunk_rows, digest
+from kinmul.scheduling.messages import Confirm
+from kinmul.store.client import Missing
+from kinmul.worker.confirming import Confirmations
+
+MARKERS, CHUNKS = 4, 12
+CHUNK = bytes(chunk_rows(MARKERS))
+
+
+class Service:
+    def __init__(self, workers=40):
+        self.reads = Counter()  # of staged chunks
+        self.open = asyncio.Event()
+        self.lost = False
+        self.frozen = set()
+        self.probes = 0
+        self.live_count = workers
+        names = [f"worker-{n}" for n in range(workers)]
+        self.lines = {
+            n: SimpleNamespace(member=SimpleNamespace(actor=n), live=True, slow_until=0) for n in names
+        }
+        equipment = SimpleNamespace(store=self, inputs=SimpleNamespace(keep=self.put))
+        self._workers = {name: Confirmations(equipment) for name in names}
+
+    def confirm(self):
+        """At a coordinator of its own."""
+        confirmer = confirming.Confirmer(self, self, self, 2)
+        return confirmer.confirm("cohort", CHUNKS * len(CHUNK), MARKERS, [digest(CHUNK)] * CHUNKS)
+
+    def send(self, name):
+        self.probes += 1
+        self.lines[name].live = name not in self.frozen
+
+    async def call(self, actor, _, payload):
+        if actor in self.frozen:
+            await asyncio.Event().wait()
+        return msgspec.msgpack.encode(
+            await self._workers[actor].answer(msgspec.msgpack.decode(payload, type=Confirm))
+        )
+
+    async def get_checked(self, key, _, size=None):
+        self.reads[key] += size is not None
+        await self.open.wait()
+        if self.lost:
+            raise Missing(key)
+        return CHUNK
+
+    async def put(self, *_):
+        await self.open.wait()
+
+
+@pytest.fixture
+def service(monkeypatch):
+    monkeypatch.setattr(confirming, "LATE_S", 0.01)
+    return Service()
+
+
+@pytest.mark.parametrize(("coordinators", "most"), [(1, CHUNKS + 2 * confirming.BATCH), (6, 3 * CHUNKS)])
+async def test_second_attempts_and_other_coordinators_add_few_reads(service, coordinators, most):
+    twins = asyncio.gather(*(service.confirm() for _ in range(coordinators)))
+    deadline = time.monotonic() + 30
+    while service.probes < 300 * coordinators and time.monotonic() < deadline:
+        await asyncio.sleep(0.01)
+    service.open.set()
+    assert len(set(await twins)) == 1
+    assert CHUNKS < service.reads.total() <= most
+
+
+async def test_a_repeated_request_is_answered_from_memory_unless_it_went_badly(service, monkeypatch):
+    monkeypatch.setattr(confirming, "LATE_S", 30)
+    service.open.set()
+    service.lost = True
+    with pytest.raises(Refused, match="12 of 12 chunks are bad"):
+        await service.confirm()
+    service.lost = False
+    assert await service.confirm() == await service.confirm()
+    assert service.reads.total() == 2 * CHUNKS
+
+
+async def test_any_number_of_frozen_workers_is_passed(service):
+    service.open.set()
+    service.frozen = set(list(service.lines)[1:])
+    assert (await service.confirm()).samples == CHUNKS * len(CHUNK)
