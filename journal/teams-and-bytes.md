@@ -37,7 +37,7 @@ the bytes where three were due. Confirming an upload asked a second worker after
 looked like stragglers, and the cure tripled the queue. We had blamed SeaweedFS's garbage collector, and tried three
 settings of it on three nodes side by side: 155, 162 and 166 CPU seconds. Now confirmations in flight are bounded
 by the number of store nodes, their patience follows measured times, and at most a tenth of a crew repeats the
-chores of workers that still answer.
+chores of workers that still answer. (That was not enough for 32 uploads at once: see [bugs.md](bugs.md).)
 
 **Borrowing can be slower than waiting.** On a warm job whose products took 30 ms, idle workers borrowed points of
 slightly slower ones, spent 300 ms fetching their blocks, and the multiplying ended at 0.76 s instead of about 0.4.
