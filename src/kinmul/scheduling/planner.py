@@ -242,6 +242,8 @@ def _teamed_codes(request: Request, capacity: Capacity) -> Iterator[tuple[int, i
 
 def _splits(most: int, least: int, request: Request, capacity: Capacity) -> list[tuple[int, int]]:
     """Ways to have nearly `most` blocks."""
+    if least == 1 and request.a.digest == request.b.digest:
+        return [(1, most)]  # this way round a triangle ends with its shortest stripes, which are soon stored
     if least == 1:  # everybody holds one cohort whole: the smaller, or one that they have already
         ways = sorted([(request.a, (1, most)), (request.b, (most, 1))], key=lambda way: way[0].samples)
         return [
