@@ -14,6 +14,7 @@ fuzzing and reading found.
 - [The price of coded products, and of the chores around them](the-price-of-coded-products.md)
 - [The race of the codes](race-of-the-codes.md)
 - [The race again, on separate machines](race-on-separate-machines.md)
+- [Making A·Aᵀ take half the time](half-a-table.md)
 - [The first whole version, and the gain since](first-whole-version.md)
 
 ## Scheduling and moving bytes
@@ -55,5 +56,6 @@ fuzzing and reading found.
 ## Measuring and testing
 
 - [How the benchmarks make data, check answers and treat Dask](benchmark-method.md)
+- [Why some runs took twice as long](slow-runs.md)
 - [Testing the promises from outside](testing-the-promises-from-outside.md)
 - [Running the whole suite in minutes, and without luck](the-whole-suite.md)

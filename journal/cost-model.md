@@ -8,17 +8,24 @@ start. Storing, checking and messages are priced in seconds. The time is the CPU
 way through the store.
 
 **Measured.** `python -m benchmarks.forecasts` runs 45 jobs: nine shapes from 200 x 300 to 16,000², 5,000 to 300,000 markers, and up to eight
-codes. `benchmarks/results/forecasts.csv` has one warm run of each at b0c8328, on 16 workers of a quiet 32-core EPYC with AVX2. It records each
-plan, so `--read` and `tests/scheduling/test_forecasts.py` hold any later model against it.
+codes. `benchmarks/results/forecasts.csv` has the medians of three warm runs of each, with the code of 280f90d, on 16 workers of a quiet 32-core EPYC with AVX2.
+It records each plan, so `--read` and `tests/scheduling/test_forecasts.py` hold any later model against it.
 
-| forecast / measured, by the model of 306ee0c | least | median | most |
+The constants had been set by hand from an earlier set of runs, so these were an independent trial, and **the model failed it**: primes of a byte took twice their forecast
+CPU, and it preferred three of them (5.7 s) to two of 16 bits (4.2 s). AVX2 has no exact byte product, which we had listed as a known error. The planner now asks which kernel
+the workers have. With that one change:
+
+| forecast / measured | least | median | most |
 | --- | --- | --- | --- |
-| seconds | 0.79 | 1.20 | 1.77 |
-| CPU of all nodes | 0.22 (a job of 0.26 s); otherwise 0.51 | 0.85 | 1.21 |
+| seconds | 0.65 | 1.05 | 1.60 |
+| CPU of all nodes | 0.46 | 0.84 | 1.12 |
 
-The test demands a factor of two, and the right order wherever two codes differed by half in CPU or in the planner's score. By seconds alone the order
-can be wrong: it gives 0.74 s to a job of three stripes that took 0.42, and 0.73 s to another code that took 0.66. The constants were set by hand with these runs in
-view, so this guards against drift and is no independent trial. The one such trial: on an AVX-512 Xeon at 16,000², warm, it forecast 1.49 s for
+| pairs of codes for one job that differed in seconds by | over 50% | over 25% | over 10% |
+| --- | --- | --- | --- |
+| forecast in the right order | 50 of 50 | 53 of 54 | 64 of 67 |
+
+The test demands a factor of two, and the right order wherever two codes differed by half: in seconds, in CPU, or in the planner's score. The worst error is for a job on
+6 of the 16 workers, forecast 1.62 s for 1.01, probably because cores run faster while their twins idle. On an AVX-512 Xeon at 16,000², warm, an earlier model forecast 1.49 s for
 1.49 and 1.53, 1.63 s for the yardstick's 1.27 and 1.68, and 0.86 s for A·Aᵀ's 0.98 and 1.02.
 
 **Cutting 16,000 x 16,000 x 60,000 by hand**, medians of three at b0c8328:
@@ -36,20 +43,22 @@ view, so this guards against drift and is no independent trial. The one such tri
 | | 2000 x 1000 | 1 | 0.45 | 2.17 | 51.9 |
 | | 1024 x 1000 | 1 | 0.26 | 2.28 | 57.4 |
 
-The planner tries neither of the two best shapes; that leaves about 5% for the code and for the yardstick alike.
+The planner then had only square chunks for the yardstick, and `RAGGED` (below) drove it from 2000² to 1000², past its best. **That made the yardstick look worse than it is.**
+It now also tries chunks half as wide, and takes 2000 x 1000: 2.03 s and 54.0 CPU-s, against 2.24 s and 60.6 for 1000², in turn. For the code it takes 2286 x 1664, three
+to a stripe; four cuts by hand were within 7% of that in time and 5% in CPU, the best of them ahead in one run and behind in the next.
 
 **Wrong guesses.**
 
 - *Unpacking costs 100 multiply-adds a genotype, so long tasks pay.* Thin tasks lost far less than that; it is 50 now. And with only eight stripes the
   spares never finish insuring the last two, so they never help.
 - *A job ends half a task after its even share.* With eight stripes, two runs of three at f9ad461 took 4.8 and 5.3 s and the third 2.8, on little
-  more CPU. We have no timeline of those, and suspect one slow worker that was not slow enough to be called late. The end now counts as 1.5 tasks
-  (`RAGGED`), which makes the planner cut three or four times as many stripes. It is why healthy runs are forecast a fifth too long.
+  more CPU. We suspected one slow worker, and made the end count as 1.5 tasks (`RAGGED`). [The cause was another](slow-runs.md). The
+  constant stays, because with 1.0 or 0.5 the planner goes back to the slowest coded cut in the table above.
 - *An entry costs 25 ns to store and check.* It is about 40; the store alone takes 25.
 - *All genotypes multiply alike.* The kernel skips zeros, so uniform values take 2.5 times as long. The cohorts' norms now stand in for their density.
 
 **Planning time** for 600 workers was 10 to 69 ms. It is 7 to 13 ms, since a code whose bare multiplying exceeds the best score so far is not cut at all,
 and splitting both inputs now always means p = 2.
 
-**Known errors.** Prices are those of AVX-512. AVX2 has no byte products, so 8-bit primes cost 1.5 to 1.75 times their forecast there; that matters
-only when a researcher names a code with p > 2. Cold caches, kinship jobs and separate machines are not in the test.
+**Known errors.** The model does not know that the kernel pads the tall side to 256 rows, or that a store node takes only so many chunks a second.
+Cold caches, kinship jobs and separate machines are not in the test.

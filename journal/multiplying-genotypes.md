@@ -62,7 +62,27 @@ What is left at 1,000²: adding 72% (about 1.5 cycles a vector, near what L2 del
 Its time grows with the density, so each call looks at four rows and takes `QUADS` when that is cheaper. Both are exact for any
 data, and the tests force each on all of it. A cohort that counts major alleles gets `QUADS`; flipping such markers is not done.
 
+## Round three: waiting for memory
+
+In a real job the rows are in no cache, and a slab takes a few hundred bytes from each of a thousand pages. On an EPYC with AVX2, with all 32 cores
+multiplying rows that were not in their caches, in G/s a core:
+
+| rows x rows | before | slabs of 1,024 markers | **and the next table's rows asked for meanwhile** | the same, slabs of 512 |
+| --- | --- | --- | --- | --- |
+| 1,024 x 1,024 | 362 | 404 | 378 | 370 |
+| 2,048 x 384 | 371 | 404 | 406 | 371 |
+| 1,024 x 384 | 350 | 378 | 378 | 360 |
+| 1,024 x 77 | 273 | 291 | 294 | 272 |
+
+That is the quiet run, where the shorter slab is the whole gain: its table just fits the L1 cache. In two runs with a contended host, asking early gave another
+4 to 8% on most shapes, and in a third, badly contended, neither change showed. AVX-512 keeps its slabs of 2,048, and gains 5 to 10% on narrow shapes from asking early (and loses 4% at 1,024²).
+
+Not built: tables of one bit a genotype, with the rare 2s in a second, transposed product. By our count it saves a third of the adding, but needs lists
+of the tall side too, which leaves about a tenth on the shapes that the default code multiplies.
+
 ## Result
+
+These are from before round three.
 
 `python -m benchmarks.kernel --mkl ...`, medians of five turns. MKL is not charged for unpacking.
 
