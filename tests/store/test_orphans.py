@@ -5,7 +5,7 @@ import contextlib
 import functools
 import os
 import signal
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import psutil
@@ -136,16 +136,21 @@ async def test_bytes_whose_name_is_on_its_way_are_kept(tmp_path: Path) -> None:
         )
 
         class Late(Calls):
-            def create(self, directory: str, entry: Entry, *, exclusive: bool) -> bool:
+            async def create(self, directory: str, entry: Entry, *, exclusive: bool) -> bool:
                 delayed.append(functools.partial(super().create, directory, entry, exclusive=exclusive))
                 raise Unavailable("no answer")
 
         addresses = (f"{node.host}:{node.port + OFFSETS[name] + 1}" for name in ("filer", "volume"))
         calls = Late(*addresses, Tls(authority=authority, authority_key="", certificate=pem, key=pem))
-        needles = Needles(calls, (node.host, node.port + OFFSETS["volume"]), stores.config.bucket)
+        needles = Needles(calls, f"{node.host}:{node.port + OFFSETS['volume']}", stores.config.bucket)
         key, data = chunk("late")
+
+        async def body() -> AsyncIterator[bytes]:
+            yield data
+
         with pytest.raises(Unavailable, match="no answer"):
-            needles.put(key, len(data), [memoryview(data)], exclusive=True)
+            await needles.put(key, len(data), body(), exclusive=True)
         assert await sweep(tmp_path / NAME / "data" / "volumes", needles)
-        assert delayed[0]()
+        assert await delayed[0]()
+        await needles.aclose()
         assert await unreadable(Store(stores.config), {key: data}) == []

@@ -4,6 +4,7 @@ They are four processes because `weed server` waits three seconds at start and j
 in /tmp that are named by port alone. journal/store-of-independent-nodes.md says why nodes are not clustered.
 """
 
+import functools
 import json
 import os
 import secrets
@@ -11,6 +12,7 @@ import shutil
 import signal
 import socket
 import sysconfig
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,9 +24,7 @@ from kinmul.launch.children import Child, Children
 from kinmul.launch.store_disk import Disk
 from kinmul.store.gateway import Identity, access_key
 from kinmul.store.node.calls import Calls
-from kinmul.store.node.intake import Intake
 from kinmul.store.node.needles import Needles
-from kinmul.store.node.room import Room
 
 WEED = Path(sysconfig.get_path("scripts"), "weed")
 OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on the next port
@@ -66,13 +66,9 @@ class Admission:
 class Servers:
     children: tuple[Child, ...]
     admission: Admission
-    calls: Calls
-    needles: Needles
-    room: Room
-    intake: Intake
+    open_needles: Callable[[], Needles]  # on the event loop that is to use them
 
     def admit_the_service(self) -> None:
-        self.intake.serving = True
         self.admission.write(serving=True)
         self.children[-1].process.send_signal(signal.SIGHUP)
 
@@ -87,7 +83,7 @@ class Seaweed:
         self._inner = node.host if node.host.startswith("127.") else "127.0.0.1"
 
     def start(self) -> Servers:
-        """Returns once the intake listens, with only the keeper admitted."""
+        """Returns once the gateway is started, with only the keeper admitted."""
         inner = certificates.new_authority(self._node.name, [self._inner, self._node.host])
         self._write_settings(inner)
         admission = Admission(self._config)
@@ -98,16 +94,10 @@ class Seaweed:
         self._await_port("volume", volume)
         self._await_port("filer", filer)
         s3 = self._start("s3", self._s3_flags(admission), admission.descriptor)
-        calls = Calls(self._grpc_address("filer"), self._grpc_address("volume"), inner)
-        needles = Needles(calls, (self._inner, self._node.port + OFFSETS["volume"]), self._config.bucket)
-        room = Room(self._disk.free_bytes)
-        intake = Intake(self._config, self._node, needles, room)
-        return Servers((master, volume, filer, s3), admission, calls, needles, room, intake)
+        return Servers((master, volume, filer, s3), admission, functools.partial(self._open_needles, inner))
 
     def stop(self, servers: Servers) -> None:
-        servers.intake.close()
         self._children.stop(*servers.children)
-        servers.calls.close()
         os.close(servers.admission.descriptor)
 
     def compact(self, garbage: float) -> Child:
@@ -117,6 +107,11 @@ class Seaweed:
         # Not a pipeline: only our direct child is killed when we are.
         argv = ["sh", "-c", f'exec "$@" <<END\n{script}\nEND', "sh", *shell]
         return self._children.start("compact", argv, cwd=self._run, stop_signal=signal.SIGKILL)
+
+    def _open_needles(self, inner: Tls) -> Needles:
+        filer, volume = (self._node.port + OFFSETS[part] for part in ("filer", "volume"))
+        calls = Calls(f"{self._inner}:{filer + 1}", f"{self._inner}:{volume + 1}", inner)
+        return Needles(calls, f"{self._inner}:{volume}", self._config.bucket)
 
     def _master_flags(self) -> list[str]:
         return [
@@ -170,9 +165,6 @@ class Seaweed:
     def _address(self, part: str) -> str:
         port = self._node.port + OFFSETS[part]
         return f"{self._inner}:{port}.{port + 1}"
-
-    def _grpc_address(self, part: str) -> str:
-        return f"{self._inner}:{self._node.port + OFFSETS[part] + 1}"
 
     def _await_port(self, part: str, child: Child) -> None:
         def listens() -> bool:

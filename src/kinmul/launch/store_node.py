@@ -1,6 +1,7 @@
 """A store node: it starts its SeaweedFS, catches up, lets the service in, and then watches and repairs."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import threading
@@ -9,6 +10,8 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
+
+import uvloop
 
 from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
@@ -19,8 +22,10 @@ from kinmul.launch.store_disk import Disk
 from kinmul.store import status
 from kinmul.store.gateway import Gateway
 from kinmul.store.keys import NODE
+from kinmul.store.node.intake import Intake
+from kinmul.store.node.needles import Needles
 from kinmul.store.node.orphans import keep_sweeping
-from kinmul.store.node.room import Room
+from kinmul.store.node.room import MEASURE_EVERY_S, Room
 from kinmul.store.repair import Keeper
 
 log = logging.getLogger(__name__)
@@ -54,9 +59,9 @@ def run(config: Config, node: Node, directory: Path) -> None:
     with Children(directory / "logs") as children:
         seaweed = Seaweed(config, node, disk, children)
         while True:
-            servers = seaweed.start()
-            warden = _in_background(Warden(config, node, disk, servers, unsynced).run)
-            compactor = Compactor(children, seaweed, disk, servers.room, config.policy.erase_within_s)
+            servers, room = seaweed.start(), Room(disk.free_bytes)
+            warden = _in_background(Warden(config, node, disk, servers, room, unsynced).run)
+            compactor = Compactor(children, seaweed, disk, room, config.policy.erase_within_s)
             try:
                 _supervise(children, servers, compactor, warden)
             except Wedged as error:
@@ -104,20 +109,26 @@ class Warden:
     """Decides whom the node admits, tells the other nodes how it is, and runs its repairs."""
 
     def __init__(
-        self, config: Config, node: Node, disk: Disk, servers: Servers, unsynced: str | None
+        self, config: Config, node: Node, disk: Disk, servers: Servers, room: Room, unsynced: str | None
     ) -> None:
         self._config = config
         self._node = node
         self._disk = disk
         self._servers = servers
+        self._room = room
         self._unsynced = unsynced
         self._own = Gateway(config, node, "keeper")
         self._keeper = Keeper(config, node)
         self._replicated = len(config.nodes_of("store")) > 1
 
     async def run(self) -> None:
-        await self._come_up()
-        await asyncio.gather(self._watch_room(), self._tell_changes(), self._probe(), self._serve())
+        async with contextlib.aclosing(self._servers.open_needles()) as needles:
+            intake = Intake(self._config, self._node, needles, self._room)
+            async with intake.listening():
+                await self._come_up()
+                await asyncio.gather(
+                    self._watch_room(), self._tell_changes(), self._probe(), self._serve(intake, needles)
+                )
 
     async def _come_up(self) -> None:
         """Until its volumes have reported to the master, a node would call intact objects unreadable."""
@@ -133,17 +144,18 @@ class Warden:
         await self._tell()  # on a full disk, what it told before will do
         return await status.read(self._own) is not None
 
-    async def _serve(self) -> None:
+    async def _serve(self, intake: Intake, needles: Needles) -> None:
         if self._replicated:
             await self._catch_up()
         self._disk.mark_whole()
         history.record(self._config, self._node, self._disk.directory)
+        intake.serving = True
         self._servers.admit_the_service()
         while not await status.read(Gateway(self._config, self._node)):  # a signal has no reply
             await asyncio.sleep(TICK_S / 5)
         (self._disk.directory / READY).touch()
         log.info("%s serves on port %d", self._node.name, self._node.port)
-        sweeps = keep_sweeping(self._disk.volumes, self._servers.needles, self._config.policy.erase_within_s)
+        sweeps = keep_sweeping(self._disk.volumes, needles, self._config.policy.erase_within_s)
         await asyncio.gather(
             sweeps, *([self._keeper.keep(), self._keeper.scrub()] if self._replicated else [])
         )
@@ -163,11 +175,11 @@ class Warden:
 
     async def _watch_room(self) -> None:
         while True:
-            self._servers.room.measure()
-            if (full := self._servers.room.full) != self._keeper.full:
+            self._room.measure()
+            if (full := self._room.full) != self._keeper.full:
                 log.warning("%s %s", self._node.name, "is full" if full else "has room again")
                 self._keeper.full = full
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(MEASURE_EVERY_S)
 
     async def _probe(self) -> None:
         failures = 0
@@ -213,7 +225,7 @@ def _in_background(main: Callable[[], Coroutine[Any, Any, None]]) -> Future[None
 
     def body() -> None:
         try:
-            ended.set_result(asyncio.run(main()))
+            ended.set_result(uvloop.run(main()))
         except Exception as error:
             ended.set_exception(error)
 

@@ -95,54 +95,54 @@ class _Nothing(BaseMessage):
 
 
 class Calls:
-    """Any thread may make them. Each raises `Unavailable` unless it has a definite answer."""
+    """Each raises `Unavailable` unless it has a definite answer."""
 
     def __init__(self, filer: str, volume_server: str, inner: Tls) -> None:
         credentials = grpc.ssl_channel_credentials(
             inner.authority.encode(), inner.key.encode(), inner.certificate.encode()
         )
         self._filer, self._volume_server = (
-            grpc.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)])
+            grpc.aio.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)])
             for address in (filer, volume_server)
         )
 
-    def close(self) -> None:
-        self._filer.close()
-        self._volume_server.close()
+    async def close(self) -> None:
+        await self._filer.close()
+        await self._volume_server.close()
 
-    def assign(self, path: str, size: int) -> Assignment:
-        assigned = self._ask_filer("AssignVolume", _Assign(1, path, size), Assignment)
+    async def assign(self, path: str, size: int) -> Assignment:
+        assigned = await self._ask_filer("AssignVolume", _Assign(1, path, size), Assignment)
         if assigned.error:
             raise Unavailable(f"no volume takes {path}: {assigned.error}")
         return assigned
 
-    def create(self, directory: str, entry: Entry, *, exclusive: bool) -> bool:
+    async def create(self, directory: str, entry: Entry, *, exclusive: bool) -> bool:
         """False if the name is taken and must not be replaced."""
-        created = self._ask_filer("CreateEntry", _Create(directory, entry, exclusive), _Created)
+        created = await self._ask_filer("CreateEntry", _Create(directory, entry, exclusive), _Created)
         if created.error and created.error_code != _ALREADY_EXISTS:
             raise Unavailable(f"{directory}/{entry.name} was not recorded: {created.error}")
         return not created.error
 
-    def look_up(self, directory: str, name: str) -> Entry | None:
+    async def look_up(self, directory: str, name: str) -> Entry | None:
         """None only if the filer says that there is none. A damaged database gives another error."""
         try:
-            return self._ask_filer("LookupDirectoryEntry", _Lookup(directory, name), _Found).entry
+            return (await self._ask_filer("LookupDirectoryEntry", _Lookup(directory, name), _Found)).entry
         except Unavailable as error:
             if _NO_SUCH_ENTRY in str(error):
                 return None
             raise
 
-    def free(self, file_id: str) -> None:
-        _call(self._volume_server, "volume_server_pb.VolumeServer/BatchDelete", _Delete([file_id]), _Nothing)
+    async def free(self, file_id: str) -> None:
+        await _call(
+            self._volume_server, "volume_server_pb.VolumeServer/BatchDelete", _Delete([file_id]), _Nothing
+        )
 
-    def _ask_filer(self, method: str, request: BaseMessage, reply: type[M]) -> M:
-        return _call(self._filer, f"filer_pb.SeaweedFiler/{method}", request, reply)
+    async def _ask_filer(self, method: str, request: BaseMessage, reply: type[M]) -> M:
+        return await _call(self._filer, f"filer_pb.SeaweedFiler/{method}", request, reply)
 
 
-def _call(channel: grpc.Channel, method: str, request: BaseMessage, reply: type[M]) -> M:
+async def _call(channel: grpc.aio.Channel, method: str, request: BaseMessage, reply: type[M]) -> M:
     try:
-        return reply.loads(channel.unary_unary(f"/{method}")(bytes(request), timeout=CALL_S))
-    except grpc.RpcError as error:
+        return reply.loads(await channel.unary_unary(f"/{method}")(bytes(request), timeout=CALL_S))
+    except grpc.aio.AioRpcError as error:
         raise Unavailable(f"{method}: {error.details()}") from error
-    except ValueError as error:  # the channel was closed
-        raise Unavailable(f"{method}: {error}") from error

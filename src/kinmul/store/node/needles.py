@@ -3,15 +3,15 @@
 They are written here, not through its S3 gateway, which takes the MD5 of every byte four times over.
 """
 
-import contextlib
-import http.client
 import json
 import time
-from collections.abc import Iterable
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Self
 from urllib.parse import quote, unquote
 
+import aiohttp
 from xxhash import xxh3_64_hexdigest
 
 from kinmul.errors import Unavailable
@@ -40,64 +40,70 @@ class Needle:
 
 
 class Needles:
-    """Any thread may use it. It serves one run of SeaweedFS."""
+    """It serves one run of SeaweedFS."""
 
-    def __init__(self, calls: Calls, volume_server: tuple[str, int], bucket: str) -> None:
+    def __init__(self, calls: Calls, volume_server: str, bucket: str) -> None:
         self._calls = calls
-        self._volume_server = volume_server
+        self._http = aiohttp.ClientSession(
+            f"http://{volume_server}",
+            connector=aiohttp.TCPConnector(limit=0),  # the intake bounds them
+            timeout=aiohttp.ClientTimeout(sock_connect=CALL_S, sock_read=CALL_S),
+        )
         self._root = f"/buckets/{bucket}"
         self._awaiting_name: set[str] = set()
 
-    def put(self, key: str, size: int, pieces: Iterable[memoryview], *, exclusive: bool) -> bool:
+    async def aclose(self) -> None:
+        await self._http.close()
+        await self._calls.close()
+
+    async def put(self, key: str, size: int, pieces: AsyncIterator[bytes], *, exclusive: bool) -> bool:
         """Returns once bytes and name are on disk. False if `exclusive` and the key is taken."""
         if not size:
-            return self._name(key, [], exclusive=exclusive)
-        assigned = self._calls.assign(f"{self._root}/{key}", size)
+            return await self._name(key, [], exclusive=exclusive)
+        assigned = await self._calls.assign(f"{self._root}/{key}", size)
         self._awaiting_name.add(assigned.file_id)
         try:
-            self._upload(assigned, key, size, pieces)
+            await self._upload(assigned, key, size, pieces)
         except BaseException:
             self._awaiting_name.discard(assigned.file_id)
             raise
         # If this gets no answer the name may yet be recorded, so the needle goes on waiting.
-        named = self._name(key, [Chunk(assigned.file_id, size, time.time_ns())], exclusive=exclusive)
+        named = await self._name(key, [Chunk(assigned.file_id, size, time.time_ns())], exclusive=exclusive)
         self._awaiting_name.discard(assigned.file_id)
         if not named:
-            self._calls.free(assigned.file_id)
+            await self._calls.free(assigned.file_id)
         return named
 
-    def free_if_nameless(self, needle: Needle) -> bool:
+    async def free_if_nameless(self, needle: Needle) -> bool:
         """Asks what every reader asks. A needle that its own key does not lead to can never be read again."""
         if needle.file_id in self._awaiting_name:
             return False
-        entry = self._calls.look_up(*self._place(needle.key))
+        entry = await self._calls.look_up(*self._place(needle.key))
         if entry and any(chunk.file_id == needle.file_id for chunk in entry.chunks):
             return False
-        self._calls.free(needle.file_id)
+        await self._calls.free(needle.file_id)
         return True
 
-    def _upload(self, assigned: Assignment, key: str, size: int, pieces: Iterable[memoryview]) -> None:
+    async def _upload(self, assigned: Assignment, key: str, size: int, pieces: AsyncIterator[bytes]) -> None:
         headers = {
             "Authorization": f"Bearer {assigned.auth}",
-            "Connection": "close",
             "Content-Disposition": f'inline; filename="{Needle(assigned.file_id, key).label}"',
             "Content-Length": str(size),
             "Content-Type": "application/octet-stream",
         }
         try:
-            with contextlib.closing(http.client.HTTPConnection(*self._volume_server, CALL_S)) as connection:
-                connection.request("PUT", f"/{assigned.file_id}", pieces, headers)
-                response = connection.getresponse()
-                answer = response.read()
-        except (OSError, http.client.HTTPException) as error:
+            # Not PUT, which aiohttp would try again with what is left of the pieces.
+            async with self._http.post(f"/{assigned.file_id}", data=pieces, headers=headers) as response:
+                answer = await response.read()
+        except aiohttp.ClientError as error:
             raise Unavailable(f"the bytes of {key} were not stored: {error}") from error
-        if response.status != http.client.CREATED or json.loads(answer).get("size") != size:
+        if response.status != HTTPStatus.CREATED or json.loads(answer).get("size") != size:
             raise Unavailable(f"the volume server did not store {key}: {answer[:200]!r}")
 
-    def _name(self, key: str, chunks: list[Chunk], *, exclusive: bool) -> bool:
+    async def _name(self, key: str, chunks: list[Chunk], *, exclusive: bool) -> bool:
         directory, name = self._place(key)
         attributes = Attributes(sum(chunk.size for chunk in chunks), int(time.time()))
-        return self._calls.create(directory, Entry(name, chunks, attributes), exclusive=exclusive)
+        return await self._calls.create(directory, Entry(name, chunks, attributes), exclusive=exclusive)
 
     def _place(self, key: str) -> tuple[str, str]:
         directory, _, name = f"{self._root}/{key}".rpartition("/")

@@ -35,7 +35,7 @@ async def sweep(volumes: Path, needles: Needles) -> bool:
     for index in sorted(volumes.glob("*_*.idx")):
         for needle in await asyncio.to_thread(_needles_in, index):
             try:
-                freed += await asyncio.to_thread(needles.free_if_nameless, needle)
+                freed += await needles.free_if_nameless(needle)
             except Unavailable as error:
                 failure = error
             await asyncio.sleep(PAUSE_S)
