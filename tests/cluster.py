@@ -271,7 +271,7 @@ def running(
     """A fresh cluster that leaves nothing behind. KINMUL_KEEP=1 keeps its folder, for the logs."""
     options = ["--workers", str(workers), *["--replicated"] * replicated, *["--tls"] * tls]
     options += ["--coordinators", str(coordinators)] if coordinators else []
-    for key, value in (settings or {}).items():
+    for key, value in {"store.intakes": 1, **(settings or {})}.items():  # more would only slow the start
         options += ["--set", f"{key}={json.dumps(value)}"]
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="kinmul-test-")))
     try:

@@ -66,6 +66,7 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
 
 class StoreSettings(Section, frozen=True, kw_only=True):
     capacity_bytes: int = 0  # of each bundled store node; 0 is as much as its disk holds
+    intakes: int = 0  # processes that take a store node's writes; 0 is one for every two cores, up to four
     repair_after_s: float = 60  # how long a store node may be silent before its copies are made again
     scrub_bytes_per_s: int = 10 * MIB  # the pace at which a node with replicas rereads its copies
 

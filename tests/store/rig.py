@@ -36,7 +36,7 @@ class Stores:
     @classmethod
     def of(cls, root: Path, count: int, *settings: str) -> Self:
         config = local_configuration({"store": count})
-        return cls(root, configure.with_settings(config, settings))
+        return cls(root, configure.with_settings(config, ["store.intakes=2", *settings]))
 
     def __enter__(self) -> Self:
         try:

@@ -45,7 +45,7 @@ def http(stores: Stores) -> Iterator[httpx.Client]:
 
 def listening(stores: Stores) -> list[tuple[str, int]]:
     sockets = [one for process in stores.family(NAME) for one in process.net_connections("inet")]
-    return sorted(tuple(one.laddr) for one in sockets if one.status == psutil.CONN_LISTEN)
+    return sorted({tuple(one.laddr) for one in sockets if one.status == psutil.CONN_LISTEN})
 
 
 def file_id(stores: Stores) -> str:

@@ -2,22 +2,22 @@
 
 import asyncio
 import contextlib
-import functools
 import os
 import signal
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
-from kinmul.config import Tls
+from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
-from kinmul.launch.seaweed import OFFSETS
 from kinmul.store.client import Store
-from kinmul.store.node.calls import Calls, Entry
+from kinmul.store.node.calls import Calls, Chunk, Wiring
 from kinmul.store.node.needles import Needles
-from kinmul.store.node.orphans import sweep
+from kinmul.store.node.orphans import Sweeper
+from kinmul.store.node.tally import Tally
 from tests.cluster import signal_all
 from tests.store.rig import Stores, chunk, fill, unreadable, until
 
@@ -58,7 +58,7 @@ async def orphan(stores: Stores) -> bytes:
 
 
 async def until_swept(stores: Stores) -> None:
-    await until(lambda: asyncio.to_thread(lambda: "had lost their names" in stores.output(NAME)))
+    await until(lambda: asyncio.to_thread(lambda: "swept the volumes" in stores.output(NAME)))
 
 
 async def until_erased(stores: Stores, *objects: bytes) -> None:
@@ -128,29 +128,29 @@ async def test_an_object_whose_label_has_rotted_is_kept(stores: Stores) -> None:
 
 
 async def test_bytes_whose_name_is_on_its_way_are_kept(tmp_path: Path) -> None:
-    """Even when the call that records it was given up on, since it may yet arrive."""
+    """Both while the call that records it is under way, and after it was given up on: it may yet arrive."""
     with Stores.of(tmp_path, 1) as stores:
-        node, delayed = stores.node(NAME), []
-        pem, authority = (
-            (tmp_path / NAME / "run" / name).read_text() for name in ("inner.pem", "authority.pem")
-        )
+        setup = (tmp_path / NAME / "run" / "intake.json").read_bytes()
+        _, _, wiring = msgspec.json.decode(setup, type=tuple[Config, Node, Wiring])
+        tally, (key, data), delayed = Tally.open(Tally.create()), chunk("late"), []
 
         class Late(Calls):
-            async def create(self, directory: str, entry: Entry, *, exclusive: bool) -> bool:
-                delayed.append(functools.partial(super().create, directory, entry, exclusive=exclusive))
+            async def name(self, key: str, chunks: list[Chunk], *, exclusive: bool) -> bool:
+                assert await sweeper.sweep()
+                delayed.append(super().name(key, chunks, exclusive=exclusive))
                 raise Unavailable("no answer")
-
-        addresses = (f"{node.host}:{node.port + OFFSETS[name] + 1}" for name in ("filer", "volume"))
-        calls = Late(*addresses, Tls(authority=authority, authority_key="", certificate=pem, key=pem))
-        needles = Needles(calls, f"{node.host}:{node.port + OFFSETS['volume']}", stores.config.bucket)
-        key, data = chunk("late")
 
         async def body() -> AsyncIterator[bytes]:
             yield data
 
-        with pytest.raises(Unavailable, match="no answer"):
-            await needles.put(key, len(data), body(), exclusive=True)
-        assert await sweep(tmp_path / NAME / "data" / "volumes", needles)
-        assert await delayed[0]()
-        await needles.aclose()
+        async with (
+            contextlib.aclosing(Late(wiring)) as calls,
+            contextlib.aclosing(Needles(calls, wiring.volume_http, tally.intakes[0])) as needles,
+        ):
+            sweeper = Sweeper(tmp_path / NAME / "data" / "volumes", calls, tally)
+            await until_swept(stores)  # the node's own sweep knows nothing of this writer
+            with pytest.raises(Unavailable, match="no answer"):
+                await needles.put(key, len(data), body(), exclusive=True)
+            assert await sweeper.sweep()
+            assert await delayed[0]
         assert await unreadable(Store(stores.config), {key: data}) == []

@@ -53,13 +53,15 @@ async def test_a_store_at_its_capacity_refuses_until_something_is_deleted(tmp_pa
         await check_that_fullness_loses_nothing_and_passes(stores)
 
 
-async def test_many_writers_at_once_pass_the_capacity_by_less_than_one_object(tmp_path: Path) -> None:
+async def test_many_writers_at_once_pass_the_capacity_by_less_than_an_object_an_intake(
+    tmp_path: Path,
+) -> None:
     with Stores.of(tmp_path, 1, f"store.capacity_bytes={20 * MIB}") as stores:
         store, objects = Store(stores.config), dict(chunk("rush", 2 * MIB) for _ in range(100))
         outcomes = await asyncio.gather(*map(store.put, objects, objects.values()), return_exceptions=True)
         assert {type(outcome) for outcome in outcomes} == {type(None), Refused}
-        assert 8 <= outcomes.count(None) <= 10
-        assert stores.bytes_on_disk(NAME) < 22 * MIB
+        assert 8 <= outcomes.count(None) <= 11
+        assert stores.bytes_on_disk(NAME) < 24 * MIB
 
 
 async def test_replicas_refuse_only_when_two_copies_no_longer_fit(tmp_path: Path) -> None:

@@ -1,35 +1,38 @@
 """One self-contained SeaweedFS: a master, a volume server and a filer on loopback, behind an S3 gateway.
 
+Writes pass the gateway by, through intakes of our own (`store/node/intake.py`).
+
 They are four processes because `weed server` waits three seconds at start and joins its parts by sockets
 in /tmp that are named by port alone. journal/store-of-independent-nodes.md says why nodes are not clustered.
 """
 
-import functools
 import json
 import os
 import secrets
 import shutil
 import signal
 import socket
+import sys
 import sysconfig
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import tomli_w
 
-from kinmul.config import MIB, Config, Node, Tls
+from kinmul.config import MIB, Config, Node
 from kinmul.launch import certificates
 from kinmul.launch.children import Child, Children
 from kinmul.launch.store_disk import Disk
-from kinmul.store.gateway import Identity, access_key
-from kinmul.store.node.calls import Calls
-from kinmul.store.node.needles import Needles
+from kinmul.store.gateway import INTAKE_PORT, Identity, access_key
+from kinmul.store.node.calls import Wiring
+from kinmul.store.node.tally import MAX_INTAKES, Tally
 
 WEED = Path(sysconfig.get_path("scripts"), "weed")
 OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on the next port
 START_S = 600  # a volume server reads the index of every volume first
 WRITABLE_VOLUMES = 4  # each takes one synchronous write at a time
+USUAL_INTAKES = 4  # they can take more than most disks
 _IDENTITIES_BYTES = 8192
 _MEMORY = {"GOMEMLIMIT": "1GiB"}  # a soft limit; without it a part grew to 5 GB under 160 workers
 
@@ -66,9 +69,11 @@ class Admission:
 class Servers:
     children: tuple[Child, ...]
     admission: Admission
-    open_needles: Callable[[], Needles]  # on the event loop that is to use them
+    wiring: Wiring
+    tally: Tally
 
     def admit_the_service(self) -> None:
+        self.tally.serving = True
         self.admission.write(serving=True)
         self.children[-1].process.send_signal(signal.SIGHUP)
 
@@ -83,18 +88,20 @@ class Seaweed:
         self._inner = node.host if node.host.startswith("127.") else "127.0.0.1"
 
     def start(self) -> Servers:
-        """Returns once the gateway is started, with only the keeper admitted."""
-        inner = certificates.new_authority(self._node.name, [self._inner, self._node.host])
-        self._write_settings(inner)
+        """Returns once an intake listens, with only the keeper admitted."""
+        wiring = self._new_wiring()
+        self._write_settings(wiring)
         admission = Admission(self._config)
+        intakes, tally = self._start_intakes()
         master = self._start("master", self._master_flags())
-        self._await_port("master", master)
+        self._await_port(self._inner, OFFSETS["master"] + 1, master)
         volume = self._start("volume", self._volume_flags())
         filer = self._start("filer", self._filer_flags())
-        self._await_port("volume", volume)
-        self._await_port("filer", filer)
+        self._await_port(self._inner, OFFSETS["volume"] + 1, volume)
+        self._await_port(self._inner, OFFSETS["filer"] + 1, filer)
         s3 = self._start("s3", self._s3_flags(admission), admission.descriptor)
-        return Servers((master, volume, filer, s3), admission, functools.partial(self._open_needles, inner))
+        self._await_port(self._node.host, INTAKE_PORT, intakes[0])
+        return Servers((*intakes, master, volume, filer, s3), admission, wiring, tally)
 
     def stop(self, servers: Servers) -> None:
         self._children.stop(*servers.children)
@@ -108,10 +115,35 @@ class Seaweed:
         argv = ["sh", "-c", f'exec "$@" <<END\n{script}\nEND', "sh", *shell]
         return self._children.start("compact", argv, cwd=self._run, stop_signal=signal.SIGKILL)
 
-    def _open_needles(self, inner: Tls) -> Needles:
+    def _new_wiring(self) -> Wiring:
+        """The keys and the certificate that join the parts are this node's alone, and new at every start."""
         filer, volume = (self._node.port + OFFSETS[part] for part in ("filer", "volume"))
-        calls = Calls(f"{self._inner}:{filer + 1}", f"{self._inner}:{volume + 1}", inner)
-        return Needles(calls, f"{self._inner}:{volume}", self._config.bucket)
+        return Wiring(
+            bucket=self._config.bucket,
+            filer_grpc=f"{self._inner}:{filer + 1}",
+            volume_grpc=f"{self._inner}:{volume + 1}",
+            volume_http=f"{self._inner}:{volume}",
+            tls=certificates.new_authority(self._node.name, [self._inner, self._node.host]),
+        )
+
+    def _start_intakes(self) -> tuple[list[Child], Tally]:
+        """One can use one core, and gives SeaweedFS work for another."""
+        count = self._config.store.intakes or min(USUAL_INTAKES, max(1, len(os.sched_getaffinity(0)) // 2))
+        shared = Tally.create()
+        argv = [sys.executable, "-m", "kinmul.launch.store_intake", "intake.json", str(shared)]
+        try:
+            return [
+                self._children.start(
+                    f"intake-{index}",
+                    [*argv, str(index)],
+                    cwd=self._run,
+                    stop_signal=signal.SIGKILL,
+                    pass_fds=[shared],
+                )
+                for index in range(min(count, MAX_INTAKES))
+            ], Tally.open(shared)
+        finally:
+            os.close(shared)
 
     def _master_flags(self) -> list[str]:
         return [
@@ -166,20 +198,20 @@ class Seaweed:
         port = self._node.port + OFFSETS[part]
         return f"{self._inner}:{port}.{port + 1}"
 
-    def _await_port(self, part: str, child: Child) -> None:
+    def _await_port(self, host: str, offset: int, child: Child) -> None:
         def listens() -> bool:
             with socket.socket() as probe:
-                return probe.connect_ex((self._inner, self._node.port + OFFSETS[part] + 1)) == 0
+                return probe.connect_ex((host, self._node.port + offset)) == 0
 
-        self._children.wait_for(f"SeaweedFS's {part}", listens, child, timeout_s=START_S)
+        self._children.wait_for(f"the store's {child.name}", listens, child, timeout_s=START_S)
 
-    def _write_settings(self, inner: Tls) -> None:
-        """The keys and the certificate that join the parts are this node's alone, and new at every start."""
+    def _write_settings(self, wiring: Wiring) -> None:
         shutil.rmtree(self._run, ignore_errors=True)
         (self._run / "master").mkdir(parents=True)
         files = {
-            "authority.pem": inner.authority,
-            "inner.pem": inner.certificate + inner.key,
+            "authority.pem": wiring.tls.authority,
+            "inner.pem": wiring.tls.certificate + wiring.tls.key,
+            "intake.json": msgspec.json.encode((self._config, self._node, wiring)).decode(),
             "security.toml": tomli_w.dumps(_security()),
             "master.toml": tomli_w.dumps(_master()),
             "filer.toml": tomli_w.dumps({"leveldb": {"enabled": True, "dir": str(self._disk.names)}}),

@@ -11,8 +11,6 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
-import uvloop
-
 from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.launch import history
@@ -22,10 +20,10 @@ from kinmul.launch.store_disk import Disk
 from kinmul.store import status
 from kinmul.store.gateway import Gateway
 from kinmul.store.keys import NODE
-from kinmul.store.node.intake import Intake
-from kinmul.store.node.needles import Needles
-from kinmul.store.node.orphans import keep_sweeping
-from kinmul.store.node.room import MEASURE_EVERY_S, Room
+from kinmul.store.node import room
+from kinmul.store.node.calls import Calls
+from kinmul.store.node.orphans import Sweeper
+from kinmul.store.node.tally import Tally
 from kinmul.store.repair import Keeper
 
 log = logging.getLogger(__name__)
@@ -59,9 +57,9 @@ def run(config: Config, node: Node, directory: Path) -> None:
     with Children(directory / "logs") as children:
         seaweed = Seaweed(config, node, disk, children)
         while True:
-            servers, room = seaweed.start(), Room(disk.free_bytes)
-            warden = _in_background(Warden(config, node, disk, servers, room, unsynced).run)
-            compactor = Compactor(children, seaweed, disk, room, config.policy.erase_within_s)
+            servers = seaweed.start()
+            warden = _in_background(Warden(config, node, disk, servers, unsynced).run)
+            compactor = Compactor(children, seaweed, disk, servers.tally, config.policy.erase_within_s)
             try:
                 _supervise(children, servers, compactor, warden)
             except Wedged as error:
@@ -73,9 +71,9 @@ class Compactor:
     """Gives the space of deleted objects back, sooner than the master's own rounds of a quarter hour."""
 
     def __init__(
-        self, children: Children, seaweed: Seaweed, disk: Disk, room: Room, erase_every_s: float
+        self, children: Children, seaweed: Seaweed, disk: Disk, tally: Tally, erase_every_s: float
     ) -> None:
-        self._room = room
+        self._tally = tally
         self._children = children
         self._erase_every_s = erase_every_s
         self._erased = disk.directory / "erased"  # its time outlasts a restart
@@ -93,7 +91,7 @@ class Compactor:
                 self._children.stop(self._running)
                 self._running, self._ended = None, time.monotonic()
             return
-        every_s, garbage = COMPACTION_WHEN_FULL if self._room.full else COMPACTION
+        every_s, garbage = COMPACTION_WHEN_FULL if self._tally.full else COMPACTION
         if time.time() > self._erased.stat().st_mtime + self._erase_every_s:
             # A deleted object's bytes stay in its volume until that is rewritten, and they are personal data.
             self._running = self._seaweed.compact(ANY_GARBAGE)
@@ -109,26 +107,23 @@ class Warden:
     """Decides whom the node admits, tells the other nodes how it is, and runs its repairs."""
 
     def __init__(
-        self, config: Config, node: Node, disk: Disk, servers: Servers, room: Room, unsynced: str | None
+        self, config: Config, node: Node, disk: Disk, servers: Servers, unsynced: str | None
     ) -> None:
         self._config = config
         self._node = node
         self._disk = disk
         self._servers = servers
-        self._room = room
         self._unsynced = unsynced
         self._own = Gateway(config, node, "keeper")
         self._keeper = Keeper(config, node)
         self._replicated = len(config.nodes_of("store")) > 1
 
     async def run(self) -> None:
-        async with contextlib.aclosing(self._servers.open_needles()) as needles:
-            intake = Intake(self._config, self._node, needles, self._room)
-            async with intake.listening():
-                await self._come_up()
-                await asyncio.gather(
-                    self._watch_room(), self._tell_changes(), self._probe(), self._serve(intake, needles)
-                )
+        await asyncio.gather(self._watch_room(), self._work())
+
+    async def _work(self) -> None:
+        await self._come_up()
+        await asyncio.gather(self._tell_changes(), self._probe(), self._serve())
 
     async def _come_up(self) -> None:
         """Until its volumes have reported to the master, a node would call intact objects unreadable."""
@@ -144,21 +139,23 @@ class Warden:
         await self._tell()  # on a full disk, what it told before will do
         return await status.read(self._own) is not None
 
-    async def _serve(self, intake: Intake, needles: Needles) -> None:
+    async def _serve(self) -> None:
         if self._replicated:
             await self._catch_up()
         self._disk.mark_whole()
         history.record(self._config, self._node, self._disk.directory)
-        intake.serving = True
         self._servers.admit_the_service()
         while not await status.read(Gateway(self._config, self._node)):  # a signal has no reply
             await asyncio.sleep(TICK_S / 5)
         (self._disk.directory / READY).touch()
         log.info("%s serves on port %d", self._node.name, self._node.port)
-        sweeps = keep_sweeping(self._disk.volumes, needles, self._config.policy.erase_within_s)
-        await asyncio.gather(
-            sweeps, *([self._keeper.keep(), self._keeper.scrub()] if self._replicated else [])
-        )
+        repairs = [self._keeper.keep(), self._keeper.scrub()] if self._replicated else []
+        await asyncio.gather(self._sweep(), *repairs)
+
+    async def _sweep(self) -> None:
+        async with contextlib.aclosing(Calls(self._servers.wiring)) as calls:
+            sweeper = Sweeper(self._disk.volumes, calls, self._servers.tally)
+            await sweeper.keep(self._config.policy.erase_within_s)
 
     async def _catch_up(self) -> None:
         """With the nodes that answer. Readers never take one node's word that an object is missing."""
@@ -175,11 +172,11 @@ class Warden:
 
     async def _watch_room(self) -> None:
         while True:
-            self._room.measure()
-            if (full := self._room.full) != self._keeper.full:
+            room.measure(self._servers.tally, self._disk.free_bytes)
+            if (full := bool(self._servers.tally.full)) != self._keeper.full:
                 log.warning("%s %s", self._node.name, "is full" if full else "has room again")
                 self._keeper.full = full
-            await asyncio.sleep(MEASURE_EVERY_S)
+            await asyncio.sleep(room.MEASURE_EVERY_S)
 
     async def _probe(self) -> None:
         failures = 0
@@ -225,7 +222,7 @@ def _in_background(main: Callable[[], Coroutine[Any, Any, None]]) -> Future[None
 
     def body() -> None:
         try:
-            ended.set_result(uvloop.run(main()))
+            ended.set_result(asyncio.run(main()))
         except Exception as error:
             ended.set_exception(error)
 

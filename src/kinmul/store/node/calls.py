@@ -4,6 +4,7 @@ The numbers are those of filer.proto and volume_server.proto in the pinned relea
 """
 
 import os
+import time
 from dataclasses import dataclass, field
 from typing import Annotated, TypeVar
 
@@ -32,7 +33,7 @@ class Chunk(BaseMessage):
 
 
 @dataclass
-class Attributes(BaseMessage):
+class _Attributes(BaseMessage):
     file_size: Annotated[int, Field(1)] = 0
     mtime: Annotated[int, Field(2)] = 0
     file_mode: Annotated[int, Field(3)] = 0o660
@@ -40,10 +41,10 @@ class Attributes(BaseMessage):
 
 
 @dataclass
-class Entry(BaseMessage):
+class _Entry(BaseMessage):
     name: Annotated[str, Field(1)] = ""
     chunks: Annotated[list[Chunk], Field(3)] = field(default_factory=list)
-    attributes: Annotated[Attributes | None, Field(4)] = None
+    attributes: Annotated[_Attributes | None, Field(4)] = None
 
 
 @dataclass
@@ -63,7 +64,7 @@ class _Assign(BaseMessage):
 @dataclass
 class _Create(BaseMessage):
     directory: Annotated[str, Field(1)]
-    entry: Annotated[Entry, Field(2)]
+    entry: Annotated[_Entry, Field(2)]
     o_excl: Annotated[bool, Field(3)]
 
 
@@ -81,7 +82,7 @@ class _Lookup(BaseMessage):
 
 @dataclass
 class _Found(BaseMessage):
-    entry: Annotated[Entry, Field(1)]
+    entry: Annotated[_Entry, Field(1)]
 
 
 @dataclass
@@ -94,43 +95,60 @@ class _Nothing(BaseMessage):
     pass
 
 
+@dataclass(frozen=True)
+class Wiring:
+    """How to reach the parts of one run of a node's SeaweedFS. Addresses are HOST:PORT."""
+
+    bucket: str
+    filer_grpc: str
+    volume_grpc: str
+    volume_http: str
+    tls: Tls
+
+
 class Calls:
     """Each raises `Unavailable` unless it has a definite answer."""
 
-    def __init__(self, filer: str, volume_server: str, inner: Tls) -> None:
+    def __init__(self, wiring: Wiring) -> None:
+        tls = wiring.tls
         credentials = grpc.ssl_channel_credentials(
-            inner.authority.encode(), inner.key.encode(), inner.certificate.encode()
+            tls.authority.encode(), tls.key.encode(), tls.certificate.encode()
         )
         self._filer, self._volume_server = (
             grpc.aio.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)])
-            for address in (filer, volume_server)
+            for address in (wiring.filer_grpc, wiring.volume_grpc)
         )
+        self._root = f"/buckets/{wiring.bucket}"
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         await self._filer.close()
         await self._volume_server.close()
 
-    async def assign(self, path: str, size: int) -> Assignment:
-        assigned = await self._ask_filer("AssignVolume", _Assign(1, path, size), Assignment)
+    async def assign(self, key: str, size: int) -> Assignment:
+        assigned = await self._ask_filer("AssignVolume", _Assign(1, f"{self._root}/{key}", size), Assignment)
         if assigned.error:
-            raise Unavailable(f"no volume takes {path}: {assigned.error}")
+            raise Unavailable(f"no volume takes {key}: {assigned.error}")
         return assigned
 
-    async def create(self, directory: str, entry: Entry, *, exclusive: bool) -> bool:
-        """False if the name is taken and must not be replaced."""
+    async def name(self, key: str, chunks: list[Chunk], *, exclusive: bool) -> bool:
+        """False if the key is taken and must not be replaced."""
+        directory, _, name = f"{self._root}/{key}".rpartition("/")
+        entry = _Entry(name, chunks, _Attributes(sum(chunk.size for chunk in chunks), int(time.time())))
         created = await self._ask_filer("CreateEntry", _Create(directory, entry, exclusive), _Created)
         if created.error and created.error_code != _ALREADY_EXISTS:
-            raise Unavailable(f"{directory}/{entry.name} was not recorded: {created.error}")
+            raise Unavailable(f"{key} was not recorded: {created.error}")
         return not created.error
 
-    async def look_up(self, directory: str, name: str) -> Entry | None:
-        """None only if the filer says that there is none. A damaged database gives another error."""
+    async def file_ids(self, key: str) -> list[str]:
+        """No ids if the filer says that it has no such key. A damaged database gives another error."""
+        directory, _, name = f"{self._root}/{key}".rpartition("/")
         try:
-            return (await self._ask_filer("LookupDirectoryEntry", _Lookup(directory, name), _Found)).entry
+            found = await self._ask_filer("LookupDirectoryEntry", _Lookup(directory, name), _Found)
         except Unavailable as error:
             if _NO_SUCH_ENTRY in str(error):
-                return None
+                return []
             raise
+        return [chunk.file_id for chunk in found.entry.chunks]
 
     async def free(self, file_id: str) -> None:
         await _call(

@@ -15,8 +15,10 @@ from kinmul.config import MIB, Config, Node
 from kinmul.errors import Unavailable
 from kinmul.store import keys, signatures
 from kinmul.store.gateway import IDLE_S, INTAKE_PORT, Full, Identity, access_key
+from kinmul.store.node import room
+from kinmul.store.node.calls import Calls, Wiring
 from kinmul.store.node.needles import MAX_OBJECT_BYTES, Needles
-from kinmul.store.node.room import Room
+from kinmul.store.node.tally import IntakeTally, Tally
 from kinmul.store.signatures import Denied
 
 log = logging.getLogger(__name__)
@@ -30,36 +32,38 @@ logging.getLogger("aiohttp.server").addFilter(
 )
 
 
-class Intake:
-    def __init__(self, config: Config, node: Node, needles: Needles, room: Room) -> None:
-        self.serving = False  # until the node has caught up, only keepers write
+async def serve(config: Config, node: Node, wiring: Wiring, tally: Tally, index: int) -> None:
+    """For ever. A node's intakes share one port, and the kernel deals the connections out among them."""
+    own = tally.intakes[index]
+    intake = _Intake(config, Needles(Calls(wiring), wiring.volume_http, own), tally, own)
+    server = web.Server(
+        intake.answer,
+        access_log=None,
+        auto_decompress=False,
+        keepalive_timeout=2 * IDLE_S,
+        read_bufsize=MIB // 2,
+    )
+    listener = await asyncio.get_running_loop().create_server(
+        server,
+        node.host,
+        node.port + INTAKE_PORT,
+        ssl=tls.store_context(config),
+        backlog=MAX_WRITES,
+        reuse_port=True,
+    )
+    await listener.serve_forever()
+
+
+class _Intake:
+    def __init__(self, config: Config, needles: Needles, tally: Tally, own: IntakeTally) -> None:
         self._config = config
-        self._node = node
         self._needles = needles
-        self._room = room
+        self._tally = tally
+        self._own = own
         self._identities = {access_key(config, identity): identity for identity in get_args(Identity)}
         self._writes = asyncio.Semaphore(MAX_WRITES)
 
-    @contextlib.asynccontextmanager
-    async def listening(self) -> AsyncIterator[None]:
-        server = web.Server(
-            self._answer,
-            access_log=None,
-            auto_decompress=False,
-            keepalive_timeout=2 * IDLE_S,
-            read_bufsize=MIB // 2,
-        )
-        runner = web.ServerRunner(server, shutdown_timeout=1)
-        await runner.setup()
-        try:
-            address = self._node.host, self._node.port + INTAKE_PORT
-            context = tls.store_context(self._config)
-            await web.TCPSite(runner, *address, ssl_context=context, backlog=MAX_WRITES).start()
-            yield
-        finally:
-            await runner.cleanup()
-
-    async def _answer(self, request: web.BaseRequest) -> web.Response:
+    async def answer(self, request: web.BaseRequest) -> web.Response:
         try:
             async with asyncio.timeout(REQUEST_S):
                 answer = await self._put(request)
@@ -74,8 +78,11 @@ class Intake:
             if self._writes.locked():
                 raise Unavailable(f"{MAX_WRITES:,} writes are under way")
             # A node must be able to say that it is full.
-            room = contextlib.nullcontext() if key.startswith(keys.NODE) else self._room.taken(size)
-            async with self._writes, room:
+            exempt = key.startswith(keys.NODE)
+            async with (
+                self._writes,
+                contextlib.nullcontext() if exempt else room.taken(self._tally, self._own, size),
+            ):
                 exclusive = "if-none-match" in request.headers
                 stored = await self._needles.put(key, size, _pieces(request), exclusive=exclusive)
         except Denied as denial:
@@ -100,7 +107,7 @@ class Intake:
         headers = {name.lower(): value for name, value in request.headers.items()}
         signer = signatures.signer_of(request.raw_path, headers, self._config.secrets.store_secret_key)
         identity = self._identities.get(signer)
-        if identity is None or not (self.serving or identity == "keeper"):
+        if identity is None or not (self._tally.serving or identity == "keeper"):
             raise Denied("InvalidAccessKeyId", "this store node does not know the key, or is catching up")
         bucket, _, key = request.path.removeprefix("/").partition("/")
         if bucket != self._config.bucket or (identity == "uploader" and not keys.is_staged(key)):

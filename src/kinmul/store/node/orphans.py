@@ -1,6 +1,6 @@
 """Frees needles that no name leads to, which a kill in the middle of a write or of a deletion leaves behind.
 
-Volumes only supply candidates: what is misread here is passed over, and `Needles` has the last word.
+Volumes only supply candidates: what is misread here is passed over, and the filer has the last word.
 See journal/bytes-without-a-name.md.
 """
 
@@ -12,7 +12,9 @@ import struct
 from pathlib import Path
 
 from kinmul.errors import Unavailable
-from kinmul.store.node.needles import Needle, Needles
+from kinmul.store.node.calls import Calls
+from kinmul.store.node.labels import Label
+from kinmul.store.node.tally import Tally
 
 log = logging.getLogger(__name__)
 
@@ -23,33 +25,48 @@ _HEADER = struct.Struct(">16xI")  # cookie, number, size, and the length of the 
 _LABEL = struct.Struct("x256p")  # after the data: flags, and a length in one byte
 
 
-async def keep_sweeping(volumes: Path, needles: Needles, every_s: float) -> None:
-    while True:
-        complete = await sweep(volumes, needles)
-        await asyncio.sleep(every_s if complete else min(every_s, RETRY_S))
+class Sweeper:
+    def __init__(self, volumes: Path, calls: Calls, tally: Tally) -> None:
+        self._volumes = volumes
+        self._calls = calls
+        self._tally = tally
+
+    async def keep(self, every_s: float) -> None:
+        while True:
+            complete = await self.sweep()
+            await asyncio.sleep(every_s if complete else min(every_s, RETRY_S))
+
+    async def sweep(self) -> bool:
+        """False if some needle could not be asked about."""
+        freed, failure = 0, None
+        for index in sorted(self._volumes.glob("*_*.idx")):
+            for label in await asyncio.to_thread(_labels_in, index):
+                try:
+                    if await self._is_orphan(label):
+                        await self._calls.free(label.file_id)
+                        freed += 1
+                except Unavailable as error:
+                    failure = error
+                await asyncio.sleep(PAUSE_S)
+        log.info("swept the volumes, and freed %d objects that had lost their names", freed)
+        if failure:
+            log.warning("the sweep kept objects whose names could not be looked up: %s", failure)
+        return failure is None
+
+    async def _is_orphan(self, label: Label) -> bool:
+        """Asks what every reader asks. A needle that its own key does not lead to can never be read again.
+
+        A write's time is published before its bytes are sent, so a wrong clock can only make this wait.
+        """
+        if any(intake.awaiting_name_since_ns <= label.began_ns for intake in self._tally.intakes):
+            return False
+        return label.file_id not in await self._calls.file_ids(label.key)
 
 
-async def sweep(volumes: Path, needles: Needles) -> bool:
-    """False if some needle could not be asked about."""
-    freed, failure = 0, None
-    for index in sorted(volumes.glob("*_*.idx")):
-        for needle in await asyncio.to_thread(_needles_in, index):
-            try:
-                freed += await needles.free_if_nameless(needle)
-            except Unavailable as error:
-                failure = error
-            await asyncio.sleep(PAUSE_S)
-    if freed:
-        log.info("freed %d objects that had lost their names", freed)
-    if failure:
-        log.warning("the sweep kept objects whose names could not be looked up: %s", failure)
-    return failure is None
-
-
-def _needles_in(index: Path) -> list[Needle]:
+def _labels_in(index: Path) -> list[Label]:
     with contextlib.suppress(FileNotFoundError), index.with_suffix(".dat").open("rb") as volume:
-        found = (_needle_at(volume.fileno(), offset) for offset in _offsets(index.read_bytes()))
-        return [needle for needle in found if needle]
+        found = (_label_at(volume.fileno(), offset) for offset in _offsets(index.read_bytes()))
+        return [label for label in found if label]
     return []  # a compaction has just removed it
 
 
@@ -60,10 +77,10 @@ def _offsets(index: bytes) -> list[int]:
     return [offset for offset, size in last.values() if size > 0]
 
 
-def _needle_at(volume: int, offset: int) -> Needle | None:
+def _label_at(volume: int, offset: int) -> Label | None:
     def read(shape: struct.Struct, at: int) -> bytes:
         return os.pread(volume, shape.size, at).ljust(shape.size, b"\0")
 
     (length,) = _HEADER.unpack(read(_HEADER, offset))
     (label,) = _LABEL.unpack(read(_LABEL, offset + _HEADER.size + length))
-    return Needle.labelled(label.decode(errors="replace"))
+    return Label.parse(label.decode(errors="replace"))

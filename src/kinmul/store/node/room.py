@@ -1,4 +1,7 @@
-"""Whether a store node takes one more object. Bytes count from their admission, not from their arrival."""
+"""Whether a store node takes one more object. Bytes count from their admission, not from their arrival.
+
+However many write at once, the node passes its limit by less than one object for each intake.
+"""
 
 import asyncio
 import contextlib
@@ -8,43 +11,37 @@ from collections.abc import AsyncIterator, Callable
 from kinmul.config import MIB
 from kinmul.errors import Unavailable
 from kinmul.store.gateway import Full
+from kinmul.store.node.tally import IntakeTally, Tally
 
 REOPENING_BYTES = MIB  # or a full node would open and close with every log that comes and goes
 MEASURE_EVERY_S = 0.1
 WAIT_S = 10
 
 
-class Room:
-    """However many write at once, the node passes its limit by less than one object."""
+def measure(tally: Tally, free_bytes: Callable[[], int]) -> None:
+    """In this order, a write that is under way may count twice, but none is missed."""
+    ended = sum(intake.ended_bytes for intake in tally.intakes)
+    free = free_bytes()
+    tally.full = free <= (REOPENING_BYTES if tally.full else 0)
+    tally.limit_bytes = ended + free
 
-    def __init__(self, free_bytes: Callable[[], int]) -> None:
-        self.full = True
-        self._free_bytes = free_bytes
-        self._under_way = 0
-        self._unpromised = 0  # what was free at the last measurement, less all that may have come since
-        self.measure()
 
-    def measure(self) -> None:
-        free = self._free_bytes()
-        self.full = free <= (REOPENING_BYTES if self.full else 0)
-        self._unpromised = free - self._under_way
+@contextlib.asynccontextmanager
+async def taken(tally: Tally, own: IntakeTally, size: int) -> AsyncIterator[None]:
+    await _await_room(tally)
+    own.admitted_bytes += size
+    try:
+        yield
+    finally:
+        own.ended_bytes += size
 
-    @contextlib.asynccontextmanager
-    async def taken(self, size: int) -> AsyncIterator[None]:
-        await self._await_room()
-        self._unpromised -= size
-        self._under_way += size
-        try:
-            yield
-        finally:
-            self._under_way -= size
 
-    async def _await_room(self) -> None:
-        """Writes under way may fail, or count twice, so the verdict waits for the next measurement."""
-        deadline = time.monotonic() + WAIT_S
-        while not self.full and self._unpromised <= 0:
-            if time.monotonic() > deadline:
-                raise Unavailable(f"the last of the room is promised to {self._under_way:,} bytes under way")
-            await asyncio.sleep(MEASURE_EVERY_S)
-        if self.full:
-            raise Full
+async def _await_room(tally: Tally) -> None:
+    """Writes under way may fail, or count twice, so only a measurement makes the node full."""
+    deadline = time.monotonic() + WAIT_S
+    while not tally.full and sum(intake.admitted_bytes for intake in tally.intakes) >= tally.limit_bytes:
+        if time.monotonic() > deadline:
+            raise Unavailable(f"for {WAIT_S} s, the last of the room was promised to writes under way")
+        await asyncio.sleep(MEASURE_EVERY_S)
+    if tally.full:
+        raise Full
