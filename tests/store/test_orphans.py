@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import struct
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -13,11 +14,13 @@ import pytest
 
 from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
+from kinmul.launch import configure
 from kinmul.store.client import Store
 from kinmul.store.node.calls import Calls, Chunk, Wiring
 from kinmul.store.node.needles import Needles
 from kinmul.store.node.orphans import Sweeper
 from kinmul.store.node.tally import Tally
+from kinmul.store.node.volumes import cut_unconfirmed_write
 from tests.cluster import signal_all
 from tests.store.rig import Stores, chunk, fill, unreadable, until
 
@@ -96,6 +99,38 @@ async def test_what_a_kill_cut_off_is_erased_once_its_table_is_deleted(stores: S
     await Store(stores.config).delete_prefix("tables/cut/")
     await until_erased(stores, *sent)
     assert await unreadable(Store(stores.config), kept) == []
+
+
+@pytest.mark.parametrize("written", [10, 30_000, None])
+async def test_a_volume_whose_last_write_has_no_index_entry_is_still_erased(
+    tmp_path: Path, written: int | None
+) -> None:
+    """SeaweedFS by itself opens such a volume read-only, and deletes nothing in it ever again."""
+    with Stores.of(tmp_path, 1) as stores:
+        store = Store(stores.config)
+        kept, deleted = await fill(store, "kept", 20), await fill(store, "deleted", 40)
+        stores.kill(NAME)
+        for path in (tmp_path / NAME).rglob("kinmul_*.dat"):
+            content, (_, data) = path.read_bytes(), chunk("cut")
+            path.write_bytes(
+                content + (struct.pack(">IQI", 1, 2**40, len(data)) + data + bytes(16))[:written]
+            )
+        stores.config = configure.with_settings(stores.config, ["policy.erase_within_s=1"])
+        stores.start(NAME)
+        await store.delete_prefix("tables/deleted/")
+        await until_erased(stores, *deleted.values())
+        assert await unreadable(store, kept) == []
+
+
+async def test_a_volume_whose_index_is_damaged_is_not_cut(tmp_path: Path) -> None:
+    with Stores.of(tmp_path, 1) as stores:
+        await fill(Store(stores.config), "live", 40)
+    index = max(tmp_path.rglob("kinmul_*.idx"), key=os.path.getsize)
+    sound, volume = index.read_bytes(), index.with_suffix(".dat").read_bytes()
+    for damaged in (sound, b"", sound[: -2 * 17], sound[:-2] + b"\0\1"):
+        index.write_bytes(damaged)
+        cut_unconfirmed_write(index)
+        assert index.with_suffix(".dat").read_bytes() == volume
 
 
 async def test_a_damaged_database_of_names_costs_no_further_object(stores: Stores) -> None:

@@ -27,6 +27,7 @@ from kinmul.launch.store_disk import Disk
 from kinmul.store.gateway import INTAKE_PORT, Identity, access_key
 from kinmul.store.node.calls import Wiring
 from kinmul.store.node.tally import MAX_INTAKES, Tally
+from kinmul.store.node.volumes import cut_unconfirmed_write
 
 WEED = Path(sysconfig.get_path("scripts"), "weed")
 OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on the next port
@@ -93,6 +94,8 @@ class Seaweed:
         self._write_settings(wiring)
         admission = Admission(self._config)
         intakes, tally = self._start_intakes()
+        for index in self._disk.volumes.glob("*.idx"):
+            cut_unconfirmed_write(index)
         master = self._start("master", self._master_flags())
         self._await_port(self._inner, OFFSETS["master"] + 1, master)
         volume = self._start("volume", self._volume_flags())

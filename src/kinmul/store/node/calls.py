@@ -22,6 +22,7 @@ M = TypeVar("M", bound=BaseMessage)
 
 CALL_S = 60
 _NO_SUCH_ENTRY = "no entry is found in filer store"
+_ALREADY_GONE = ("already deleted", "not found")
 _ALREADY_EXISTS = 5  # of FilerError
 
 
@@ -91,8 +92,13 @@ class _Delete(BaseMessage):
 
 
 @dataclass
-class _Nothing(BaseMessage):
-    pass
+class _Deletion(BaseMessage):
+    error: Annotated[str, Field(3)] = ""
+
+
+@dataclass
+class _Deletions(BaseMessage):
+    results: Annotated[list[_Deletion], Field(1)]
 
 
 @dataclass(frozen=True)
@@ -151,9 +157,10 @@ class Calls:
         return [chunk.file_id for chunk in found.entry.chunks]
 
     async def free(self, file_id: str) -> None:
-        await _call(
-            self._volume_server, "volume_server_pb.VolumeServer/BatchDelete", _Delete([file_id]), _Nothing
-        )
+        method = "volume_server_pb.VolumeServer/BatchDelete"
+        for result in (await _call(self._volume_server, method, _Delete([file_id]), _Deletions)).results:
+            if result.error and result.error not in _ALREADY_GONE:
+                raise Unavailable(f"{file_id} was not freed: {result.error}")
 
     async def _ask_filer(self, method: str, request: BaseMessage, reply: type[M]) -> M:
         return await _call(self._filer, f"filer_pb.SeaweedFiler/{method}", request, reply)
