@@ -20,7 +20,7 @@ from kinmul.store.node.calls import Calls, Chunk, Wiring
 from kinmul.store.node.needles import Needles
 from kinmul.store.node.orphans import Sweeper
 from kinmul.store.node.tally import Tally
-from kinmul.store.node.volumes import cut_unconfirmed_write
+from kinmul.store.node.volumes import cut_unconfirmed_write, labels_in
 from tests.cluster import signal_all
 from tests.store.rig import Stores, chunk, fill, unreadable, until
 
@@ -188,4 +188,6 @@ async def test_bytes_whose_name_is_on_its_way_are_kept(tmp_path: Path) -> None:
                 await needles.put(key, len(data), body(), exclusive=True)
             assert await sweeper.sweep()
             assert await delayed[0]
+        # Reading would not tell: a freed needle can be read until its volume is compacted.
+        assert key in [label.key for index in tmp_path.rglob("kinmul_*.idx") for label in labels_in(index)]
         assert await unreadable(Store(stores.config), {key: data}) == []
