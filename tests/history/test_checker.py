@@ -23,7 +23,7 @@ class Forgery:
             for life in history.jobs.values()
             if not (life.last["reused"] or life.submission.sent["kinship"])
             and not promises.given_up(history, life.id, float("inf"))
-            and not history.tried("delete-cohort", life.submission.sent["a"])
+            and not any(history.tried(op, life.submission.sent["a"]) for op in ("delete-cohort", "unshare"))
         )
         self.submission, self.user = self.job.submission, self.job.submission.user
         self.cohort = history.cohorts[self.submission.sent["a"]]

@@ -84,9 +84,8 @@ class Stores:
                 time.sleep(0.05)
 
     def family(self, name: str) -> list[psutil.Process]:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            return tree(psutil.Process(self.processes[name].pid))
-        return []
+        process = self.processes[name]  # once it has been waited for, its pid may be a stranger's
+        return tree(psutil.Process(process.pid)) if process.poll() is None else []
 
     def kill(self, *names: str) -> None:
         for name in names:
