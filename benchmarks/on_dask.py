@@ -58,8 +58,11 @@ class Dask:
     def enrol(self, user: str) -> None:
         """Dask has no users."""
 
-    def upload(self, user: str, cohort: Cohort) -> Uploaded:
+    def upload(self, user: str, cohort: Cohort, name: str | None = None) -> Uploaded:
         return Uploaded(cohort, None)
+
+    def await_upload(self, user: str, cohort: Cohort, name: str) -> Uploaded:
+        return self.upload(user, cohort)
 
     def multiply(
         self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]

@@ -38,8 +38,18 @@ class Kinmul:
     def enrol(self, user: str) -> None:
         self._tokens[user] = self.administrator.add_user(user)
 
-    def upload(self, user: str, cohort: Cohort) -> Uploaded:
-        return Uploaded(cohort, _client(self.url, self._tokens[user]).upload(cohort, shared=True))
+    def upload(self, user: str, cohort: Cohort, name: str | None = None) -> Uploaded:
+        return Uploaded(cohort, _client(self.url, self._tokens[user]).upload(cohort, name=name, shared=True))
+
+    def await_upload(self, user: str, cohort: Cohort, name: str) -> Uploaded:
+        client, deadline = _client(self.url, self._tokens[user]), time.monotonic() + _START_S
+        while True:
+            try:
+                return Uploaded(cohort, client.cohort(name))
+            except kinmul.Refused:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(1)
 
     def multiply(
         self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]

@@ -6,6 +6,7 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 from benchmarks.cohorts import Cohort, Population
@@ -26,6 +27,7 @@ class Replay:
         self._service, self._orders, self._name = service, orders, name
         self._population, self._scale = population, scale
         self._uploaded: dict[Source, Uploaded] = {}
+        self._shared: set[Source] = set()
         self._upload_locks: dict[Source, threading.Lock] = defaultdict(threading.Lock)
         self._wanted = Counter(order.pair for order in orders)
         self._kept: list[Answer] = []  # for a repeat to find
@@ -41,6 +43,24 @@ class Replay:
         say(f"uploading {len(stock)} cohorts, {samples * self._population.markers / 4e9:.2f} GB packed")
         with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as uploads:
             list(uploads.map(self._upload, stock.values(), stock))
+
+    def prepare_with_others(self, everything: Sequence[Order], index: int, count: int) -> None:
+        """Several drivers each upload a part of the stock, and find the rest by name. None deletes it."""
+        for user in {order.user for order in self._orders}:
+            self._service.enrol(self._user(user))
+        stock = sorted(
+            {s for o in everything for s in o.pair if s.stocked}, key=lambda s: (s.samples, s.number)
+        )
+
+        def obtain(source: Source, *, mine: bool) -> None:
+            user, name = self._user(self._orders[0].user), f"{self._name}-stock-{source.number}"
+            how = self._service.upload if mine else self._service.await_upload
+            self._uploaded[source] = how(user, self._cohort(source), name)
+
+        with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as uploads:
+            list(uploads.map(partial(obtain, mine=True), stock[::-1][index::count]))
+            list(uploads.map(partial(obtain, mine=False), set(stock) - self._uploaded.keys()))
+        self._shared = set(stock)
 
     def play(self, start: float, timeout_s: float, options: Mapping[str, Any], *, check_now: bool) -> None:
         """Returns when every job has ended. `start` is a Unix time."""
@@ -64,7 +84,7 @@ class Replay:
         self._may_check.set()
 
     def clear(self) -> None:
-        for thing in [*self._kept, *self._uploaded.values()]:
+        for thing in [*self._kept, *(held for s, held in self._uploaded.items() if s not in self._shared)]:
             self._service.discard(thing)
 
     def _user(self, number: int) -> str:

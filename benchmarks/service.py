@@ -34,7 +34,10 @@ class Service(Protocol):
 
     def enrol(self, user: str) -> None: ...
 
-    def upload(self, user: str, cohort: Cohort) -> Uploaded: ...
+    def upload(self, user: str, cohort: Cohort, name: str | None = None) -> Uploaded: ...
+
+    def await_upload(self, user: str, cohort: Cohort, name: str) -> Uploaded:
+        """The cohort that somebody else is uploading under this name."""
 
     def multiply(
         self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]

@@ -102,12 +102,16 @@ def measure(service: Service, replay: Replay, asked: argparse.Namespace) -> dict
         return nodes.cpu_since(before, service.nodes)
 
 
-def run(orders: Sequence[workload.Order], asked: argparse.Namespace) -> results.Run:
+def run(everything: Sequence[workload.Order], asked: argparse.Namespace) -> results.Run:
+    orders = workload.shard(list(everything), *asked.shard)
     with contextlib.ExitStack() as stack:
         service = stack.enter_context((open_dask if asked.system == "dask" else open_kinmul)(asked))
         replay = Replay(service, orders, asked.name, Population(asked.markers, asked.values), asked.scale)
         stack.callback(replay.abandon_checks)
-        replay.prepare()
+        if asked.shard[1] > 1:
+            replay.prepare_with_others(everything, *asked.shard)
+        else:
+            replay.prepare()
         cpu_s = measure(service, replay, asked)
         exits = sum(node.exits for node in service.nodes)
         say("all jobs have ended; finishing the checks")
@@ -134,9 +138,9 @@ def main(argv: Sequence[str] | None = None) -> int:
     shape = workload.Traffic(
         asked.seed, asked.jobs, asked.seconds, asked.per_class, asked.warm_up, asked.burst
     )
-    orders = [o for o in workload.shard(workload.orders(shape), *asked.shard) if o.at < asked.first]
+    orders = [o for o in workload.orders(shape) if o.at < asked.first]
     if asked.describe:
-        print(describe(orders, asked))
+        print(describe(workload.shard(orders, *asked.shard), asked))
         return 0
     result = run(orders, asked)
     print(results.summary(result))

@@ -1,9 +1,13 @@
 import json
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
-from benchmarks import full_size, one_job, results, traffic
+from benchmarks import full_size, one_job, results, traffic, workload
 from benchmarks.cohorts import Cohort, Population
 from benchmarks.on_kinmul import open_kinmul
 
@@ -60,3 +64,18 @@ def test_a_table_of_other_cohorts_is_found_wrong(service):
     answer = service.multiply("doubter", a, a, 120, {})
     assert service.wrong_entries(answer) == 0
     assert service.wrong_entries(replace(answer, b=replace(a.cohort, seed=(2,)))) > 0
+
+
+def test_two_drivers_share_one_stock_and_play_every_job_once(attach, tmp_path):
+    common = [*TRAFFIC, *attach, "--name", "pair", "--start-at", "1"]
+    files = [tmp_path / f"{index}.json" for index in range(2)]
+    commands = [
+        [sys.executable, "-m", "benchmarks.traffic", *common, "--shard", f"{index}/2", "--out", file]
+        for index, file in enumerate(files)
+    ]
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(partial(subprocess.run, check=True, timeout=240), commands))
+    played = results.merge([results.load(file) for file in files]).jobs
+    assert [job.at for job in played] == [
+        round(order.at, 3) for order in workload.orders(workload.Traffic(1, 12, 4, 2))
+    ]
