@@ -105,7 +105,8 @@ def processes(nodes: Sequence[Node]) -> list[psutil.Process]:
 def send(targets: Iterable[psutil.Process], number: signal.Signals) -> None:
     for process in targets:
         with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
+            if process.is_running():  # or psutil may signal whoever has an ended one's pid by now
+                process.send_signal(number)
 
 
 def stop(nodes: Sequence[Node]) -> None:

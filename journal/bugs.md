@@ -118,3 +118,5 @@
   went to one more worker every few seconds without limit, and a client that had waited asked the other coordinators too, each of which began the whole
   upload again. Now every coordinator sends a batch to the same worker, which does it once and remembers a good answer; at most three answering workers have
   one batch, and a fifth of the batches a second worker. `tests/coordinator/test_confirming_under_load.py`.
+- **Stopping a node could kill a stranger's process** (found by reading, after unexplained kills on a machine whose pids came round in under a minute). psutil checks for a
+  reused pid only until it has once seen the process gone. We now ask first whether it runs. Test: `test_whoever_has_the_pid_of_an_ended_process_is_left_alone`.

@@ -21,7 +21,7 @@ import psutil
 import kinmul
 from kinmul.config import Config, Role, load
 from kinmul.launch import children, configure, ports
-from kinmul.launch.children import alive, tail
+from kinmul.launch.children import alive, send, tail
 
 KINMUL = [sys.executable, "-m", "kinmul"]
 
@@ -53,9 +53,7 @@ def local_configuration(counts: Mapping[Role, int]) -> Config:
 def signal_all(processes: list[psutil.Process], number: int) -> None:
     if number == signal.SIGKILL:
         _killed.update(process.pid for process in processes)
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
+    send(processes, number)
 
 
 def freeze_tree(root: psutil.Process) -> list[psutil.Process]:

@@ -20,6 +20,17 @@ def test_a_child_that_ignores_sigterm_is_killed_with_what_it_left_behind(tmp_pat
     assert not alive(orphan)
 
 
+def test_whoever_has_the_pid_of_an_ended_process_is_left_alone():
+    ended = subprocess.Popen(["true"])
+    remembered = psutil.Process(ended.pid)
+    ended.wait()
+    children.send([remembered], signal.SIGCONT)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as stranger:
+        remembered._pid = stranger.pid  # as if the pids had come round
+        children.send([remembered], signal.SIGKILL)
+    assert stranger.returncode == 0
+
+
 def test_a_failure_says_how_the_child_ended(tmp_path):
     with pytest.raises(NodeFailed, match=r"(?s)exited with 3.*no such disk"), Children(tmp_path) as own:
         own.watch(own.start("failing", ["sh", "-c", "echo no such disk; exit 3"]))

@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from types import FrameType
@@ -127,7 +127,7 @@ class Children:
         family = [process for child in children if child.alive for process in tree(child.process.pid)]
         for child in children:
             child.process.send_signal(child.stop_signal)
-        _signal(family, signal.SIGCONT)
+        send(family, signal.SIGCONT)
         for child in children:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 child.process.wait(max(0, began + child.grace_s - time.monotonic()))
@@ -230,15 +230,17 @@ def _descendants(pid: int) -> list[psutil.Process]:
     return found
 
 
-def _signal(processes: Sequence[psutil.Process], number: signal.Signals) -> None:
+def send(processes: Iterable[psutil.Process], number: int) -> None:
     for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):  # psutil also guards against a reused pid
-            process.send_signal(number)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            # Once psutil has seen a process end, it would signal whoever has that pid next.
+            if process.is_running():
+                process.send_signal(number)
 
 
 def _kill(processes: Sequence[psutil.Process]) -> None:
     """Returns once they are dead, so that their ports and locks are free."""
-    _signal(processes, signal.SIGKILL)
+    send(processes, signal.SIGKILL)
     deadline = time.monotonic() + 10
     while any(map(alive, processes)) and time.monotonic() < deadline:
         time.sleep(0.01)
