@@ -41,7 +41,7 @@ fuzzing and reading found.
 - [Independent store nodes, and two copies written by the client](store-of-independent-nodes.md)
 - [Making the store survive a power cut, and what a write costs](store-durability-and-cost.md)
 - [Garbage goes only where there is a grave](collecting-garbage.md)
-- [Bytes that have lost their name are not purged](bytes-without-a-name.md)
+- [Freeing bytes that have lost their name](bytes-without-a-name.md)
 - [Backups without stopping the service](backups.md)
 
 ## The researcher's side

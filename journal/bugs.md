@@ -73,8 +73,8 @@
 - **A sound decoder was quarantined when its chunk rotted in the store before the check.** Any unreadable copy counted as garbled by its maker. But the store
   has its own checksum, and fails a read over rot, where it returns a garbler's bytes without complaint. Fix: only the latter counts against the decoder.
   Test: `tests/coordinator/test_blame.py::test_a_chunk_that_the_store_loses_before_its_check_is_made_again_and_nobody_is_blamed`.
-- **Not fixed: a store node killed within a second of a deletion keeps the deleted bytes.** [Why there is no purge](bytes-without-a-name.md).
-  Test: `tests/api/test_erasure.py`, as an expected failure.
+- **A store node killed within a second of a deletion kept the deleted bytes,** and one killed in a write could never again erase anything in that volume.
+  [The story](bytes-without-a-name.md). Tests: `tests/api/test_erasure.py`, `tests/store/test_orphans.py`.
 - **A full store stayed full for minutes after the job that filled it had failed** (4 of 10 runs, two to each pair of cores). The collector rested a hundred times as long
   as its last listing, so one slow listing stopped it for up to ten minutes. It now goes by the number of prefixes; 10 of 10 passed.
   Test: `test_a_stall_of_the_store_does_not_put_off_collecting`, which failed 3 times in 5 before.

@@ -1,4 +1,4 @@
-# Bytes that have lost their name are not purged
+# Freeing bytes that have lost their name
 
 ## The problem
 
@@ -39,5 +39,19 @@ other blocks. So the purge took 270 live objects for orphans, erased them and ex
 
 ## The choice
 
-No purge. Bytes out of reach are a smaller harm than confirmed objects destroyed. [The store's page](../docs/store.md) names the
-gap and the remedy, and the strict case is an expected failure that turns red on the day it passes.
+At first, no purge: bytes out of reach are a smaller harm than confirmed objects destroyed. The strict case of the test stayed as an expected failure.
+
+That changed when the node began to take its writes itself, in its intake. It now stores each object's key beside its bytes, as a *label* with a checksum
+of its own. So a sweep (`store/node/orphans.py`) needs no listing. It reads the labels from the volumes, and looks each key up by name, as every reader does.
+It frees a needle only if the filer answers that the key is absent or leads elsewhere, and such a needle could never be read again.
+
+| what could mislead it | why it does not | in `tests/store/test_orphans.py` |
+| --- | --- | --- |
+| a damaged database of names | a lookup in the damaged block gives an error, not "absent" | `test_a_damaged_database_of_names_costs_no_further_object` |
+| a rotted label | it fails its checksum, and the needle stays | `test_an_object_whose_label_has_rotted_is_kept` |
+| a write whose name has yet to be recorded | each intake publishes when its oldest such write began, and nothing younger is freed | `test_bytes_whose_name_is_on_its_way_are_kept` |
+
+The price is that we read SeaweedFS's volume files ourselves, so their layout must be checked whenever its pinned release changes.
+
+**Freeing was not always enough.** In one run of the whole suite every sweep for 90 s freed the same 49 objects. A kill between a needle and its index
+entry had left the volume read-only for ever. The node now cuts that one needle off as it starts, and only if volume and index agree on the needle before it.
