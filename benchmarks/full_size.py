@@ -41,12 +41,21 @@ def multiply(service: Kinmul, cohort: Cohort, asked: argparse.Namespace) -> Any:
     submitted = time.time()
     job = client.submit(stored, stored, reuse=False, **options.for_submit(asked.code))
     say(f"cohort {stored.id} was there after {submitted - began:.1f} s; job {job.id} is accepted")
-    job.result(timeout=asked.timeout)
+    first_seen: dict[int, float] = {}  # by the number of stripes committed
+    job.wait(asked.timeout, watch=lambda info: first_seen.setdefault(info.stripes_done, time.time()))
     done, report = time.time(), job.report()
+    # The phases overlap, stripe by stripe, so they are told by when each first or last happened.
+    phases_s = {
+        "upload": submitted - began,
+        "first stripe committed": min(at for count, at in first_seen.items() if count) - submitted,
+        "last product": max(span.end_s for span in job.timeline() if span.kind == "multiply"),
+        "done": done - submitted,
+    }
     if asked.out:
-        times = {"began": began, "submitted": submitted, "done": done}
+        times = {"began": began, "submitted": submitted, "done": done, "phases_s": phases_s}
         asked.out.write_text(json.dumps(times | {"shape": cohort.shape, "report": report}, default=str))
     print(f"done in {done - submitted:.1f} s, from {submitted:.0f} to {done:.0f} in Unix time")
+    print(", ".join(f"{name} {seconds:.1f} s" for name, seconds in phases_s.items()))
     print(f"plan {report['plan']}\nCPU seconds {report.get('cpu_s')}", flush=True)
     return job
 
