@@ -97,3 +97,15 @@ def test_giving_up_names_each_server_and_no_signature(thaw):
     assert "secret" not in str(error.value)
     assert asked.count(URLS[1]) == 1  # tries do not pile up at a frozen server
     assert len(asked) < 25  # nor are dead ones hammered
+
+
+def test_many_servers_that_are_all_late_are_not_all_asked(thaw):
+    urls, asked = [f"http://server:{port}/" for port in range(44)], []
+
+    def attempt(url):
+        asked.append(url)
+        thaw.wait()
+
+    with pytest.raises(Unavailable):
+        Failover("server", grudge_s=600).first_answer(urls, attempt, late_s=0.02, patience_s=1)
+    assert len(asked) <= 5

@@ -3,7 +3,11 @@
 import asyncio
 from dataclasses import dataclass
 
+import pytest
+
+from kinmul.errors import Unavailable
 from kinmul.store import hedging
+from kinmul.store.gateway import Missing
 from kinmul.store.hedging import Hedger, Suspects
 
 
@@ -48,3 +52,51 @@ async def test_haste_sends_few_extra_copies_however_often_a_gateway_lags(monkeyp
         _, asked = await write(hedger, [Stub(f"lagging-{turn}", 0.02), Stub("b"), Stub("c")])
         extra += len(asked) - 2
     assert 1 <= extra <= hedging.HASTY_BURST + 100 * hedging.HASTY_SHARE
+
+
+async def how_many_asked(hedger, need, attempt, seconds):
+    asked = []
+
+    async def counted(gateway):
+        asked.append(gateway)
+        return await attempt(gateway)
+
+    await hedger.gather([Stub(str(number)) for number in range(44)], counted, need, seconds)
+    return len(asked)
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setattr(Hedger, "_patience", lambda _: 0.02)
+    monkeypatch.setattr(Hedger, "_haste", lambda _: 0.02)
+    return Hedger(Suspects())
+
+
+@pytest.mark.parametrize("need", [1, 2])
+async def test_a_store_that_is_late_everywhere_is_not_asked_everywhere(impatient, need):
+    for _ in range(3):  # by then, all that it asks are suspects
+        assert await how_many_asked(impatient, need, lambda _: asyncio.sleep(3600), 0.5) <= 7
+
+
+async def test_a_read_waits_for_a_late_holder_before_it_searches_the_whole_store(impatient, monkeypatch):
+    monkeypatch.setattr(hedging, "FAR_PATIENCE", 3000)
+
+    async def attempt(gateway):
+        if gateway.name != "0":
+            raise Missing(gateway.name)
+        await asyncio.sleep(0.3)
+
+    for _ in range(2):
+        assert await how_many_asked(impatient, 1, attempt, 120) <= hedging.NEAR
+
+
+@pytest.mark.parametrize("need", [1, 2])
+async def test_the_last_nodes_are_found_behind_frozen_dead_and_refusing_ones(impatient, need):
+    async def attempt(gateway):
+        number = int(gateway.name)
+        await asyncio.sleep(3600 if number < 4 else 0)
+        if number < 42:
+            raise Unavailable("dead") if number < 20 else Missing("not here")
+
+    outcome = await impatient.gather([Stub(str(number)) for number in range(44)], attempt, need, 60)
+    assert len(outcome.values) == need

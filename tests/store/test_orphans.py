@@ -5,7 +5,7 @@ import contextlib
 import os
 import signal
 import struct
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -175,9 +175,6 @@ async def test_bytes_whose_name_is_on_its_way_are_kept(tmp_path: Path) -> None:
                 delayed.append(super().name(key, chunks, exclusive=exclusive))
                 raise Unavailable("no answer")
 
-        async def body() -> AsyncIterator[bytes]:
-            yield data
-
         async with (
             contextlib.aclosing(Late(wiring)) as calls,
             contextlib.aclosing(Needles(calls, wiring.volume_http, tally.intakes[0])) as needles,
@@ -185,7 +182,7 @@ async def test_bytes_whose_name_is_on_its_way_are_kept(tmp_path: Path) -> None:
             sweeper = Sweeper(tmp_path / NAME / "data" / "volumes", calls, tally)
             await until_swept(stores)  # the node's own sweep knows nothing of this writer
             with pytest.raises(Unavailable, match="no answer"):
-                await needles.put(key, len(data), body(), exclusive=True)
+                await needles.put(key, len(data), [data], exclusive=True)
             assert await sweeper.sweep()
             assert await delayed[0]
         # Reading would not tell: a freed needle can be read until its volume is compacted.

@@ -123,7 +123,9 @@ class _Race(Generic[T]):
         del self._rested_at[slot]
         self._tries[slot] += 1
         self._troubles.setdefault(address(self._urls[slot]), "silent")
-        self._awaited, self._next_try = slot, now + self._late_s
+        # The more that are late together, the likelier it is that all are busy, and more tries make it worse.
+        others = len(self._urls) - len(self._rested_at) - 1
+        self._awaited, self._next_try = slot, now + self._late_s * 3 ** min(others, 6)
         # A daemon, since a try that lost the race must not keep the program from ending.
         threading.Thread(target=self._try, args=(slot,), name="kinmul-request", daemon=True).start()
 

@@ -179,16 +179,21 @@ class Warden:
             await asyncio.sleep(room.MEASURE_EVERY_S)
 
     async def _probe(self) -> None:
+        """A node that stores other objects meanwhile is only busy, and a restart would make that worse."""
         failures = 0
         while True:
+            before = self._stored_objects()
             await asyncio.sleep(PROBE_S)
             try:
                 await self._own.put(f"{NODE}probe", b"?")
                 failures = 0
             except Unavailable as error:
-                failures = 0 if self._keeper.full else failures + 1
+                failures = 0 if self._keeper.full or self._stored_objects() > before else failures + 1
                 if failures == FAILED_PROBES:
                     raise Wedged(error) from error
+
+    def _stored_objects(self) -> int:
+        return sum(intake.stored_objects for intake in self._servers.tally.intakes)
 
     async def _tell_changes(self) -> None:
         told = None

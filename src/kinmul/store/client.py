@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from kinmul.config import Config
 from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.store import status
 from kinmul.store.gateway import Data, Gateway, Identity, Mismatch, Missing
 from kinmul.store.hedging import Hedger, Outcome, Suspects
 from kinmul.store.keys import is_staged
@@ -137,7 +138,8 @@ class Store:
             )
         if outcome.values:
             return next(iter(outcome.values.values()))
-        if len(outcome.refusals) == len(gateways) or (expendable and outcome.refusals):
+        silent = [gateway for gateway in gateways if gateway.name not in outcome.refusals]
+        if not silent or (expendable and outcome.refusals and await _all_away(silent)):
             raise _worst_refusal(key, outcome)
         raise Unavailable(f"{key} could not be read in {seconds:.0f} s ({outcome.silence(gateways)})")
 
@@ -173,6 +175,11 @@ class Store:
 def _gateways(config: Config, identity: Identity) -> dict[str, Gateway]:
     nodes = [None] if config.external.store_endpoint else config.nodes_of("store")
     return {gateway.name: gateway for gateway in (Gateway(config, node, identity) for node in nodes)}
+
+
+async def _all_away(gateways: Sequence[Gateway]) -> bool:
+    """A node that is only busy still has what it was given, and sending that again would make it busier."""
+    return not any(await asyncio.gather(*map(status.read, gateways)))
 
 
 def _likeliest_first(keys: Sequence[str], urls: dict[str, list[str]]) -> list[list[str]]:

@@ -19,6 +19,9 @@ LEAST_HASTE_S = 0.03
 HASTY_SHARE = 0.05  # of requests, over time
 HASTY_BURST = 2
 SHUN_S = 5
+NEAR = 4  # for each answer needed; beyond so many places in the ranking, hardly anything is stored
+FREELY_LATE = 2  # so many late gateways may be frozen; more are taken for a busy store
+FAR_PATIENCE = 10
 MOST_BACKOFF_S = 1
 
 
@@ -36,18 +39,20 @@ class Outcome(Generic[T]):
 
 
 class Suspects:
-    """Gateways that let a request down. None is waited for again until it has answered."""
+    """Gateways that let a request down. Until they answer, their neighbours are asked before them."""
 
     def __init__(self) -> None:
         self._next_trial: dict[str, float] = {}
 
     def arrange(self, gateways: Sequence[Gateway], need: int) -> tuple[list[Gateway], list[Gateway]]:
-        """The suspects to try again, beside the others; and all the rest in the order in which to ask."""
-        now = time.monotonic()
-        trials = [one for one in gateways[:need] if self._next_trial.get(one.name, math.inf) <= now]
-        self._next_trial.update((one.name, now + SHUN_S) for one in trials)
-        rest = [one for one in gateways if one not in trials]
-        return trials, sorted(rest, key=lambda one: one.name in self._next_trial)
+        """A suspect to try again, beside the others; and all the rest in the order in which to ask."""
+        now, rank = time.monotonic(), {one.name: at // (NEAR * need) for at, one in enumerate(gateways)}
+        order = sorted(gateways, key=lambda one: (rank[one.name], one.name in self._next_trial))
+        due = [one for one in gateways[:need] if self._next_trial.get(one.name, math.inf) <= now]
+        if not due or any(one.name in self._next_trial for one in order[:need]):
+            return [], order  # where all are suspects the store is busy, and a trial would add to it
+        self._next_trial[due[0].name] = now + SHUN_S
+        return due[:1], [one for one in order if one is not due[0]]
 
     def add(self, name: str, shun_s: float) -> None:
         self._next_trial[name] = max(self._next_trial.get(name, 0), time.monotonic() + shun_s)
@@ -80,10 +85,11 @@ class Hedger:
         """
         outcome: Outcome[T] = Outcome()
         changed = asyncio.Event()
-        deadline = time.monotonic() + seconds
+        began = time.monotonic()
         trials, unasked = self._suspects.arrange(gateways, need)
         asked: dict[str, float] = {}
         awaited: list[str] = []
+        late: set[str] = set()
         tasks: list[asyncio.Task[None]] = []
 
         def ask(gateway: Gateway) -> None:
@@ -96,18 +102,24 @@ class Hedger:
             for gateway in trials:
                 ask(gateway)
             while len(outcome.values) < need <= len(gateways) - len(outcome.refusals):
-                if (now := time.monotonic()) >= deadline:
+                if (now := time.monotonic()) >= began + seconds:
                     break
                 awaited = [name for name in awaited if _open(outcome, name)]
-                if unasked and len(awaited) + len(outcome.values) < need:
-                    awaited.append(unasked[0].name)
-                    ask(unasked.pop(0))
+                lacking = need - len(outcome.values)
+                if not unasked:
+                    due = math.inf
+                elif len(awaited) < lacking:
+                    owing = len(late.difference(outcome.values, outcome.refusals))
+                    due = began + self._restraint(owing, len(asked) >= NEAR * need, seconds)
+                    if now >= due:
+                        awaited.append(unasked[0].name)
+                        ask(unasked.pop(0))
+                        continue
+                elif now >= (due := asked[awaited[0]] + self._allowance(lacking)):
+                    self._hasty_credit -= now < asked[awaited[0]] + self._patience()
+                    late.add(awaited.pop(0))
                     continue
-                due = asked[awaited[0]] + self._allowance(need - len(outcome.values)) if unasked else math.inf
-                if now >= due:
-                    self._hasty_credit -= now < asked[awaited.pop(0)] + self._patience()
-                    continue
-                await _wait(changed, min(deadline, due) - now)
+                await _wait(changed, min(began + seconds, due) - now)
                 for task in filter(asyncio.Task.done, tasks):
                     task.result()  # a bug must surface, not look like a silent gateway
         finally:
@@ -115,6 +127,15 @@ class Hedger:
                 task.cancel()
         self._judge(outcome, asked)
         return outcome
+
+    def _restraint(self, owing: int, far: bool, seconds: float) -> float:
+        """How old a request must be to ask one more gateway, while so many late ones owe it an answer.
+
+        When the whole store is busy every gateway is late, and asking them all would keep it so for ever.
+        """
+        if owing > FREELY_LATE:
+            return self._patience() * owing**2
+        return min(seconds / 2, self._patience() * FAR_PATIENCE) if owing and far else 0
 
     def _allowance(self, lacking: int) -> float:
         """While two are late, it is more likely this process or the whole store that is busy."""

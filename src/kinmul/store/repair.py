@@ -16,6 +16,7 @@ from kinmul.store.placement import Duty
 log = logging.getLogger(__name__)
 
 SURVEY_S = 2
+NODES_ASKED_A_SECOND = 6  # at most, or surveys would grow as the square of the store
 LEAST_REST_S = 15
 REST_PER_PASS = 50  # listing everything takes at most about 2% of the time
 SCRUB_REST_S = 3600
@@ -38,6 +39,7 @@ class Keeper:
         self._gateways = {peer.name: Gateway(config, peer, "keeper") for peer in config.nodes_of("store")}
         self._own = self._gateways[node.name]
         self._heard = dict.fromkeys(self._gateways, time.monotonic())
+        self._survey_s = max(SURVEY_S, len(self._gateways) / NODES_ASKED_A_SECOND)
         self.full = False  # its own state is known sooner than its status says it
 
     async def survey(self) -> View:
@@ -66,7 +68,7 @@ class Keeper:
     async def _until_one_leaves(self, view: View) -> bool:
         """A frozen node would otherwise hold the work up until its requests time out."""
         while True:
-            await asyncio.sleep(SURVEY_S)
+            await asyncio.sleep(self._survey_s)
             if view.present - (await self.survey()).present:
                 return False
 
@@ -114,7 +116,7 @@ class Keeper:
                 mended = view if await self.mend(view) else None
                 took = time.monotonic() - began
                 due = began + took + max(LEAST_REST_S, min(SCRUB_REST_S, REST_PER_PASS * took))
-            await asyncio.sleep(SURVEY_S)
+            await asyncio.sleep(self._survey_s)
 
     async def scrub(self) -> None:
         """Rereads this node's copies, slowly and for ever, and replaces those that have rotted."""

@@ -1,9 +1,7 @@
 """The port through which a store node takes every write. It speaks S3's PutObject and nothing else."""
 
 import asyncio
-import contextlib
 import logging
-from collections.abc import AsyncIterator
 from http import HTTPStatus
 from typing import get_args
 from xml.sax.saxutils import escape
@@ -16,6 +14,7 @@ from kinmul.errors import Unavailable
 from kinmul.store import keys, signatures
 from kinmul.store.gateway import IDLE_S, INTAKE_PORT, Full, Identity, access_key
 from kinmul.store.node import room
+from kinmul.store.node.budget import Budget
 from kinmul.store.node.calls import Calls, Wiring
 from kinmul.store.node.needles import MAX_OBJECT_BYTES, Needles
 from kinmul.store.node.tally import IntakeTally, Tally
@@ -24,7 +23,10 @@ from kinmul.store.signatures import Denied
 log = logging.getLogger(__name__)
 
 REQUEST_S = 600
-MAX_WRITES = 1024
+SILENCE_S = 60
+BACKLOG = 1024
+AT_ONCE = 8  # in SeaweedFS. The rest wait here, where they can still be dropped
+HELD_BYTES = 128 * MIB
 
 # aiohttp quotes a malformed request in its log, and that may be a signed URL.
 logging.getLogger("aiohttp.server").addFilter(
@@ -41,14 +43,14 @@ async def serve(config: Config, node: Node, wiring: Wiring, tally: Tally, index:
         access_log=None,
         auto_decompress=False,
         keepalive_timeout=2 * IDLE_S,
-        read_bufsize=MIB // 2,
+        read_bufsize=MIB // 4,
     )
     listener = await asyncio.get_running_loop().create_server(
         server,
         node.host,
         node.port + INTAKE_PORT,
         ssl=tls.store_context(config),
-        backlog=MAX_WRITES,
+        backlog=BACKLOG,
         reuse_port=True,
     )
     await listener.serve_forever()
@@ -61,7 +63,9 @@ class _Intake:
         self._tally = tally
         self._own = own
         self._identities = {access_key(config, identity): identity for identity in get_args(Identity)}
-        self._writes = asyncio.Semaphore(MAX_WRITES)
+        # One each, so that slow uploaders cannot keep out the service, nor either of them the keepers.
+        self._memory = {identity: Budget(HELD_BYTES) for identity in get_args(Identity)}
+        self._turns = asyncio.Semaphore(AT_ONCE)
 
     async def answer(self, request: web.BaseRequest) -> web.Response:
         try:
@@ -74,17 +78,9 @@ class _Intake:
 
     async def _put(self, request: web.BaseRequest) -> web.Response:
         try:
-            key, size = self._permitted(request)
-            if self._writes.locked():
-                raise Unavailable(f"{MAX_WRITES:,} writes are under way")
-            # A node must be able to say that it is full.
-            exempt = key.startswith(keys.NODE)
-            async with (
-                self._writes,
-                contextlib.nullcontext() if exempt else room.taken(self._tally, self._own, size),
-            ):
-                exclusive = "if-none-match" in request.headers
-                stored = await self._needles.put(key, size, _pieces(request), exclusive=exclusive)
+            identity, key, size = self._permitted(request)
+            async with self._memory[identity].holding(size):
+                stored = await self._store(request, key, size, await _body(request))
         except Denied as denial:
             return _error(HTTPStatus.FORBIDDEN, denial.code, str(denial))
         except Full:
@@ -97,8 +93,18 @@ class _Intake:
             return _error(HTTPStatus.PRECONDITION_FAILED, "PreconditionFailed", "the key is taken")
         return web.Response(headers={"ETag": '"none"'})  # obstore insists on one
 
-    def _permitted(self, request: web.BaseRequest) -> tuple[str, int]:
-        """The key and the size."""
+    async def _store(self, request: web.BaseRequest, key: str, size: int, body: list[bytes]) -> bool:
+        if key.startswith(keys.NODE):  # a node must be able to say that it is full, however busy it is
+            return await self._needles.put(key, size, body, exclusive=False)
+        async with self._turns, room.taken(self._tally, self._own, size):
+            if not request.transport:
+                raise ConnectionAbortedError("the writer has gone")
+            stored = await self._needles.put(key, size, body, exclusive="if-none-match" in request.headers)
+        self._own.stored_objects += stored
+        return stored
+
+    def _permitted(self, request: web.BaseRequest) -> tuple[Identity, str, int]:
+        """The writer, the key and the size."""
         size = request.content_length
         if request.method != "PUT" or size is None or size > MAX_OBJECT_BYTES:
             raise Denied(
@@ -112,13 +118,16 @@ class _Intake:
         bucket, _, key = request.path.removeprefix("/").partition("/")
         if bucket != self._config.bucket or (identity == "uploader" and not keys.is_staged(key)):
             raise Denied("InvalidRequest", "this signature does not reach that key")
-        return key, size
+        return identity, key, size
 
 
-async def _pieces(request: web.BaseRequest) -> AsyncIterator[bytes]:
-    """As they came off the socket, since joining them would be one more copy."""
-    async for piece, _ in request.content.iter_chunks():
-        yield piece
+async def _body(request: web.BaseRequest) -> list[bytes]:
+    """Read before the write gets its turn, so that a frozen or slow writer holds up nobody."""
+    pieces = []
+    while not request.content.at_eof():
+        async with asyncio.timeout(SILENCE_S):
+            pieces.append((await request.content.readchunk())[0])
+    return pieces
 
 
 def _error(status: HTTPStatus, code: str, message: str) -> web.Response:

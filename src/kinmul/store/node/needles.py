@@ -5,7 +5,7 @@ They are written here, not through its S3 gateway, which takes the MD5 of every 
 
 import json
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from http import HTTPStatus
 
 import aiohttp
@@ -33,7 +33,7 @@ class Needles:
     async def aclose(self) -> None:
         await self._http.close()
 
-    async def put(self, key: str, size: int, pieces: AsyncIterator[bytes], *, exclusive: bool) -> bool:
+    async def put(self, key: str, size: int, pieces: Sequence[bytes], *, exclusive: bool) -> bool:
         """Returns once bytes and name are on disk. False if `exclusive` and the key is taken."""
         if not size:
             return await self._calls.name(key, [], exclusive=exclusive)
@@ -52,7 +52,7 @@ class Needles:
         began = (label.began_ns for label in self._under_way)
         self._tally.awaiting_name_since_ns = min([self._in_doubt_since_ns, *began])
 
-    async def _upload(self, label: Label, token: str, size: int, pieces: AsyncIterator[bytes]) -> None:
+    async def _upload(self, label: Label, token: str, size: int, pieces: Sequence[bytes]) -> None:
         headers = {
             "Authorization": f"Bearer {token}",
             "Content-Disposition": f'inline; filename="{label}"',
@@ -61,7 +61,9 @@ class Needles:
         }
         try:
             # Not PUT, which aiohttp would try again with what is left of the pieces.
-            async with self._http.post(f"/{label.file_id}", data=pieces, headers=headers) as response:
+            async with self._http.post(
+                f"/{label.file_id}", data=_one_by_one(pieces), headers=headers
+            ) as response:
                 answer = await response.read()
         except aiohttp.ClientError as error:
             raise Unavailable(f"the bytes of {label.key} were not stored: {error}") from error
@@ -78,3 +80,9 @@ class Needles:
         if not named:
             await self._calls.free(label.file_id)
         return named
+
+
+async def _one_by_one(pieces: Sequence[bytes]) -> AsyncIterator[bytes]:
+    """Joining them would be one more copy."""
+    for piece in pieces:
+        yield piece

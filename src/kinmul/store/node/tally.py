@@ -18,6 +18,7 @@ class IntakeTally(ctypes.Structure):
     _fields_ = (
         ("admitted_bytes", ctypes.c_int64),  # ever
         ("ended_bytes", ctypes.c_int64),
+        ("stored_objects", ctypes.c_int64),
         ("awaiting_name_since_ns", ctypes.c_int64),  # when its oldest write that may yet get a name began
     )
 
