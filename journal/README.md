@@ -41,7 +41,9 @@ fuzzing and reading found.
 - [Independent store nodes, and two copies written by the client](store-of-independent-nodes.md)
 - [Making the store survive a power cut, and what a write costs](store-durability-and-cost.md)
 - [Garbage goes only where there is a grave](collecting-garbage.md)
-- [Freeing bytes that have lost their name](bytes-without-a-name.md)
+- [Writes go beside SeaweedFS's S3 gateway](writes-beside-the-gateway.md)
+- [A slow store node, and a store that is slow everywhere](a-busy-store.md)
+- [Erasing bytes that have lost their name](bytes-without-a-name.md)
 - [Backups without stopping the service](backups.md)
 
 ## The researcher's side

@@ -75,6 +75,12 @@
   Test: `tests/coordinator/test_blame.py::test_a_chunk_that_the_store_loses_before_its_check_is_made_again_and_nobody_is_blamed`.
 - **A store node killed within a second of a deletion kept the deleted bytes,** and one killed in a write could never again erase anything in that volume.
   [The story](bytes-without-a-name.md). Tests: `tests/api/test_erasure.py`, `tests/store/test_orphans.py`.
+- **A store node killed within a second of a deletion kept the deleted bytes.** SeaweedFS queues the freeing in memory. A [sweep](bytes-without-a-name.md) now frees them.
+  Test: `tests/api/test_erasure.py`.
+- **A store node killed during a write never erased anything in that volume again.** A needle without an index entry makes SeaweedFS open the volume read-only.
+  The node cuts it off at start. Test: `test_a_volume_whose_last_write_has_no_index_entry_is_still_erased`.
+- **A burst of uploads saturated 44 store nodes for minutes.** Every late request went on to every node. [Second attempts are now restrained](a-busy-store.md).
+  Tests: `tests/store/test_hedging.py`, `tests/store/test_overload.py`.
 - **A full store stayed full for minutes after the job that filled it had failed** (4 of 10 runs, two to each pair of cores). The collector rested a hundred times as long
   as its last listing, so one slow listing stopped it for up to ten minutes. It now goes by the number of prefixes; 10 of 10 passed.
   Test: `test_a_stall_of_the_store_does_not_put_off_collecting`, which failed 3 times in 5 before.

@@ -1,4 +1,4 @@
-# Freeing bytes that have lost their name
+# Erasing bytes that have lost their name
 
 ## The problem
 
@@ -31,27 +31,37 @@ other blocks. So the purge took 270 live objects for orphans, erased them and ex
 
 - **Purge only if there are few orphans.** It bounds the loss but does not prevent it, and one large deletion leaves many.
 - **Purge only on replicated nodes.** The node would fetch again what it had destroyed, unless its copy was the last.
-- **Read the whole database with checksums first, and compare the count with the walk's.** This could be made sound, if exactly
-  the needles of that one walk are then deleted. It needs a LevelDB library and a client of the volume server.
-- **Have the node note durably which needles it is about to free.** This is the right one, since it acts on a record of
-  the deletion and not on a silence, as in [collecting garbage](collecting-garbage.md). But deletions would have to go through the
-  node's supervisor instead of S3, or SeaweedFS would have to keep its queue on disk.
+- **Read the whole database with checksums first.** It could be made sound, but needs a LevelDB library and a stopped filer.
+- **Have the node note durably which needles it is about to free.** It misses the other source of orphans, a kill between
+  a write's bytes and its name.
 
-## The choice
+For a while we had no purge at all, and the strict test was an expected failure.
 
-At first, no purge: bytes out of reach are a smaller harm than confirmed objects destroyed. The strict case of the test stayed as an expected failure.
+## The choice: every needle says whose it is
 
-That changed when the node began to take its writes itself, in its intake. It now stores each object's key beside its bytes, as a *label* with a checksum
-of its own. So a sweep (`store/node/orphans.py`) needs no listing. It reads the labels from the volumes, and looks each key up by name, as every reader does.
-It frees a needle only if the filer answers that the key is absent or leads elsewhere, and such a needle could never be read again.
+Once writes went through [our own intake](writes-beside-the-gateway.md), it could put a label beside the bytes: the key, the
+needle's id, the time, and a checksum of these. The sweep (`store/node/orphans.py`) reads the labels and looks each key up, just as
+a reader would. It frees a needle only if the filer answers that the key does not exist, or names other bytes. Nothing is listed,
+so there is no silence to misread.
 
-| what could mislead it | why it does not | in `tests/store/test_orphans.py` |
-| --- | --- | --- |
-| a damaged database of names | a lookup in the damaged block gives an error, not "absent" | `test_a_damaged_database_of_names_costs_no_further_object` |
-| a rotted label | it fails its checksum, and the needle stays | `test_an_object_whose_label_has_rotted_is_kept` |
-| a write whose name has yet to be recorded | each intake publishes when its oldest such write began, and nothing younger is freed | `test_bytes_whose_name_is_on_its_way_are_kept` |
+| what could make it destroy a live object | why it does not |
+| --- | --- |
+| a damaged database | a lookup in the damaged block fails with another error, and the needle stays |
+| a rotted label, or an index that a compaction has just replaced | the label's checksum fails, and the needle stays |
+| a write whose name is still to come | each intake publishes when its oldest such write began, before it sends a byte; nothing as new is touched |
+| a call to record the name that got no answer | that time then stays published until SeaweedFS is restarted |
 
-The price is that we read SeaweedFS's volume files ourselves, so their layout must be checked whenever its pinned release changes.
+`tests/store/test_orphans.py` has a case for each row, and each failed when we took its guard out. At first the last two did not:
+SeaweedFS goes on serving a freed needle until its volume is compacted, so a read proves nothing. They now look at the index.
 
-**Freeing was not always enough.** In one run of the whole suite every sweep for 90 s freed the same 49 objects. A kill between a needle and its index
-entry had left the volume read-only for ever. The node now cuts that one needle off as it starts, and only if volume and index agree on the needle before it.
+## A second fault, which the test of kills found
+
+Now and then that test timed out, with the sweep "freeing" the same 77 needles every two seconds. A kill had fallen between a
+needle and its index entry. SeaweedFS 4.48 opens such a volume read-only, and from then on deletes nothing in it and never
+compacts it, so one kill during a write kept a whole volume of genotypes for ever. We had not read the per-needle result of the deletion.
+
+The node now cuts that tail off before SeaweedFS starts: only if index and volume agree on the last indexed needle, and only if
+what follows is at most one needle. Nobody could read those bytes, and nobody was told that they were stored. The test then passed 15 times in 15.
+
+**Left.** A volume that is read-only for another reason, such as rot in its last needle, is still not erased; the sweep says so in the
+log. Objects written before there were labels are never swept.

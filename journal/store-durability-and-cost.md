@@ -34,4 +34,4 @@ A GET costs the node 1.9 to 2.6 and the client 1.2 to 1.4. One durable PUT of 50
 
 **What was gained is little.** Unsigned payloads halve the client's share. Every guess about the server was wrong: its cost is neither garbage
 collection, gzip nor syncing. The gateway takes the MD5 of every byte twice, and hands the volume server one to check, at 1.8 CPU-s/GB each, with no setting
-against it. If writing tables limits a cluster, add store nodes or name a cheaper S3 in `external.store_endpoint`; nothing above `store/gateway.py` would change.
+against it (a profile later showed three times, and we [went round it](writes-beside-the-gateway.md)). If writing tables limits a cluster, add store nodes or name a cheaper S3 in `external.store_endpoint`; nothing above `store/gateway.py` would change.

@@ -32,8 +32,8 @@ An emptied node was serving again, with its 402 objects, 3.3 s after it was star
 - *No tombstones.* A node that was away brings deleted objects back, and the collector deletes them again. That wastes space for a
   while; a wrong tombstone would lose data.
 - *A node changes only its own bucket*, and drops a surplus copy only after reading good ones from two nodes ranked above it.
-- *Catching up and being full are permissions.* The gateway rereads its identities on SIGHUP. While catching up it knows only
-  the other nodes; when full, the service loses the right to write, and gets its refusal in one round trip.
+- *Catching up is a permission.* The gateway rereads its identities on SIGHUP, and while catching up it knows only
+  the other nodes. Being full was one too, until [writes left the gateway](writes-beside-the-gateway.md).
 - *Four processes, not `weed server`.* That took 2.7 s to its first write against 1.0 s, and joins its parts by sockets in `/tmp`
   named by port alone, which it leaves behind when killed.
 
