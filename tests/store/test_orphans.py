@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from kinmul.config import Config, Node
-from kinmul.errors import Corrupt, Unavailable
+from kinmul.errors import Unavailable
 from kinmul.launch import configure
 from kinmul.store.client import Store
 from kinmul.store.node.calls import Calls, Chunk, Wiring
@@ -68,12 +68,9 @@ async def until_erased(stores: Stores, *objects: bytes) -> None:
     await until(lambda: asyncio.to_thread(lambda: not any(on_disk(stores, data) for data in objects)))
 
 
-async def readable(stores: Stores, objects: dict[str, bytes]) -> dict[str, bytes]:
-    gateway, found = stores.gateway(NAME), {}
-    for key in objects:
-        with contextlib.suppress(Corrupt, Unavailable):
-            found[key] = await gateway.get(key)
-    return found
+def unfreed(stores: Stores) -> set[str]:
+    """Reading would not tell: a freed needle can be read until its volume is compacted."""
+    return {label.key for index in stores.root.rglob("kinmul_*.idx") for label in labels_in(index)}
 
 
 async def test_what_a_kill_cut_off_is_erased_once_its_table_is_deleted(stores: Stores) -> None:
@@ -146,7 +143,10 @@ async def test_a_damaged_database_of_names_costs_no_further_object(stores: Store
     stores.start(NAME)
     await until_swept(stores)
     await until_erased(stores, data)
-    assert 300 < len(await readable(stores, objects)) < 400
+    assert "corruption" in stores.output(NAME)
+    await until(
+        lambda: asyncio.to_thread(lambda: unfreed(stores) >= objects.keys())
+    )  # a compaction may hide some
     assert all(on_disk(stores, each) for each in objects.values())
 
 
@@ -185,6 +185,5 @@ async def test_bytes_whose_name_is_on_its_way_are_kept(tmp_path: Path) -> None:
                 await needles.put(key, len(data), [data], exclusive=True)
             assert await sweeper.sweep()
             assert await delayed[0]
-        # Reading would not tell: a freed needle can be read until its volume is compacted.
-        assert key in [label.key for index in tmp_path.rglob("kinmul_*.idx") for label in labels_in(index)]
+        assert key in unfreed(stores)
         assert await unreadable(Store(stores.config), {key: data}) == []
