@@ -73,8 +73,6 @@
 - **A sound decoder was quarantined when its chunk rotted in the store before the check.** Any unreadable copy counted as garbled by its maker. But the store
   has its own checksum, and fails a read over rot, where it returns a garbler's bytes without complaint. Fix: only the latter counts against the decoder.
   Test: `tests/coordinator/test_blame.py::test_a_chunk_that_the_store_loses_before_its_check_is_made_again_and_nobody_is_blamed`.
-- **A store node killed within a second of a deletion kept the deleted bytes,** and one killed in a write could never again erase anything in that volume.
-  [The story](bytes-without-a-name.md). Tests: `tests/api/test_erasure.py`, `tests/store/test_orphans.py`.
 - **A store node killed within a second of a deletion kept the deleted bytes.** SeaweedFS queues the freeing in memory. A [sweep](bytes-without-a-name.md) now frees them.
   Test: `tests/api/test_erasure.py`.
 - **A store node killed during a write never erased anything in that volume again.** A needle without an index entry makes SeaweedFS open the volume read-only.
