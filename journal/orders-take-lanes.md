@@ -46,6 +46,10 @@ job. Under traffic all of it was about a tenth of a coordinator's profile, and r
 The turnaround gained so much because idle workers had been taking half of the five cores. At three jobs a second a
 coordinator's process took 13%. The version with actor calls is the tag `first-whole-version`.
 
+In `benchmarks.frozen_nodes`, with [the settings](first-whole-version.md) that gave 2.14%, the coordinator took 1.21% of the CPU (10 of 858 s) and
+carried 0.73% of the bytes, at e4aa0a8. That is one run, on 24 cores shared with other work: it took 63 s and not 25, and workers now share
+their caches, so the pool as a whole moves fewer bytes.
+
 A lane is given up after 12 s of silence, and when a coordinator's relay ends it drops all its lanes and
 introductions. So workers that stayed with a replaced head still hear nothing and look for the new one, as before.
 
