@@ -46,9 +46,13 @@ def held_job(service, **code):
     assert (job.result(timeout=100)[:] == EXACT).all()
 
 
-def restart_politely(cluster, worker, *options, env=None):
+def leave(cluster, worker):
     worker.stop()
     wait_until(lambda: all(worker.name not in cluster.states(at) for at in (0, 1)), "it to leave")
+
+
+def restart_politely(cluster, worker, *options, env=None):
+    leave(cluster, worker)
     worker.argv += options
     worker.restart(env)
     for coordinator in (0, 1):
@@ -68,16 +72,16 @@ def test_a_job_outlives_a_rolling_restart_of_all_its_workers(service, cluster):
 def test_workers_that_join_take_over_from_those_that_drain(service, cluster):
     client, early, late = service[1], cluster.workers[:2], cluster.workers[2:]
     for worker in late:
-        worker.stop()
-    with held_job(service, p=1, q=2, workers=2) as job:
+        leave(cluster, worker)
+    with contextlib.ExitStack() as draining, held_job(service, p=1, q=2, workers=2) as job:
+        assert set(job.report()["workers"]) == {worker.name for worker in early}
         for worker in late:
             worker.restart()
         cluster.wait_for_state("live")
         for worker in early:
             client.drain_worker(worker.name)
+            draining.callback(client.release_worker, worker.name)
         wait_until(lambda: len(job.report()["workers"]) == 4, "the newcomers to be seated")
-    for worker in early:
-        client.release_worker(worker.name)
     assert worked(job) >= {worker.name for worker in late}
 
 
