@@ -13,6 +13,8 @@ the nodes' folders in memory (on the shared disk, its stalls hid everything), in
 | slowed tenfold | 40, 442, 1,379 | 29, 96, 211 |
 | frozen | 30, 560, 690 | 28, 56, 236 |
 
+With all changes below, and old and new side by side on two cores each, everything was slower: p99 280, 1,401 and 2,055 before, and 240, 499 and 958 after.
+
 A client had passed a silent node over for 5 s and then waited for it again, and a worker often makes only one request in that time. Now a node stays a suspect
 until it answers, and is tried again *beside* the others. And a request that lacks only one answer moves on after twice the usual time instead of
 0.2 s and four times that, as long as it does so in at most one request in twenty. A PUT sent 2.11 copies instead of 2.08, and 2.03 instead of 2.00 in bulk.
@@ -35,12 +37,12 @@ with three or four nodes could not show this, since there is nobody else to ask.
 A quick 503 was the obvious way to shed load, but the writer has sent the body by then and will send it again. So beyond 128 MiB an intake leaves bodies
 unread, which costs nothing, and refuses only after 20 s. It reads a body whole before the write gets its turn, or eight frozen writers would stop it.
 
-Twelve nodes on one core, 100 new clients, 400 objects of 2 MB written and read all at once, one run each:
+Twelve nodes on one core, 100 new clients, 400 objects of 2 MB written and read all at once, in turn, three runs each:
 
 | | requests for a PUT (2 are due) | for a GET | all done after |
 | --- | --- | --- | --- |
-| before | 10.6 | 6.8 | 40 s |
-| after | 5.0 | 2.4 | 32 s |
+| before | 10.6, 8.4, 7.5 | 6.8, 3.4, 3.1 | 40, 43, 42 s |
+| after | 5.0, 4.7, 5.3 | 2.4, 1.9, 2.0 | 32, 36, 38 s |
 
 So it is bounded, not ideal: a client that has learnt nothing yet still asks two or three nodes too many. That trial did not collapse even before, and
 does not show that the 44 nodes would now recover.

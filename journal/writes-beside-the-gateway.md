@@ -37,7 +37,7 @@ four of SeaweedFS's gRPC calls and its file format, so its version must stay pin
 | 200 kB | 36.2, 35.5, 32.5 | 34.4, 37.6, 37.5 | 67, 65, 80 | 73, 71, 62 | 15, 12, 11 | 16, 14, 12 |
 
 Small objects gain nothing, and one PUT of 50 kB takes 12 ms instead of 9. Reads and the client cost what they did. The intake has since been made to
-[read a body whole before it passes it on](a-busy-store.md). We did not time a whole job before and after.
+[read a body whole before it passes it on](a-busy-store.md), and one more run at 4 MB then gave 7.4 CPU-s/GB and 431 MB/s. We did not time a whole job before and after.
 
 **What else it bought.**
 
