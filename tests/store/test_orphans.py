@@ -149,6 +149,15 @@ async def test_a_damaged_database_of_names_costs_no_further_object(stores: Store
     )  # a compaction may hide some
     assert all(on_disk(stores, each) for each in objects.values())
 
+    async def serves_the_undamaged() -> bool:
+        """Not while it restarts, as it does whenever its database meets the damage and stops writing."""
+        read = await asyncio.gather(*map(stores.gateway(NAME).get, objects), return_exceptions=True)
+        served = sum(got == data for got, data in zip(read, objects.values(), strict=True))
+        assert served < 400
+        return served > 300
+
+    await until(serves_the_undamaged)
+
 
 async def test_an_object_whose_label_has_rotted_is_kept(stores: Stores) -> None:
     objects = await fill(Store(stores.config), "live", 20)
