@@ -36,6 +36,20 @@ way before it was full, and the job ended well. That test now has four times the
 psutil reads all of `/proc` for each listing, so on a busy machine the whole cluster stood still, once for 5 s, and the primary was deposed in the middle of the
 next test. Waking no longer freezes, and process trees are read from `/proc/PID/task/*/children`: 0.5 ms in place of 28, among 840 processes.
 
+**Seven runs in a row**, while the code changed under them, at loads of 40 to 580. The first five failed; the last two passed whole, in 9.8 and 8.2 minutes.
+
+| failure | in runs | whose fault |
+| --- | --- | --- |
+| two tests used the store in ways that it had just stopped allowing | 1, 2 | the tests' |
+| Hypothesis's deadline of 200 ms, which it switches off by itself only in CI | 1, 2 | the tests' |
+| a kill left a volume read-only, so nothing in it was ever erased | 1 to 4 | the product's |
+| three young processes died of a SIGKILL from outside their tests | 1, 4 | probably the product's: a reused pid, see [bugs](bugs.md). No sender was caught |
+| an heir with a lease of 0 s was fenced by a claim that the frozen owner had already sent | 2 | the test's |
+| a forged "not found" was true, since the load had unshared that cohort | 4 | the test's |
+| newcomers never got a seat, probably because one, just stopped, had one already | 5 | the test's |
+
+The last three were each seen once, and their causes come from reading, not from a second sighting. Two clean runs do not show that no rare failure is left.
+
 **What is left behind.** A killed PostgreSQL leaves a System V segment of 56 bytes, and after an hour's tests there were about 300 of
 the 4,096 that Linux allows. The tests now free those of the servers that they kill. About one a run remains, from a replica
 that the tests did not kill themselves.
