@@ -31,5 +31,5 @@ On separate machines, keep a store node's disk apart from the workers' caches, f
 
 **New memory is the machine's, and remains.** The first three jobs after a virtual machine starts took 4.4, 3.8 and 3.3 s, with 49, 31 and 16 s of system
 time. The next 17 took 2.2 to 3.1 s. The workers' heaps grow by about 10 GB in those jobs, at 25 to 35 µs a page fault, which is probably the host backing
-each page as it is first touched. A second cluster on the same machine did not show it. We could touch the memory at start-up, but a laptop would then give
+each page as it is first touched. We could touch the memory at start-up, but a laptop would then give
 up all of it before any job needs it. So the benchmarks' worst runs are usually their first, and we report them as they are.
