@@ -72,43 +72,46 @@ So the evidence that insurance pays for its CPU is weak; it stays because a stal
 
 ## Against numpy, Dask and the yardstick
 
-`benchmarks.one_job --caches both` at f9ad461: 16,000 x 16,000 x 60,000, quiet, three rounds in turn.
+At 616449f, quiet, 16,000 x 16,000 x 60,000, every entry checked: five rounds in turn, and three for uniform values, which need two primes.
+[benchmarks/README.md](../benchmarks/README.md#the-figures-for-one-machine) has the commands, and `benchmarks/results/one-machine/` every run.
 
-| | warm: median, worst s | cold | warm CPU-s |
-| --- | --- | --- | --- |
-| default | 4.78, 5.25 | 3.27, 5.80 | 76.7 |
-| `split_both` | 4.57, 5.09 | 5.32, 5.69 | 133.1 |
-| uncoded | 2.70, 2.71 | 3.39, 3.83 | 66.3 |
-| A·Aᵀ | 1.66, 1.70 | | 47.1 |
-| numpy, float32 | 20.49, 20.92 | | 639.1 |
-| Dask | 17.87, 17.95 | | 474.2 |
-| 1,000 x 1,000: default | 0.20, 0.23 | 0.22, 0.25 | 1.1 |
-| 1,000 x 1,000: numpy on one core | 1.30, 1.30 | | 1.3 |
+| median, worst | warm, s | cold, s | warm, CPU-s | uniform, s | uniform, CPU-s |
+| --- | --- | --- | --- | --- | --- |
+| default | 2.26, 2.86 | 2.59, 3.84 | 62.0, 78.1 | 4.15, 4.24 | 120.4, 124.8 |
+| `split_both` | 3.93, 4.11 | 4.37, 4.52 | 112.0, 118.6 | 7.67, 8.14 | 235.0, 249.0 |
+| uncoded | 2.18, 2.49 | 2.38, 2.42 | 59.3, 63.8 | 4.05, 4.23 | 117.9, 121.6 |
+| A·Aᵀ | 1.27, 1.38 | | 35.2, 37.8 | | |
+| numpy, float32 | 20.67, 21.07 | | 643.4, 648.5 | 20.36, 20.45 | 635.3, 637.3 |
+| Dask | 18.18, 18.70 | | 470.5, 481.5 | | |
+| 1,000 x 1,000: default | 0.15, 0.19 | 0.20, 0.22 | | | |
+| 1,000 x 1,000: uncoded | 0.14, 0.15 | 0.17, 0.21 | | | |
+| 1,000 x 1,000: numpy on one core | 1.33, 1.44 | | | | |
 
-The default's warm runs were 4.78, 5.25 and 2.80 s. [Its stripes were too few](cost-model.md).
+| goal | ratio of medians | in the worst round |
+| --- | --- | --- |
+| warm: 2x as fast as numpy, 2.5x as Dask | 9.1, 8.0 | 7.2, 6.4 |
+| cold: faster than both | 8.0, 7.0 | 5.4, 4.7 |
+| at most 1.35x the yardstick's CPU; uniform | 1.05; 1.02 | 1.22; 1.09 |
+| `split_both`: at most 2.7x its CPU; uniform | 1.89; 1.99 | 1.96; 2.11 |
+| `split_both`: 1.2x as fast as numpy; uniform | 5.3; 2.7 | 5.0; 2.4 |
+| A·Aᵀ 1.7x as fast as A·Bᵀ | 1.78 | **1.61**, and 1.65 in another |
+| 1,000² no slower than numpy on one core | 8.8 | 6.0, cold |
+| the kernel at 85% of MKL's int8 rate (2,000², a busy Xeon) | 311%; uniform 169%; **coded shares of many blocks 14 to 93%** | 298%; 165% |
 
-**The yardstick wins on a healthy pool**: by 14% of the CPU here, by 12% of the time when both are cut by hand at their best (2.17 s against 2.48), and by 19% of the
-time on the small cold job.
+MKL is timed on the Xeon because on the EPYC it does only 18 G multiply-adds a second, which would be no yardstick. The default's worst runs were
+the first on a fresh machine, [which waits for its memory](slow-runs.md).
 
-### With shorter stripes
+**The yardstick wins on a healthy pool**: by 4% in time and in CPU when warm, by 8% in time when cold, and by 5 to 15% on the small job. Repeating one pair again and again
+shortly before, it won by 8 to 9% in time and 8 to 14% in CPU, so read the gap as 4 to 14%. Most of it is the insurance.
 
-At 306ee0c, three rounds in turn. This time the machine's host was contended (its CPUs waited 404 s in 419 s, against 8 s above), so the times scatter.
+### Earlier rounds, and what was wrong with them
 
-| | alleles, warm: the three runs, s | CPU-s | `--values uniform --caches cold`: the three runs, s | CPU-s |
+| warm, each run's seconds; median CPU-s | default | uncoded | A·Aᵀ | |
 | --- | --- | --- | --- | --- |
-| default | 7.71, 2.68, 2.39 | 72.5 | 4.58, 4.94, 6.19 | 133.6 |
-| `split_both` | | | 10.75, 10.53, 12.80 | 298.2 |
-| uncoded | 4.31, 3.39, 3.58 | 82.1 | 8.77, 4.91, 6.96 | 174.7 |
-| A·Aᵀ | 1.74, 2.16, 1.59 | 47.1 | | |
+| f9ad461 | 4.78, 5.25, 2.80; 76.7 | median 2.70; 66.3 | median 1.66; 47.1 | probably [the workers' caches being flushed](slow-runs.md) |
+| 306ee0c, a contended host | 7.71, 2.68, 2.39; 72.5 | 4.31, 3.39, 3.58; 82.1 | 1.74, 2.16, 1.59; 47.1 | no win: [the planner cut the yardstick badly](cost-model.md). [A·Aᵀ gained only 1.54x](half-a-table.md) |
 
-**This is no win over the yardstick.** The same change to the model can give the yardstick chunks a quarter as large, and here it took 82 CPU-s where it had taken 66, and
-60 when cut by hand. The fair ratio of CPU is 1.1 to 1.2. The uniform figures have the same flaw; warm at 6,000² (`benchmarks/results/forecasts.csv`) the default took 1.20 times
-the yardstick's CPU and `split_both` 2.21 times. The 7.71 s is unexplained, so shorter stripes are not shown to have cured the slow runs.
-
-**A·Aᵀ is 1.54 times as fast as A·Bᵀ, short of the 1.7 that we wanted.** The triangle has 53% of the chunks, but the last chunk's 0.2 s through the store does not halve, and its smaller
-chunks cost more to check (4.3 CPU-s against 3.5 for the whole table, on the Xeon).
-
-### Two more figures from that run
+### Two more figures, at 306ee0c
 
 `benchmarks.kinship_against_plink2`, two cohorts of 16,000 x 60,000, upload included: 12.8 s against plink2's 54.2 s (36.1 s pro rata), with the same 673 pairs. That is one
 round; in a second, which was stopped during plink2's turn, kinmul took 11.5 s.
