@@ -5,21 +5,24 @@ Later versions are measured against it.
 
     python -m benchmarks.traffic --workers 16 --per-class 10 [--impair]
 
-That is 103 jobs in 40 s with samples x 0.03, on a quiet 32-core AMD EPYC with AVX2. One run each; all 103 tables were right in each.
-With so few jobs, p99 is the worst.
+That is 103 jobs in 40 s with samples x 0.03, on a 32-core AMD EPYC with AVX2. Each pair of rows is three runs of each version in turn, and all 103 tables were
+right in every run. With so few jobs, p99 is the worst job. `benchmarks/results/one-machine/traffic.csv` has every run.
 
-| p50 / p99, seconds | small (58) | medium (32) | large (10) | CPU-s, all nodes | jobs an hour |
-| --- | --- | --- | --- | --- | --- |
-| 247e1a1, healthy | 1.68 / 5.78 | 4.75 / 9.98 | 17.21 / 54.77 | 1,913 | 4,748 |
-| 247e1a1, impaired | 0.98 / 4.17 | 2.91 / 7.69 | 15.48 / 44.76 | 1,682 | 5,512 |
-| f9ad461, healthy | 0.13 / 0.43 | 0.20 / 1.19 | 0.32 / 0.88 | 121 | 9,295 |
-| f9ad461, impaired | 0.12 / 0.46 | 0.21 / 1.46 | 0.34 / 0.81 | 119 | 9,187 |
+| p99, seconds: median run, worst run | small (58) | medium (32) | large (10) | CPU-s, all nodes |
+| --- | --- | --- | --- | --- |
+| the tag, impaired | 5.04, 5.29 | 10.28, 10.49 | 49.56, 51.12 | 1,824, 1,825 |
+| **616449f**, impaired | 0.66, 0.71 | 0.90, 0.90 | 0.51, 0.52 | 83, 84 |
+| the tag, healthy | 5.38, 5.91 | 9.49, 11.02 | 50.52, 58.52 | 1,916, 1,997 |
+| 9a75a24, healthy | 0.31, 0.33 | 0.93, 0.95 | 0.58, 0.64 | 79, 80 |
+| the tag, impaired | 4.54, 5.55 | 9.40, 10.52 | 47.84, 51.59 | 1,815, 1,904 |
+| 9a75a24, impaired | 0.56, 0.98 | 0.93, 0.95 | 0.58, 0.62 | 83, 86 |
 
-**The gain**, against the tag's better run, is 14 times in CPU, and 9, 5 and 55 times in p99 by class. The tag could not keep up with the
-arrivals, so its times include queueing; f9ad461 left the pool 7% busy, and its jobs an hour are simply the arrivals.
+**The gain** at 616449f is 22 times in CPU, and 8, 11 and 97 times in p99 by class. The CPU is the fairer figure: the tag could not keep up with the
+arrivals, so its times include queueing, while 616449f left the pool 5% busy. Its medium jobs' p99 is mostly an upload, which took up to 0.7 s.
+The tag is faster impaired than healthy, perhaps because on one machine the others inherit a victim's CPU.
 
-The tag's impaired run beat its healthy one. That is no property of the code: the machine's host was contended meanwhile, and on one
-machine the others inherit a victim's CPU. The two versions ran on different instances of one type, and not in turn.
+One cold 16,000 x 16,000 x 60,000 job (`benchmarks.one_job kinmul --caches cold --rounds 1`, three times in turn) took the tag 79.6 s (worst 79.8) and 2,223 CPU-s,
+and e4aa0a8 2.91 s (3.11) and 78.
 
 **Not measured.** `benchmarks.frozen_nodes --samples 20000 --markers 8000` on the tag had finished no stripe when it was stopped, 200 s after
 the cluster began to start. So there are no figures for the coordinator's share at that commit.
