@@ -23,6 +23,7 @@ fuzzing and reading found.
 - [Who multiplies which stripe](who-multiplies-what.md)
 - [When multiplying became cheap, bytes became the job](teams-and-bytes.md)
 - [Jobs that share the pool must not be planned as if alone](jobs-that-share-the-pool.md)
+- [What sets the tail at 600 workers](the-tail-at-600-workers.md)
 - [Workers talk to each other over TCP, not through Ray](lanes.md)
 - [Orders take lanes too](orders-take-lanes.md)
 - [A flood of submissions](a-flood-of-submissions.md)

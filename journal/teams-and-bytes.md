@@ -45,7 +45,8 @@ An idle owner now repeats its own point if a borrower has it.
 
 ## At 568 workers
 
-[docs/capacity.md](../docs/capacity.md) has the figures. The bottleneck moved three times.
+Four workers to each of 142 one-core machines, 1,000 jobs in 330 s, samples x 0.1, at 9d2ca88. The p99s were 2.96, 4.25 and 8.69 s healthy, 3.43, 4.61 and 9.04 s
+impaired, and the largest job took 43.5 s. The bottleneck moved three times, and [again later](the-tail-at-600-workers.md).
 
 1. *Second attempts*, and then *copies of A*, as above.
 2. *The checker's band.* In a first try at 142 machines, a 400 x 9,000 job got 75 workers for 0.7 s of multiplying, and took 2.5 s, of
