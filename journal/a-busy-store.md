@@ -45,4 +45,4 @@ Twelve nodes on one core, 100 new clients, 400 objects of 2 MB written and read 
 | after | 5.0, 4.7, 5.3 | 2.4, 1.9, 2.0 | 32, 36, 38 s |
 
 So it is bounded, not ideal: a client that has learnt nothing yet still asks two or three nodes too many. That trial did not collapse even before, and
-does not show that the 44 nodes would now recover.
+does not show that the 44 nodes would now recover. Later, 46 two-core nodes [came through 1,000 jobs in 40 s](the-tail-at-600-workers.md) with these bounds.
