@@ -53,3 +53,8 @@ The last three were each seen once, and their causes come from reading, not from
 **What is left behind.** A killed PostgreSQL leaves a System V segment of 56 bytes, and after an hour's tests there were about 300 of
 the 4,096 that Linux allows. The tests now free those of the servers that they kill. About one a run remains, from a replica
 that the tests did not kill themselves.
+
+**The test of workers that join and drain failed once more**, with the newcomers never counted as seated. Our first guess was that one newcomer had done all that there was to do, but
+its job always has two stripes that cannot be opened while the store is frozen. The test waited until *one* coordinator saw the newcomers, and then drained the others. If the job's owner is the
+other coordinator and has not met them yet, it has under two live workers and lets the job go, as it should. The job then goes on under a new epoch with a crew of two, not four. Holding
+up the owner's relay gives exactly that. The failed run's logs were not kept, so this is the cause by reproduction. The test now waits for both coordinators, and requires the first epoch.

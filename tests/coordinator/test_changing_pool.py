@@ -77,11 +77,13 @@ def test_workers_that_join_take_over_from_those_that_drain(service, cluster):
         assert set(job.report()["workers"]) == {worker.name for worker in early}
         for worker in late:
             worker.restart()
-        cluster.wait_for_state("live")
+        for coordinator in (0, 1):  # an owner that has not met them yet would let the job go to the other
+            cluster.wait_for_state("live", coordinator=coordinator)
         for worker in early:
             client.drain_worker(worker.name)
             draining.callback(client.release_worker, worker.name)
         wait_until(lambda: len(job.report()["workers"]) == 4, "the newcomers to be seated")
+        assert job.report()["epoch"] == 1
     assert worked(job) >= {worker.name for worker in late}
 
 
