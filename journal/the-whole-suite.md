@@ -57,4 +57,4 @@ that the tests did not kill themselves.
 **The test of workers that join and drain failed once more**, with the newcomers never counted as seated. Our first guess was that one newcomer had done all that there was to do, but
 its job always has two stripes that cannot be opened while the store is frozen. The test waited until *one* coordinator saw the newcomers, and then drained the others. If the job's owner is the
 other coordinator and has not met them yet, it has under two live workers and lets the job go, as it should. The job then goes on under a new epoch with a crew of two, not four. Holding
-up the owner's relay gives exactly that. The failed run's logs were not kept, so this is the cause by reproduction. The test now waits for both coordinators, and requires the first epoch.
+up the owner's relay gives exactly that. The failed run's logs were not kept, so this is only a cause that reproduces the symptom. The test now waits for both coordinators, and shows the job's report if its epoch changes.

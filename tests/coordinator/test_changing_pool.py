@@ -79,11 +79,17 @@ def test_workers_that_join_take_over_from_those_that_drain(service, cluster):
             worker.restart()
         for coordinator in (0, 1):  # an owner that has not met them yet would let the job go to the other
             cluster.wait_for_state("live", coordinator=coordinator)
+        epoch = job.report()["epoch"]
         for worker in early:
             client.drain_worker(worker.name)
             draining.callback(client.release_worker, worker.name)
-        wait_until(lambda: len(job.report()["workers"]) == 4, "the newcomers to be seated")
-        assert job.report()["epoch"] == 1
+
+        def seated():
+            report = job.report()
+            assert report["epoch"] == epoch, report
+            return len(report["workers"]) == 4
+
+        wait_until(seated, "the newcomers to be seated")
     assert worked(job) >= {worker.name for worker in late}
 
 
