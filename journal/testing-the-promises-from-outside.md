@@ -46,6 +46,8 @@ The promises were listed again from the guides by someone who had written neithe
 | a primary that was back within 3 s, on an old disk, cost 21 s | reading the logs of every long stall | it gives up the lead as it starts |
 | a healthy one-core primary was deposed just as 330 workers restarted and asked for their head | the same | stays; docs/ledger.md says so |
 
+Repeated on the last code, with the same faults but for one store's disk, emptied 22 s later so that its neighbour had caught up, nothing was broken (docs/promises.md).
+
 **Judging was slow** for two reasons. The figures searched all calls for the audit once for every job, and the truth was computed anew for each block that was read,
 with six products for kinship. Now each pair of cohorts is multiplied once, also for its transpose, and kinship is counted only among the samples that are kept:
 2,652 jobs take 176 s on three busy cores, where one product for each ordered pair still took 500 s. We considered testing tables with random vectors, which would take seconds, and kept to
