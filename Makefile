@@ -4,8 +4,10 @@ BIN := .venv/bin
 export CC
 # Most tests start a cluster of their own, so each gets nearly three cores.
 TEST_JOBS ?= $(shell $(PYTHON) -c "import os; print(max(1, min(12, len(os.sched_getaffinity(0)) * 3 // 8)))")
+# Each process imports all the tests, which takes some ten seconds of CPU.
+QUICK_JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, len(os.sched_getaffinity(0))))")
 
-.PHONY: install demo test lint format pin
+.PHONY: install demo test quick docs lint format pin
 
 install: .venv/installed
 
@@ -13,9 +15,9 @@ $(BIN)/uv:
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet uv
 
-.venv/installed: $(BIN)/uv pyproject.toml requirements.txt $(wildcard src/kinmul/kernel/c/*)
+.venv/installed: $(BIN)/uv pyproject.toml requirements.txt $(wildcard src/kinmul/*/c/*)
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python -r requirements.txt
-	rm -f src/kinmul/kernel/_compiled.*
+	rm -f src/kinmul/*/_compiled.*
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps --reinstall --editable .
 	$(BIN)/python -m compileall -q src
 	touch $@
@@ -26,6 +28,15 @@ demo: install
 test: install
 	$(BIN)/pytest -n $(TEST_JOBS) --dist loadfile --no-loadscope-reorder -m "not whole_machine"
 	$(BIN)/pytest -m whole_machine
+
+# Every test that starts no node.
+quick: install
+	$(BIN)/pytest --quick -q -rfE -n $(QUICK_JOBS) --dist worksteal
+
+# The API reference, from the docstrings.
+DOCS ?= build/reference
+docs: install
+	$(BIN)/python docs/reference.py $(DOCS)
 
 lint: install
 	$(BIN)/ruff format --check .

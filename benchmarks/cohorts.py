@@ -13,7 +13,7 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-Values = Literal["alleles", "uniform"]
+Values = Literal["rare", "common"]
 
 FOUNDERS = 1024
 CHROMOSOMES = 3
@@ -23,10 +23,14 @@ _CACHED_ENTRIES = 1 << 17
 
 @dataclass(frozen=True)
 class Population:
-    """`alleles` has minor allele frequencies log-uniform from 0.01 to 0.5; `uniform` has 0, 1 and 2 alike."""
+    """Two kinds of data. The kernel is slower on `common`, so headline figures use that.
+
+    `rare` has minor allele frequencies log-uniform from 0.01 to 0.5, and a fifth of its markers count the
+    major allele. `common` has frequencies uniform from 0.05 to 0.95.
+    """
 
     markers: int
-    values: Values = "alleles"
+    values: Values = "common"
 
     def __post_init__(self) -> None:
         if not CHROMOSOMES <= self.markers < _FLOAT32_EXACT // 4:
@@ -79,9 +83,11 @@ def split(length: int, parts: int) -> list[slice]:
 @cache
 def founders(population: Population) -> NDArray[np.int8]:
     random = np.random.default_rng(population.markers)
-    if population.values == "uniform":
-        return random.integers(3, size=(FOUNDERS, population.markers), dtype=np.int8)
-    frequency = np.exp(random.uniform(np.log(0.01), np.log(0.5), population.markers))
+    if population.values == "common":
+        frequency = random.uniform(0.05, 0.95, population.markers)
+    else:
+        minor = np.exp(random.uniform(np.log(0.01), np.log(0.5), population.markers))
+        frequency = np.where(random.random(population.markers) < 0.2, 1 - minor, minor)
     threshold = np.rint(frequency * 65536).astype(np.uint16)
     genotypes = np.empty((FOUNDERS, population.markers), np.int8)
     for row in genotypes:

@@ -55,16 +55,17 @@ class Meter:
 
 
 def run(service: Kinmul, a: Cohort, b: Cohort, frozen: int) -> int:
-    client, workers = service.administrator, [node for node in service.nodes if node.role == "worker"]
+    client, running = service.administrator, nodes.processes(service.nodes)
+    workers = [process for process in running if "".join(process.cmdline()).startswith("ray::WorkerActor")]
     stored = client.upload(a), client.upload(b)
-    victims = nodes.processes(random.sample(workers, frozen))
+    victims = random.sample(workers, frozen)
     meter, cpu = Meter(service.nodes), nodes.cpu_by_role(service.nodes)
     began = time.time()
     job = client.submit(*stored, p=16, q=16, workers=len(workers), reuse=False)
     while not (report := job.report())["stripes_done"]:
         time.sleep(0.5)
     nodes.send(victims, signal.SIGSTOP)
-    say(f"{frozen} nodes frozen with {report['stripes_done']} of {report['stripes']} stripes done")
+    say(f"{frozen} workers frozen with {report['stripes_done']} of {report['stripes']} stripes done")
     meter.sample()
     table = job.result(timeout=3600)
     seconds, cpu = time.time() - began, nodes.cpu_since(cpu, service.nodes)
@@ -73,13 +74,11 @@ def run(service: Kinmul, a: Cohort, b: Cohort, frozen: int) -> int:
     wrong = service.wrong_in(service.token, job.id, a, b, blocks(table))
     nodes.send(victims, signal.SIGCONT)
 
-    inputs = (a.samples + b.samples) * a.shape[1] / 4
     report = job.report()
     print(f"done in {seconds:.0f} s, {wrong} wrong entries; {report['plan']}\nby phase {report['cpu_s']}")
-    print(f"CPU seconds {cpu}: coordinator {cpu['coordinator'] / sum(cpu.values()):.2%}")
+    shares = {role: f"{seconds / sum(cpu.values()):.2%}" for role, seconds in cpu.items()}
+    print(f"CPU seconds {cpu}, shares {shares}")
     print(f"bytes sent {dict(sent)}: coordinator {(sent + received)['coordinator'] / sent.total():.2%}")
-    # Whatever the store took in during the job is the table, which the checkers read back once.
-    print(f"copies of the input that the store sent: {(sent['store'] - received['store']) / inputs:.2f}")
     return wrong
 
 

@@ -64,7 +64,7 @@ def check(service: Kinmul, job: Any, cohort: Cohort, asked: argparse.Namespace) 
     table, began, (index, count) = job.result(timeout=asked.timeout), time.time(), asked.shard
     if tuple(table.shape) != (cohort.samples, cohort.samples):
         raise SystemExit(f"the table is {table.shape}, but --samples is {cohort.samples}")
-    # Below the diagonal a symmetric table is the same stored chunks again.
+    # Below the diagonal a symmetric table is the same stored tiles again.
     stored = [(r, c) for r, c in blocks(table) if r.start < c.stop or not table.manifest.symmetric]
     mine = stored[index::count]
     wrong = service.wrong_in(service.token, job.id, cohort, cohort, mine)

@@ -98,7 +98,7 @@ def with_plink2(directory: Path, options: argparse.Namespace) -> tuple[float, Pa
 def read_pairs(paths: Sequence[Path]) -> Pairs:
     """Those between A and B."""
     rows = (line.split() for path in paths for line in path.read_text().splitlines())
-    pairs = {(min(row[1], row[3]), max(row[1], row[3])): tuple(row[4:]) for row in rows}
+    pairs = {(min(row[1], row[3]), max(row[1], row[3])): tuple(row[4:8]) for row in rows}
     return {pair: counts for pair, counts in pairs.items() if (pair[0][0], pair[1][0]) == ("a", "b")}
 
 
@@ -111,15 +111,20 @@ def compare(ours: Pairs, theirs: Pairs) -> str:
     return f"the same {len(ours):,} pairs" + (f", {odd} of them with another NSNP" if odd else "")
 
 
-def main(argv: Sequence[str] | None = None) -> None:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.kinship_against_plink2", description=__doc__)
-    parser.add_argument("--samples", type=int, default=16_000, help="in each cohort")
+def add_race_options(parser: argparse.ArgumentParser) -> None:
+    """Those of every race against plink2."""
     parser.add_argument("--missing", type=float, default=0, help="the share of calls to blank")
-    parser.add_argument("--min", type=float, default=0.25, help="0.25 keeps about 3 pairs in a million")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--plink2", default="plink2")
     shared.add_cluster(parser, workers=min(8, CORES))
     shared.add_data(parser)
+
+
+def main(argv: Sequence[str] | None = None) -> None:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.kinship_against_plink2", description=__doc__)
+    parser.add_argument("--samples", type=int, default=16_000, help="in each cohort")
+    parser.add_argument("--min", type=float, default=0.25, help="0.25 keeps about 3 pairs in a million")
+    add_race_options(parser)
     options = parser.parse_args(argv)
     times = []
     with open_kinmul(options) as service, folder(options.scratch, keep=options.keep) as directory:

@@ -11,6 +11,7 @@ checked nor durable. For a cluster across machines, this module runs one node wi
 import argparse
 import contextlib
 import logging
+import math
 import os
 import sys
 import time
@@ -83,7 +84,7 @@ class Dask:
         cpu_s = sum(seconds for _, seconds in self._verdicts(answer))
         return {"plan": answer.handle[3], "reused": False, "cpu_s": {"multiply": cpu_s}}
 
-    def wrong_entries(self, answer: Answer) -> int:
+    def wrong_entries(self, answer: Answer, most: float = math.inf) -> int:
         return sum(wrong for wrong, _ in self._verdicts(answer))
 
     def discard(self, thing: Answer | Uploaded) -> None:

@@ -3,12 +3,16 @@
 import argparse
 import contextlib
 import json
+import math
 import multiprocessing
 import os
+import random
+import statistics
 import sys
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
+from datetime import datetime
 from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import Any
@@ -65,14 +69,31 @@ class Kinmul:
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         report = answer.handle[0].report()
-        plan = "{scheme} {p}x{q}/{workers} {primes}".format(**report["plan"])
-        return {"plan": plan, "reused": bool(report["reused"]), "cpu_s": report.get("cpu_s") or {}}
+        plan = "{scheme} {p}x{q}/{workers} x{teams} {grain} {primes}".format(**report["plan"])
+        facts = {"plan": plan, "reused": bool(report["reused"]), "cpu_s": report.get("cpu_s") or {}}
+        if report.get("started_at"):
+            times = (str(report[f"{each}_at"]) for each in ("accepted", "started", "ended"))
+            accepted, started, ended = (datetime.fromisoformat(each).timestamp() for each in times)
+            facts |= {"queued_s": round(started - accepted, 3), "running_s": round(ended - started, 3)}
+        return facts | {"workers": report["workers"], "forecast_s": report.get("forecast_s")}
 
-    def wrong_entries(self, answer: Answer) -> int:
+    def typical_worker(self) -> dict[str, float]:
+        """What the planner goes by, so that a recorded job can be forecast again."""
+        workers = self.administrator.workers()
+        return {
+            name: statistics.median(getattr(each, name) for each in workers) for name in ("cores", "rate")
+        }
+
+    def timeline(self, answer: Answer) -> list[Any]:
+        return [list(span.model_dump().values()) for span in answer.handle[0].timeline()]
+
+    def wrong_entries(self, answer: Answer, most: float = math.inf) -> int:
         job, table, token = answer.handle
         if tuple(table.shape) != (answer.a.samples, answer.b.samples):
             return answer.a.samples * answer.b.samples
-        return self.wrong_in(token, job.id, answer.a, answer.b, blocks(table))
+        wanted, share = blocks(table), most / math.prod(table.shape)
+        wanted = random.sample(wanted, math.ceil(share * len(wanted))) if share < 1 else wanted
+        return self.wrong_in(token, job.id, answer.a, answer.b, wanted)
 
     def wrong_in(self, token: str, job_id: str, a: Cohort, b: Cohort, wanted: Sequence[Block]) -> int:
         """Reads and compares in other processes, of low priority, so that no job's clock waits for it."""
@@ -103,6 +124,7 @@ def open_kinmul(options: argparse.Namespace) -> Iterator[Kinmul]:
 def _up(directory: Path, options: argparse.Namespace) -> Iterator[tuple[str, str, list[Node]]]:
     argv = [str(Path(sys.executable).with_name("kinmul")), "up", "--dir", str(directory)]
     argv += ["--workers", str(options.workers), "--coordinators", str(options.coordinators)]
+    argv += ["--worker-nodes", str(max(1, min(options.workers, 40)))]  # a node is what a spell impairs
     argv += [word for setting in options.set for word in ("--set", setting)]
     log, listing = directory / "up.log", directory / "cluster.json"
     up, local = Node("up", argv, log), []
@@ -123,10 +145,10 @@ def _up(directory: Path, options: argparse.Namespace) -> Iterator[tuple[str, str
 
 
 def blocks(table: Any) -> list[Block]:
-    """Reads that cover the table in whole chunks."""
-    shape, chunk = table.shape, table.chunk_shape
-    width = chunk[1] * max(1, min(shape[1], _ENTRIES_A_READ // chunk[0]) // chunk[1])
-    height = chunk[0] * max(1, _ENTRIES_A_READ // (width * chunk[0]))
+    """Reads that cover the table in whole tiles."""
+    shape, tile = table.shape, getattr(table, "tile_shape", None) or table.chunk_shape  # as 3f03ce4 calls it
+    width = tile[1] * max(1, min(shape[1], _ENTRIES_A_READ // tile[0]) // tile[1])
+    height = tile[0] * max(1, _ENTRIES_A_READ // (width * tile[0]))
     return [
         (slice(top, min(top + height, shape[0])), slice(left, min(left + width, shape[1])))
         for top in range(0, shape[0], height)

@@ -3,6 +3,8 @@
 Contenders: kinmul, split-both, uncoded, self (A·Aᵀ), numpy, numpy-1 (one core), dask, or options of
 `submit` such as basis=monomial,prime_bits=10,p=4,q=3. The clock runs from submission, the cohorts being
 uploaded, until the table is done. Every entry is then checked.
+
+`--caches again` is three times as quick: it uploads one pair, and computes its table anew for each timing.
 """
 
 import argparse
@@ -52,7 +54,8 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     add("--rows", type=int, default=16_000)
     add("--columns", type=int, default=16_000)
     add("--rounds", type=int, default=3)
-    add("--caches", choices=("warm", "cold", "both"), default="warm", help="warm: each had another partner")
+    caches = ("warm", "cold", "both", "again")
+    add("--caches", choices=caches, default="warm", help="warm: each had another partner")
     add("--impair", choices=get_args(Impairment), help="one local worker, from submission until done")
     add("--timeout", type=float, default=3600)
     add("--out", type=Path, help="JSON file for every timing")
@@ -147,26 +150,40 @@ def time_service(service: Service, contender: str, asked: argparse.Namespace) ->
         if asked.caches == "both" and contender != "self":
             cold[f"{contender} cold"] = time_pair(service, contender, *warming.pop(0), asked)
         for pair in warming:
-            # The second of `self`'s pairs is the transpose of the first, and must not be merely looked up.
-            service.discard(service.multiply(_USER, *pair, asked.timeout, _how(contender) | {"reuse": False}))
+            service.discard(service.multiply(_USER, *pair, asked.timeout, _how(contender)))
         return {contender: time_pair(service, contender, a, b, asked)} | cold
 
 
+def time_again(
+    service: Service, contender: str, pair: Sequence[Uploaded], asked: argparse.Namespace, *, first: bool
+) -> Timing:
+    a, b = pair[0], pair[contender != "self"]
+    if first:
+        service.discard(service.multiply(_USER, a, b, asked.timeout, _how(contender)))
+    return time_pair(service, contender, a, b, asked)
+
+
 def _how(contender: str) -> dict[str, Any]:
-    return {} if contender == "self" else options.for_submit(contender)
+    """No table may be merely looked up, though a pair or its transpose has been multiplied before."""
+    return {"reuse": False} | ({} if contender == "self" else options.for_submit(contender))
 
 
 def race(asked: argparse.Namespace) -> dict[str, list[Timing]]:
     timings: dict[str, list[Timing]] = {}
+    pair: list[Uploaded] = []
     with contextlib.ExitStack() as stack:
         if set(asked.contenders) - {"dask", *_NUMPY_THREADS}:
             ours = stack.enter_context(open_kinmul(asked))
             ours.enrol(_USER)
+            if asked.caches == "again":
+                pair = stack.enter_context(uploaded(ours, [asked.rows, asked.columns], asked))
         if "dask" in asked.contenders:
             dask = stack.enter_context(open_dask(asked))
         for contender in asked.contenders * asked.rounds:
             if contender in _NUMPY_THREADS:
                 timed = {contender: time_numpy(contender, asked)}
+            elif pair and contender != "dask":
+                timed = {contender: time_again(ours, contender, pair, asked, first=contender not in timings)}
             else:
                 timed = time_service(dask if contender == "dask" else ours, contender, asked)
             for name, timing in timed.items():

@@ -50,4 +50,4 @@ def add_cluster(parser: argparse.ArgumentParser, *, workers: int) -> None:
 def add_data(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("data").add_argument
     add("--markers", type=int, default=60_000)
-    add("--values", choices=get_args(Values), default="alleles")
+    add("--values", choices=get_args(Values), default="common", help="the kind of genotypes: see cohorts.py")

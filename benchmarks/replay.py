@@ -1,5 +1,7 @@
-"""Plays orders against a service in an open loop: each starts when it is due, however late the others are."""
+"""Plays requests in an open loop: each starts when it is due, however late the others are."""
 
+import json
+import math
 import threading
 import time
 import zlib
@@ -7,12 +9,13 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from benchmarks.cohorts import Cohort, Population
 from benchmarks.results import OK, Outcome
 from benchmarks.service import Answer, Service, Uploaded, say
-from benchmarks.workload import Order, Source
+from benchmarks.workload import JobRequest, Source
 
 _UPLOADS_AT_ONCE = 4
 _CHECKS_AT_ONCE = 32
@@ -22,38 +25,45 @@ class Replay:
     """`name` seeds the genotypes and names the users, so a new name brings a used cluster new data."""
 
     def __init__(
-        self, service: Service, orders: Sequence[Order], name: str, population: Population, scale: float
+        self,
+        service: Service,
+        requests: Sequence[JobRequest],
+        name: str,
+        population: Population,
+        scale: float,
     ) -> None:
-        self._service, self._orders, self._name = service, orders, name
+        self._service, self._requests, self._name = service, requests, name
         self._population, self._scale = population, scale
         self._uploaded: dict[Source, Uploaded] = {}
         self._shared: set[Source] = set()
         self._upload_locks: dict[Source, threading.Lock] = defaultdict(threading.Lock)
-        self._wanted = Counter(order.pair for order in orders)
+        self._wanted = Counter(request.pair for request in requests)
         self._kept: list[Answer] = []  # for a repeat to find
         self._checks = ThreadPoolExecutor(_CHECKS_AT_ONCE)
         self._may_check = threading.Event()
         self.outcomes: list[Outcome] = []
+        self.most_read = math.inf  # entries of one table
+        self.timelines: Path | None = None  # a folder for them
 
     def prepare(self) -> None:
-        for user in {order.user for order in self._orders}:
+        for user in {request.user for request in self._requests}:
             self._service.enrol(self._user(user))
-        stock = {source: o.user for o in self._orders for source in (o.a, o.b) if source.stocked}
+        stock = {source: o.user for o in self._requests for source in (o.a, o.b) if source.stocked}
         samples = sum(self._cohort(source).samples for source in stock)
         say(f"uploading {len(stock)} cohorts, {samples * self._population.markers / 4e9:.2f} GB packed")
         with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as uploads:
             list(uploads.map(self._upload, stock.values(), stock))
 
-    def prepare_with_others(self, everything: Sequence[Order], index: int, count: int) -> None:
+    def prepare_with_others(self, everything: Sequence[JobRequest], index: int, count: int) -> None:
         """Several drivers each upload a part of the stock, and find the rest by name. None deletes it."""
-        for user in {order.user for order in self._orders}:
+        for user in {request.user for request in self._requests}:
             self._service.enrol(self._user(user))
         stock = sorted(
             {s for o in everything for s in o.pair if s.stocked}, key=lambda s: (s.samples, s.number)
         )
 
         def obtain(source: Source, *, mine: bool) -> None:
-            user, name = self._user(self._orders[0].user), f"{self._name}-stock-{source.number}"
+            user, name = self._user(self._requests[0].user), f"{self._name}-stock-{source.number}"
             how = self._service.upload if mine else self._service.await_upload
             self._uploaded[source] = how(user, self._cohort(source), name)
 
@@ -67,9 +77,9 @@ class Replay:
         if check_now:
             self._may_check.set()
         threads = []
-        for order in self._orders:
-            time.sleep(max(0.0, start + order.at - time.time()))
-            arguments = (order, start + order.at, timeout_s, options)
+        for request in self._requests:
+            time.sleep(max(0.0, start + request.at - time.time()))
+            arguments = (request, start + request.at, timeout_s, options)
             threads.append(threading.Thread(target=self._run, args=arguments, daemon=True))
             threads[-1].start()
         for thread in threads:
@@ -100,32 +110,40 @@ class Replay:
                 self._uploaded[source] = self._service.upload(self._user(user), self._cohort(source))
             return self._uploaded[source]
 
-    def _run(self, order: Order, due: float, timeout_s: float, options: Mapping[str, Any]) -> None:
-        began, shape = time.time(), (self._cohort(order.a).samples, self._cohort(order.b).samples)
+    def _run(self, request: JobRequest, due: float, timeout_s: float, options: Mapping[str, Any]) -> None:
+        began, shape = time.time(), (self._cohort(request.a).samples, self._cohort(request.b).samples)
         late_s = round(began - due, 3)
-        outcome = Outcome(round(order.at, 3), order.user, order.kind, order.size_class, *shape, late_s)
+        outcome = Outcome(
+            round(request.at, 3), request.user, request.kind, request.size_class, *shape, late_s
+        )
         self.outcomes.append(outcome)
         try:
-            a, b = self._upload(order.user, order.a), self._upload(order.user, order.b)
+            a, b = self._upload(request.user, request.a), self._upload(request.user, request.b)
             outcome.upload_s = round(time.time() - began, 3)
-            answer = self._service.multiply(self._user(order.user), a, b, timeout_s, options)
+            answer = self._service.multiply(self._user(request.user), a, b, timeout_s, options)
         except Exception as error:
             _fail(outcome, f"{type(error).__name__}: {error}")
         else:
             outcome.turnaround_s, outcome.verdict = round(time.time() - due, 3), "unchecked"
-            self._checks.submit(self._check, order, answer, outcome)
+            self._checks.submit(self._check, request, answer, outcome)
 
-    def _check(self, order: Order, answer: Answer, outcome: Outcome) -> None:
+    def _check(self, request: JobRequest, answer: Answer, outcome: Outcome) -> None:
         self._may_check.wait()
         try:
             facts = self._service.describe(answer)
             outcome.plan = facts["plan"]
             outcome.cpu_s = 0 if facts["reused"] else round(sum(facts["cpu_s"].values()), 2)
-            if wrong := self._service.wrong_entries(answer):
+            outcome.workers = facts.get("workers", [])
+            outcome.queued_s, outcome.running_s = facts.get("queued_s", 0), facts.get("running_s", 0)
+            outcome.forecast_s = round(facts.get("forecast_s") or 0, 3)
+            outcome.sampled = outcome.rows * outcome.columns > self.most_read
+            if self.timelines:
+                (self.timelines / f"{outcome.at}.json").write_text(json.dumps(self._service.timeline(answer)))
+            if wrong := self._service.wrong_entries(answer, self.most_read):
                 return _fail(outcome, f"WRONG in {wrong} entries")
-            if facts["reused"] and self._wanted[order.pair] == 1:
+            if facts["reused"] and self._wanted[request.pair] == 1:
                 return _fail(outcome, "a stored table was reused; give the run a new --name")
-            if self._wanted[order.pair] > 1:
+            if self._wanted[request.pair] > 1:
                 self._kept.append(answer)
             else:
                 self._service.discard(answer)

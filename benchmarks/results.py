@@ -8,7 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -22,7 +22,7 @@ class Outcome(msgspec.Struct, array_like=True):
 
     at: float
     user: int
-    kind: Kind
+    kind: Kind | Literal["sweep"]  # older results call a batch a sweep
     size_class: str
     rows: int
     columns: int
@@ -32,6 +32,11 @@ class Outcome(msgspec.Struct, array_like=True):
     cpu_s: float = 0  # as the service reports it
     plan: str = ""
     verdict: str = "unfinished"  # OK once every entry was read and found right
+    workers: list[str] = []
+    queued_s: float = 0  # from its acceptance until a coordinator took it up
+    running_s: float = 0
+    sampled: bool = False  # only some blocks of its table were read
+    forecast_s: float = 0  # of `running_s`, as the service gave it on accepting the job
 
     @property
     def seconds(self) -> float:
@@ -47,6 +52,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     cpu_s: dict[str, float]  # by role, measured from outside; empty for a cluster elsewhere
     exits: int  # of workers, beyond the planned reboots
     jobs: list[Outcome]
+    worker: dict[str, float] = {}  # the cores and rate of a typical one
 
     def turnarounds(self, size_class: str) -> list[float]:
         return [job.seconds for job in self.jobs if job.kind == "fresh" and job.size_class == size_class]
@@ -89,16 +95,18 @@ def summary(run: Run) -> str:
     lines += _load(run)
     lines += [f"FAILED {count}: {verdict[:150]}" for verdict, count in failed.most_common(4)]
     lines.append(f"{len(run.jobs) - failed.total()} of {len(run.jobs)} tables right in every entry")
+    if sampled := sum(job.sampled for job in run.jobs):
+        lines[-1] += f" that was read; of {sampled}, only some blocks were"
     return "\n".join(lines)
 
 
 def _groups(run: Run) -> dict[str, list[float]]:
     groups = {name: run.turnarounds(name) for name in CLASSES}
     groups["repeats"] = [job.seconds for job in run.jobs if job.kind == "repeat"]
-    if sweep := [job for job in run.jobs if job.kind == "sweep"]:
-        begun, drained = sweep[0].at, max(job.at + job.seconds for job in sweep)
+    if batch := [job for job in run.jobs if job.kind in ("batch", "sweep")]:
+        begun, drained = batch[0].at, max(job.at + job.seconds for job in batch)
         small = [job for job in run.jobs if job.kind == "fresh" and job.size_class == "small"]
-        groups["sweep"] = [job.seconds for job in sweep]
+        groups["batch"] = [job.seconds for job in batch]
         groups["small in burst"] = [job.seconds for job in small if begun <= job.at <= drained]
     return groups
 

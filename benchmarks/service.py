@@ -1,6 +1,7 @@
 """What a benchmark needs of a system that multiplies cohorts."""
 
 import contextlib
+import math
 import shutil
 import signal
 import sys
@@ -45,9 +46,12 @@ class Service(Protocol):
         """Returns as soon as the table is there, without reading it."""
 
     def describe(self, answer: Answer) -> dict[str, Any]:
-        """The service's own account: `cpu_s` by phase, and `plan` and `reused` if it has such things."""
+        """The service's own account: `cpu_s` by phase, and `plan`, `reused`, `workers` and times if it
+        has them.
+        """
 
-    def wrong_entries(self, answer: Answer) -> int: ...
+    def wrong_entries(self, answer: Answer, most: float = math.inf) -> int:
+        """Of a table with more than `most` entries, it may read only so many, in random blocks."""
 
     def discard(self, thing: Answer | Uploaded) -> None: ...
 

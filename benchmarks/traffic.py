@@ -13,7 +13,7 @@ from pathlib import Path
 from benchmarks import nodes, options, results, spells, workload
 from benchmarks.cohorts import Population
 from benchmarks.on_dask import open_dask
-from benchmarks.on_kinmul import open_kinmul
+from benchmarks.on_kinmul import Kinmul, open_kinmul
 from benchmarks.replay import Replay
 from benchmarks.service import Service, say
 
@@ -32,15 +32,17 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     options.add_data(parser)
     add = parser.add_argument_group("traffic").add_argument
     add("--seed", type=int, default=1, help="decides the traffic's shape and the faults")
-    add("--jobs", type=int, default=100, help="fresh ones; repeats and a sweep come on top")
+    add("--jobs", type=int, default=100, help="fresh ones; repeats and a batch come on top")
     add("--seconds", type=float, default=40, help="over which they arrive")
     add("--per-class", type=int, default=0, help="add jobs until every size class has this many")
     add("--scale", type=float, default=0.03, help="multiplies every cohort's samples")
     add("--warm-up", type=float, default=0, help="seconds of uncounted traffic first")
     add("--first", type=float, default=math.inf, help="play only what is due in so many seconds")
-    add("--burst", type=options.span, metavar="FROM:TO", help="seconds of tenfold traffic, from one sweep")
+    add("--burst", type=options.span, metavar="FROM:TO", help="seconds of tenfold traffic, from one batch")
     add("--timeout", type=float, default=600, help="after which a job counts as lost")
     add("--check", choices=("during", "after"), default="during", help="`after` keeps every table till then")
+    add("--most-read", type=float, default=math.inf, help="entries; of larger tables, blocks are sampled")
+    add("--timelines", type=Path, help="a folder for each kinmul job's timeline")
     add = parser.add_argument_group(
         "faults on a local cluster (elsewhere use benchmarks.impair)"
     ).add_argument
@@ -63,17 +65,17 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     return parsed
 
 
-def describe(orders: Sequence[workload.Order], asked: argparse.Namespace) -> str:
+def describe(requests: Sequence[workload.JobRequest], asked: argparse.Namespace) -> str:
     """The figures by which to choose a scale."""
     lines, entry = [], asked.scale**2
     for name in workload.CLASSES:
         if work := [
-            o.a.samples * o.b.samples * entry * asked.markers for o in orders if o.size_class == name
+            o.a.samples * o.b.samples * entry * asked.markers for o in requests if o.size_class == name
         ]:
             median = results.percentile(work, 0.5)
             lines.append(f"{name}: {len(work)} jobs, median {median:.1e}, most {max(work):.1e} multiply-adds")
-    entries = sum(a.samples * b.samples for a, b in {o.pair: (o.a, o.b) for o in orders}.values()) * entry
-    sources = {source for order in orders for source in order.pair}
+    entries = sum(a.samples * b.samples for a, b in {o.pair: (o.a, o.b) for o in requests}.values()) * entry
+    sources = {source for request in requests for source in request.pair}
     stock, new = (
         sum(s.samples for s in sources if s.stocked is stocked) * asked.scale * asked.markers / 4e9
         for stocked in (True, False)
@@ -102,11 +104,13 @@ def measure(service: Service, replay: Replay, asked: argparse.Namespace) -> dict
         return nodes.cpu_since(before, service.nodes)
 
 
-def run(everything: Sequence[workload.Order], asked: argparse.Namespace) -> results.Run:
-    orders = workload.shard(list(everything), *asked.shard)
+def run(everything: Sequence[workload.JobRequest], asked: argparse.Namespace) -> results.Run:
+    requests = workload.shard(list(everything), *asked.shard)
     with contextlib.ExitStack() as stack:
         service = stack.enter_context((open_dask if asked.system == "dask" else open_kinmul)(asked))
-        replay = Replay(service, orders, asked.name, Population(asked.markers, asked.values), asked.scale)
+        replay = Replay(service, requests, asked.name, Population(asked.markers, asked.values), asked.scale)
+        replay.most_read, replay.timelines = asked.most_read, asked.timelines
+        worker = service.typical_worker() if isinstance(service, Kinmul) else {}
         stack.callback(replay.abandon_checks)
         if asked.shard[1] > 1:
             replay.prepare_with_others(everything, *asked.shard)
@@ -125,6 +129,7 @@ def run(everything: Sequence[workload.Order], asked: argparse.Namespace) -> resu
             cpu_s=cpu_s,
             exits=exits,
             jobs=replay.outcomes,
+            worker=worker,
         )
         if asked.out:
             results.save(result, asked.out)
@@ -138,11 +143,11 @@ def main(argv: Sequence[str] | None = None) -> int:
     shape = workload.Traffic(
         asked.seed, asked.jobs, asked.seconds, asked.per_class, asked.warm_up, asked.burst
     )
-    orders = [o for o in workload.orders(shape) if o.at < asked.first]
+    requests = [o for o in workload.requests(shape) if o.at < asked.first]
     if asked.describe:
-        print(describe(workload.shard(orders, *asked.shard), asked))
+        print(describe(workload.shard(requests, *asked.shard), asked))
         return 0
-    result = run(orders, asked)
+    result = run(requests, asked)
     print(results.summary(result))
     return int(any(job.verdict != results.OK for job in result.jobs))
 

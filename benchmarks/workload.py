@@ -9,12 +9,12 @@ from collections import Counter
 from dataclasses import dataclass, replace
 from typing import Literal
 
-Kind = Literal["fresh", "repeat", "sweep", "warm-up"]
+Kind = Literal["fresh", "repeat", "batch", "warm-up"]
 
 MARKERS = 60_000
 CLASSES = {"small": 1e13, "medium": 1e14, "large": math.inf}  # multiply-adds, each below its figure
 USERS = 40
-SWEEPER = USERS  # one more researcher, who appears only in the burst
+BURST_USER = USERS  # one more researcher, who appears only in the burst
 BURST_FACTOR = 10
 
 _TIERS = {"few": (1_000, 5_000), "tail": (5_000, 150_000), "top": (150_000, 200_000)}  # samples
@@ -47,7 +47,7 @@ class Source:
 
 
 @dataclass(frozen=True)
-class Order:
+class JobRequest:
     at: float  # seconds from the start
     user: int
     a: Source
@@ -66,40 +66,40 @@ class Order:
 @dataclass(frozen=True)
 class Traffic:
     seed: int
-    jobs: int  # fresh ones; warm-up, repeats and the sweep come on top
+    jobs: int  # fresh ones; warm-up, repeats and the batch come on top
     seconds: float
     per_class: int = 0
     warm_up_s: float = 0
     burst: tuple[float, float] | None = None  # from, to
 
 
-def orders(traffic: Traffic) -> list[Order]:
-    """Poisson arrivals, in order of time. Adding a burst changes none of the other orders."""
+def requests(traffic: Traffic) -> list[JobRequest]:
+    """Poisson arrivals, in order of time. Adding a burst changes none of the other requests."""
     maker = _Maker(traffic)
     rate = traffic.jobs / traffic.seconds
     start, end = traffic.warm_up_s, traffic.warm_up_s + traffic.seconds
-    made = [maker.order(at, "warm-up") for at in maker.times(round(rate * start), 0, start)]
-    fresh = [maker.order(at, "fresh") for at in maker.times(traffic.jobs, start, end)]
+    made = [maker.request(at, "warm-up") for at in maker.times(round(rate * start), 0, start)]
+    fresh = [maker.request(at, "fresh") for at in maker.times(traffic.jobs, start, end)]
     for name in CLASSES:
-        while sum(order.size_class == name for order in fresh) < traffic.per_class:
-            fresh.append(maker.order(maker.random.uniform(start, end), "fresh", name))
-    originals = [order for order in fresh if order.at < (start + end) / 2]
-    for order in maker.random.sample(originals, min(len(originals), round(_REPEATS * len(fresh)))):
-        made.append(replace(order, at=order.at + traffic.seconds / 2, kind="repeat"))
+        while sum(request.size_class == name for request in fresh) < traffic.per_class:
+            fresh.append(maker.request(maker.random.uniform(start, end), "fresh", name))
+    originals = [request for request in fresh if request.at < (start + end) / 2]
+    for request in maker.random.sample(originals, min(len(originals), round(_REPEATS * len(fresh)))):
+        made.append(replace(request, at=request.at + traffic.seconds / 2, kind="repeat"))
     if traffic.burst:
-        made += maker.sweep((BURST_FACTOR - 1) * rate, *traffic.burst)
-    return sorted(made + fresh, key=lambda order: order.at)
+        made += maker.batch((BURST_FACTOR - 1) * rate, *traffic.burst)
+    return sorted(made + fresh, key=lambda request: request.at)
 
 
-def shard(everything: list[Order], index: int, count: int) -> list[Order]:
+def shard(everything: list[JobRequest], index: int, count: int) -> list[JobRequest]:
     """One driver's part. Each researcher stays whole, so drivers need not talk to one another."""
     loads, mine = [0] * count, set()
-    for user, jobs in Counter(order.user for order in everything).most_common():
+    for user, jobs in Counter(request.user for request in everything).most_common():
         lightest = loads.index(min(loads))
         loads[lightest] += jobs
         if lightest == index:
             mine.add(user)
-    return [order for order in everything if order.user in mine]
+    return [request for request in everything if request.user in mine]
 
 
 def _size_class(rows: int, columns: int) -> str:
@@ -111,7 +111,7 @@ def _zipf(count: int) -> list[float]:
 
 
 class _Maker:
-    """Draws orders, remembering which pairs were used and who brought which cohort."""
+    """Draws requests, remembering which pairs were used and who brought which cohort."""
 
     def __init__(self, traffic: Traffic) -> None:
         self.random = random.Random(traffic.seed)
@@ -124,7 +124,7 @@ class _Maker:
     def times(self, count: int, start: float, end: float) -> list[float]:
         return sorted(self.random.uniform(start, end) for _ in range(count))
 
-    def order(self, at: float, kind: Kind, size_class: str | None = None) -> Order:
+    def request(self, at: float, kind: Kind, size_class: str | None = None) -> JobRequest:
         user = self.random.choices(range(USERS), _zipf(USERS))[0]
         while True:
             near, far = self._tiers()
@@ -136,13 +136,13 @@ class _Maker:
             brought.append((at, a))
         return self._place(at, user, a, b, kind)
 
-    def sweep(self, rate: float, start: float, end: float) -> list[Order]:
+    def batch(self, rate: float, start: float, end: float) -> list[JobRequest]:
         """One researcher runs their own cohorts against everyone's, in the usual mix of sizes."""
         times = self.times(round(rate * (end - start)), start, end)
         own, made = self._new_stock(len(times)), []
         for at in times:
             near, far = self._tiers()
-            made.append(self._place(at, SWEEPER, *self._unused_pair(own[near], near, far), "sweep"))
+            made.append(self._place(at, BURST_USER, *self._unused_pair(own[near], near, far), "batch"))
         return made
 
     def _tiers(self) -> tuple[str, str]:
@@ -162,10 +162,10 @@ class _Maker:
                 return a, b
         return self._source(near, self.random.random(), stocked=False), self._popular(self._stock[far])
 
-    def _place(self, at: float, user: int, a: Source, b: Source, kind: Kind) -> Order:
-        order = Order(at, user, *self.random.sample((a, b), 2), kind)
-        self._used.add(order.pair)
-        return order
+    def _place(self, at: float, user: int, a: Source, b: Source, kind: Kind) -> JobRequest:
+        request = JobRequest(at, user, *self.random.sample((a, b), 2), kind)
+        self._used.add(request.pair)
+        return request
 
     def _popular(self, sources: list[Source]) -> Source:
         return self.random.choices(sources, _zipf(len(sources)))[0]

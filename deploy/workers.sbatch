@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Lends a Slurm allocation to a running kinmul cluster, one worker a task:
-#   sbatch --ntasks=100 workers.sbatch /path/to/.venv/bin/kinmul /path/to/cluster.toml
-# At the time limit, or on scancel, the workers drain and leave, and their work moves to the others.
+# Lends a Slurm allocation to a running kinmul cluster. Each task is a Ray node with one worker:
+#   sbatch --ntasks=100 workers.sbatch /path/to/.venv/bin/kinmul /path/to/cluster.pool.toml
+# At the time limit, or on scancel, the workers leave, and their work moves to the others.
 #SBATCH --job-name=kinmul-workers
 #SBATCH --cpus-per-task=8
 #SBATCH --mem-per-cpu=4G
@@ -12,7 +12,7 @@
 set -euo pipefail
 
 kinmul=${1:?the path of the kinmul command}
-config=${2:?the path of cluster.toml}
+config=${2:?the path of cluster.pool.toml}
 
 if [[ ${3:-} != task ]]; then
     # Slurm's copy of this script is on the first machine only, so the tasks get its text.

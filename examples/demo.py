@@ -41,7 +41,7 @@ def main() -> None:
             table = np.asarray(job.result(timeout=DEADLINE_S))
         print_facts(facts.of_job(job.info))
 
-        step("The table was decoded and checked without the paused worker. It begins")
+        step("The table was made and checked without the paused worker. It begins")
         print(table[:4, :8])
         if not np.array_equal(table, a.astype(np.float32) @ b.astype(np.float32).T):  # exact below 2²⁴
             sys.exit("It differs from numpy's product.")

@@ -13,6 +13,6 @@ print(f"expected to take {client.dry_run(york, leeds).seconds:.1f} s", file=sys.
 job = client.submit(york, leeds)  # durably accepted: this script may now die, and find it again by job.id
 table = job.result()  # nothing is downloaded yet
 
-threshold = np.quantile(table[:100, :100], 0.99)  # fetches only the chunks in that corner
+threshold = np.quantile(table[:100, :100], 0.99)  # fetches only the tiles in that corner
 best = max(table.above(threshold), key=lambda entry: entry["value"])
 print(table.row_samples[best["row"]], table.column_samples[best["column"]], best["value"])

@@ -10,7 +10,15 @@ fuzzing and reading found.
 - [Where encoding happens](where-encoding-happens.md)
 - [Where decoding happens](where-decoding-happens.md)
 - [The check](the-check.md)
+- [A check that shares no code with the product](a-check-of-its-own.md)
+- [Who may check a tile](who-may-check.md)
 - [Multiplying genotypes by genotypes](multiplying-genotypes.md)
+- [Real genotypes, and what a spare costs](real-genotypes-and-spares.md)
+- [The table of grid codes](the-table-of-grid-codes.md)
+- [The standardised relationship matrix](the-standardised-matrix.md); its 32-bit limbs were replaced by [one pass](the-matrix-in-one-pass.md)
+- [The relationship matrix in one pass](the-matrix-in-one-pass.md)
+- [The grid code on one machine](the-code-on-one-machine.md)
+- [The grid code against 3f03ce4 and against not coding](the-code-against-not-coding.md), on 127 machines
 - [The price of coded products, and of the chores around them](the-price-of-coded-products.md)
 - [The race of the codes](race-of-the-codes.md)
 - [The race again, on separate machines](race-on-separate-machines.md)
@@ -19,46 +27,86 @@ fuzzing and reading found.
 
 ## Scheduling and moving bytes
 
+- [Every scheduling policy has a test in simulated time](a-test-for-each-policy.md)
+- [A tile goes from worker to worker, and the last wave waits for nobody](a-tile-goes-from-worker-to-worker.md), which replaces the next four
+- [Jobs grow, and give way to more urgent ones](jobs-grow-and-give-way.md)
+- [What makes the tail under traffic](traffic-on-the-reference-pool.md)
+- [A wide code's decoders need time to connect](decoders-need-time-to-connect.md)
 - [The cost model](cost-model.md)
 - [Who multiplies which stripe](who-multiplies-what.md)
 - [When multiplying became cheap, bytes became the job](teams-and-bytes.md)
 - [Jobs that share the pool must not be planned as if alone](jobs-that-share-the-pool.md)
-- [What sets the tail at 600 workers](the-tail-at-600-workers.md)
+- [What sets the tail at 600 workers](the-tail-at-600-workers.md), and [what the first design could carry](capacity-of-the-first-design.md)
+- [What a pool of a thousand costs its coordinators and Ray](a-thousand-workers.md)
+- [Forecasts, the time left, and why a job is slow](forecasts-and-slow-jobs.md)
+- [Input chunks have homes, and travel compressed](homes-for-input-chunks.md)
+- [Workers talk to each other over HTTP](http-between-workers.md), which replaces the next
 - [Workers talk to each other over TCP, not through Ray](lanes.md)
 - [Orders take lanes too](orders-take-lanes.md)
 - [A flood of submissions](a-flood-of-submissions.md)
+- [One user must not stall a coordinator](one-user-must-not-stall-a-coordinator.md)
+- [Telling a poison job from a killed owner](poison-jobs.md)
 
 ## Nodes
 
+- [Stock Ray, with the driver beside the head](stock-ray.md), which replaces the next three
 - [The weight of a node](the-weight-of-a-node.md)
 - [A head that holds nothing](a-head-that-holds-nothing.md)
 - [A worker comes back](a-worker-comes-back.md)
+- [How much code starts, connects and stores](owning-less.md)
 
 ## The ledger and the store
 
+- [Archiving behind the job](archiving-behind-the-job.md)
 - [Every ledger call is one message](one-message-transactions.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)
+- [Any two etcd nodes can start a new cluster](two-etcd-nodes-start-anew.md)
+- [When a restarted standby counts](a-restarted-standby.md)
+- [A full store needs room to compact](room-to-compact.md)
+- [Jobs wait for room in the store](jobs-wait-for-room.md)
+- [Stock SeaweedFS, alone or as its own cluster](stock-seaweedfs.md), which replaces the store that we had written
 - [Independent store nodes, and two copies written by the client](store-of-independent-nodes.md)
 - [Making the store survive a power cut, and what a write costs](store-durability-and-cost.md)
 - [Garbage goes only where there is a grave](collecting-garbage.md)
 - [Writes go beside SeaweedFS's S3 gateway](writes-beside-the-gateway.md)
+- [One policy for timeouts, retries and hedging](one-retry-policy.md), which replaces the next
 - [A slow store node, and a store that is slow everywhere](a-busy-store.md)
 - [Erasing bytes that have lost their name](bytes-without-a-name.md)
+- [Ceph RGW as the store](ceph-as-the-store.md)
 - [Backups without stopping the service](backups.md)
+- [Which snapshots a backup may prune, and which one a restore takes](whose-snapshot.md)
+- [A million jobs in the ledger](a-million-jobs.md)
 
 ## The researcher's side
 
 - [The client races servers instead of timing them out](client-failover.md)
 - [The client holds a few chunks, whatever the size](client-streaming.md)
+- [Uploads are confirmed as they arrive, and downloads keep the link busy](uploads-and-downloads.md)
+- [Downloads share the store's streams](many-readers.md)
 - [Reading files that are stored marker by marker](reading-marker-major-files.md)
+- [What a cohort's name means](cohort-names.md)
+- [Shares, groups and the audit log](shares-and-the-audit-log.md)
 - [Damaged genotype files](damaged-genotype-files.md)
+- [VCF and BCF on all cores, and patterns without quotes](vcf-on-all-cores.md)
+- [Filters on stored cohorts](filters-on-stored-cohorts.md)
+- [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Kinship as plink2 gives it](kinship-as-plink2-gives-it.md)
+- [An unrelated set, degrees of relationship, and verifying a .kin0 file](an-unrelated-set.md)
+- [Reducing on the workers, and keeping sparse answers small](reducing-on-the-workers.md)
 - [The browser makes the heat map](the-heat-map.md)
+- [Downloads from the web page](downloads-from-the-web-page.md)
 
 ## Measuring and testing
 
 - [How the benchmarks make data, check answers and treat Dask](benchmark-method.md)
 - [Why some runs took twice as long](slow-runs.md)
-- [Testing the promises from outside](testing-the-promises-from-outside.md)
+- [The stall of 33 seconds](the-stall-of-33-seconds.md)
+- [Testing the promises from outside](testing-the-promises-from-outside.md); its stall check was replaced by the next
+- [The promises on 330 workers, with a stall check that can fire](the-promises-on-330-workers.md)
+- [Stock Ray and the replicated store on 48 machines](stock-ray-and-s3-on-separate-machines.md)
 - [Running the whole suite in minutes, and without luck](the-whole-suite.md)
+- [The field's words, a typed interface, and a quick test run](names-and-types.md), with a table of the older entries' words
+- [A stranger's reading](a-strangers-reading.md)
+- [Tests that went with their mechanism](tests-that-went-with-their-mechanism.md)
+- [Where a worker's memory went](where-a-workers-memory-went.md)

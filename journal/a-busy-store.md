@@ -1,5 +1,7 @@
 # A slow store node, and a store that is slow everywhere
 
+*Replaced by [one retry policy](one-retry-policy.md).*
+
 The two look alike from one request, and want opposite things: ask elsewhere at once, or do not ask elsewhere at all.
 
 ## One slow node

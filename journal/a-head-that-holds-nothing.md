@@ -1,5 +1,7 @@
 # A head that holds nothing
 
+*Replaced by [stock Ray](stock-ray.md).*
+
 Ray's head is needed to start an actor and to look one up, and for nothing after that. It may be killed, paused or
 come back with an empty disk, and with `--replicated` another must take over.
 

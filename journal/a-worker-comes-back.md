@@ -1,5 +1,7 @@
 # A worker comes back
 
+*Replaced by [stock Ray](stock-ray.md).*
+
 A third of the impaired machines are rebooting, so workers start all the time. After 568 were killed at once it took
 80 s until they were back, and the head's load in the traffic runs went from 0.07 of a core to as much as 0.25.
 

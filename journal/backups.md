@@ -10,7 +10,8 @@ one snapshot, and then what it refers to is fetched. That is incremental by file
   missing. Only the difference is fetched again. What stays missing is reported as lost.
 - **`COPY`, not `pg_dump`.** The bundled PostgreSQL is 18 and Debian's is 15. `pg_dump` refuses a newer server, and its output is not
   meant for an older one. Rows alone load into any version, into the schema that the migrations make, and beside running
-  coordinators. The price is that a snapshot is restored by a version with the same migrations.
+  coordinators. The price is that a snapshot is restored by a version with the same migrations. (No longer: see
+  [whose snapshot](whose-snapshot.md).)
 - **Not copies of the nodes' folders**: those restore only into the same shape of cluster, and not from an operator's own S3.
 
 One run on a busy machine, with 610 objects and 991 MB, the command's start-up included:

@@ -1,5 +1,7 @@
 # Erasing bytes that have lost their name
 
+*Replaced by [stock SeaweedFS](stock-seaweedfs.md).*
+
 ## The problem
 
 `tests/api/test_erasure.py` failed once: a store node kept a deleted cohort's genotypes. SeaweedFS removes an object's name

@@ -1,5 +1,7 @@
 # The client races servers instead of timing them out
 
+*The racing stays, but its limits are now those of [the one retry policy](one-retry-policy.md).*
+
 **The problem.** A frozen coordinator or gateway accepts the connection and says nothing, just like one that is confirming
 a 3 GB cohort, or one behind a researcher's slow link. Any single timeout is wrong for one of them. The faults we must
 survive are mostly pauses, so this is the common case.

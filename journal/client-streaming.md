@@ -1,5 +1,7 @@
 # The client holds a few chunks, whatever the size
 
+The numbers of threads have since changed: see [uploads and downloads](uploads-and-downloads.md).
+
 **The problem.** A cohort is up to 48 GB as int32 and a table 160 GB, and the client runs on a laptop or a login node. The goal
 was to upload a 200,000 x 60,000 bed file in under 1 GB.
 

@@ -1,5 +1,7 @@
 # Garbage goes only where there is a grave
 
+*[A million jobs](a-million-jobs.md) replaces the listing described here by scans on a schedule. A grave is now called a tombstone.*
+
 ## The problem
 
 Deleting a prefix once is not enough. A frozen worker can thaw a day later and store a chunk of a cancelled job, a signed

@@ -1,5 +1,7 @@
 # The cost model
 
+*Replaced by [a tile goes from worker to worker](a-tile-goes-from-worker-to-worker.md).*
+
 **The problem.** The planner chooses the code, the number of workers, the chunks and the stripes by a forecast, in a few milliseconds.
 Its constants began as guesses and single-core timings.
 
@@ -9,7 +11,7 @@ way through the store.
 
 **Measured.** `python -m benchmarks.forecasts` runs 45 jobs: nine shapes from 200 x 300 to 16,000², 5,000 to 300,000 markers, and up to eight
 codes. `benchmarks/results/forecasts.csv` has the medians of three warm runs of each, with the code of 280f90d, on 16 workers of a quiet 32-core EPYC with AVX2.
-It records each plan, so `--read` and `tests/scheduling/test_forecasts.py` hold any later model against it.
+The script, its results and their test went with this model; `638f700` has them.
 
 The constants had been set by hand from an earlier set of runs, so these were an independent trial, and **the model failed it**: primes of a byte took twice their forecast
 CPU, and it preferred three of them (5.7 s) to two of 16 bits (4.2 s). AVX2 has no exact byte product, which we had listed as a known error. The planner now asks which kernel

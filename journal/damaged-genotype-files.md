@@ -8,6 +8,8 @@ htslib and pgenlib to be the ones to crash on damage. Neither did. All four cras
 VCF Zarr, which we had isolated only for uniformity. cyvcf2 did crash once, on a sound file: with `lazy=True`, version 0.35.1
 segfaults when a record's genotypes are asked for. It showed as a refusal, and the option is no longer used.
 
+VCF and BCF are now [read in parts](vcf-on-all-cores.md) first. The reader described here still decides on every refusal.
+
 **We add checks of our own**, each with a test: the exact size of .bed and .npy; calls in a bed row's spare bits, which is all that
 shows of a .fam that has lost one to three lines (and with them the place of every later ID); BGZF's closing block; the
 columns and the line end of each VCF line; alleles that a record does not list; absent Zarr chunks, which read as zeros.

@@ -1,5 +1,7 @@
 # etcd never starts from its disk
 
+Partly replaced: [any two nodes can now start a new cluster](two-etcd-nodes-start-anew.md).
+
 **The problem.** Raft assumes that a member remembers what it acknowledged. Before this project began, an emptied member started as
 `existing` voted at once, and with the leader dead 50 of 50 writes were lost. An *old* disk does the same and cannot even be
 recognised: with a member allowed to start from its folder, our test of an old member beside a lagging one goes red.

@@ -1,5 +1,7 @@
 # Field size and evaluation points
 
+The default code now takes its points and primes from [a table](the-table-of-grid-codes.md). This entry holds for the codes in one variable.
+
 **The problem.** Over the reals, interpolating 256 points loses every digit, so the code must live in a finite
 field. There the table comes back only modulo the primes, and a share's entries are as wide as a prime, not two
 bits. The primes therefore decide both whether the answer is right and what it costs.

@@ -1,6 +1,6 @@
 # The first whole version
 
-The tag `first-whole-version` is **247e1a1**: the real architecture with numpy arithmetic, the monomial basis and two 10-bit primes.
+The first whole version is commit **247e1a1**: the real architecture with numpy arithmetic, the monomial basis and two 10-bit primes.
 Later versions are measured against it.
 
     python -m benchmarks.traffic --workers 16 --per-class 10 [--impair]

@@ -1,10 +1,12 @@
 # Jobs that share the pool must not be planned as if alone
 
+*Replaced by [a tile goes from worker to worker](a-tile-goes-from-worker-to-worker.md).*
+
 **The problem.** On 142 one-core machines, 1,000 jobs moved 880 GB, and the machines spent eight times as long on that and on
 their upkeep as on arithmetic ([teams-and-bytes.md](teams-and-bytes.md)). The planner spread each job as widely as made that one job
 fastest, so the same cohorts were copied again and again.
 
-**A model first.** A run at that size takes an hour to arrange. `python -m benchmarks.dry_traffic` takes a minute: it drives the real
+**A model first.** A run at that size takes an hour to arrange. `python -m benchmarks.dry_traffic` (last in `638f700`) takes a minute: it drives the real
 planner, placement and job machine over the benchmark's traffic, on machines that only add up the cost model's prices, and keeps a cache
 of chunk names for each worker. For the run above it gave 755 GB. Its times were 2.5 to 2.8 times too short for the large class, since it
 knows no uploads, no upkeep and no busy store. **Every figure here is the model's** unless it says otherwise: 1,000 jobs in 330 s,

@@ -1,5 +1,7 @@
 # Workers talk to each other over TCP, not through Ray
 
+*Replaced by [HTTP between workers](http-between-workers.md).*
+
 **The problem.** Our first plan had every message be an actor call, and also had no running job depend on Ray's head.
 The two do not go together. A worker that has never called a peer must ask the head where it is, so either every
 worker connects to every other in advance (a million channels at 1,000 workers), or jobs stall while the head is

@@ -60,7 +60,8 @@ products are sparse too.
 What is left at 1,000²: adding 72% (about 1.5 cycles a vector, near what L2 delivers), lists 14%, tables 9%, storing 4%.
 
 Its time grows with the density, so each call looks at four rows and takes `QUADS` when that is cheaper. Both are exact for any
-data, and the tests force each on all of it. A cohort that counts major alleles gets `QUADS`; flipping such markers is not done.
+data, and the tests force each on all of it. A cohort that counts major alleles gets `QUADS`; flipping such markers was not done.
+[A later entry](real-genotypes-and-spares.md) replaces this paragraph.
 
 ## Round three: waiting for memory
 

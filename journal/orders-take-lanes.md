@@ -1,5 +1,7 @@
 # Orders take lanes too
 
+*Replaced by [stock Ray](stock-ray.md).*
+
 **How we knew.** At 568 workers and 3 jobs a second a coordinator used 0.30 to 0.55 of a core, two thirds of it in
 the relay, which only turns frames into actor calls. The aim is half a core at 1,000. And the workers' machines were
 37% busy for 4% of arithmetic.
@@ -44,7 +46,7 @@ job. Under traffic all of it was about a tenth of a coordinator's profile, and r
 | turnaround, median of small / medium / large, s | 0.83 / 1.59 / 4.91 | 0.52 / 0.67 / 2.61 |
 
 The turnaround gained so much because idle workers had been taking half of the five cores. At three jobs a second a
-coordinator's process took 13%. The version with actor calls is the tag `first-whole-version`.
+coordinator's process took 13%. The version with actor calls is 247e1a1.
 
 In `benchmarks.frozen_nodes`, with [the settings](first-whole-version.md) that gave 2.14%, the coordinator took 1.21% of the CPU (10 of 858 s) and
 carried 0.73% of the bytes, at e4aa0a8. That is one run, on 24 cores shared with other work: it took 63 s and not 25, and workers now share

@@ -1,5 +1,7 @@
 # Which standby of the ledger may be promoted
 
+Partly replaced: [a restarted standby now counts sooner](a-restarted-standby.md).
+
 **The problem.** A job that was accepted must never vanish, even if a ledger node returns on an old or empty disk. Patroni's
 synchronous modes assume that a disk never goes back in time. Before this project began, a primary restarted on an old disk
 within its lease stayed primary and served reads without 732 confirmed rows.

@@ -1,5 +1,7 @@
 # Independent store nodes, and two copies written by the client
 
+*Replaced by [stock SeaweedFS](stock-seaweedfs.md).*
+
 **Problem.** Writes and reads must go on within seconds while any store node is killed, frozen or cut off, and a node that
 returns on an old or empty disk must do no harm. Trials of SeaweedFS 4.48 as a cluster, made before this code, had shown that one
 frozen volume server hung PUTs for 121 s, that a killed master cost 16 to 30 s, and that lost copies return only on an operator's command.

@@ -1,5 +1,9 @@
 # When multiplying became cheap, bytes became the job
 
+The trees described here were replaced by [homes](homes-for-input-chunks.md).
+
+*Replaced by [a tile goes from worker to worker](a-tile-goes-from-worker-to-worker.md).*
+
 **How we knew.** The first traffic on 40 one-core machines (160 workers, 150 jobs in 100 s, samples x 0.1) left the
 machines 30% busy, and the kernel was 3 of those 30 points. They had moved 96 GB, for 5 GB of cohorts. On those
 machines a gigabyte costs about 8 CPU seconds and a link gives about 120 MB/s; a core multiplies 1,100 G a second.

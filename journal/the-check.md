@@ -1,5 +1,8 @@
 # The check
 
+*Replaced in part by [a check that shares no code with the product](a-check-of-its-own.md). The test is the same; its
+sums no longer come from the kernel, and an auditor now repeats a wrong reply before it blames anyone.*
+
 **The problem.** A wrong entry is worse than a late one, and it can come from a reply, a decoder, a cache file, a
 bound that was too small, or a bug of ours. The test must be independent of all of them, and cheap.
 
@@ -17,6 +20,8 @@ over the integers, so an error that is a multiple of a prime is caught like any 
 
 **Keeping sketches.** A checker reuses a band's weights for the other chunks of that band in the same job. That
 keeps the bound, because the weights never leave it and no chunk depends on them. After a failure it throws them away.
+
+*The next two paragraphs let a machine that had replied check and audit alone. [Who may check a tile](who-may-check.md) replaces that.*
 
 **Who checks what.** The decoder stores the chunk and does not test it at all. A worker on another machine reads
 it back from the store, and tests those bytes. A test by the decoder too would catch nothing more. A reduced chunk

@@ -1,5 +1,7 @@
 # The browser makes the heat map
 
+The page now checks hashes too: see [downloads from the web page](downloads-from-the-web-page.md).
+
 A finished table is up to 160 GB, and no matrix bytes are to pass through a coordinator.
 
 - **The coordinator reads chunks and sends a picture.** Breaks that rule, on the event loop that runs jobs.

@@ -1,5 +1,7 @@
 # The price of coded products, and of the chores around them
 
+For shares with small weights, [a later entry](real-genotypes-and-spares.md) replaces these prices.
+
 **The problem.** Once [raw products](multiplying-genotypes.md) ran at 1,200 G multiply-adds a second, everything else looked dear.
 Figures are from `benchmarks.kernel` on one core of a busy machine, at 60,000 markers, encoding included.
 
@@ -25,6 +27,8 @@ Figures are from `benchmarks.kernel` on one core of a busy machine, at 60,000 ma
   times, on the spares alone.
 
 ## Encoding and sketching: one loop
+
+*Replaced: sharing this loop was a mistake. See [a check that shares no code with the product](a-check-of-its-own.md).*
 
 Both are weighted sums of packed rows. Four rows are interleaved, and one byte dot product takes a weight's limb, or a trial's weights.
 

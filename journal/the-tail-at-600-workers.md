@@ -2,7 +2,7 @@
 
 **The problem.** The users judge us by p99 turnaround with 5% of the pool impaired, against a healthy pool. Our first run at 568 workers was within half a second
 in every class, but its jobs were so short that the allowance of one second decided the matter. With jobs ten times the work, **we miss**.
-[docs/capacity.md](../docs/capacity.md) has the figures; this is how the bottleneck moved, and what we would do next.
+[Another entry](capacity-of-the-first-design.md) has the figures; this is how the bottleneck moved, and what we would do next.
 
 ## Where it has been
 
@@ -51,7 +51,7 @@ That explanation is by reasoning: we kept no timelines of those jobs.
 
 To find the throughput, 1,000 jobs were submitted in 40 s, and 100 to a pool a tenth the size. The large pool did 71% as much a worker. Its coordinators, on one core each, were the limit:
 submissions waited more than 10 s for their turn, an upload took 104 s, and three submissions of the busiest researcher gave up after 75 s. Every submission is planned and placed against the whole pool,
-so a coordinator's work for one job grows with the pool, and the jobs grow with it too. We did not profile it there. That rate is 750 times the users'; at 3.8 jobs a second the same pool had no trouble.
+so a coordinator's work for one job grows with the pool, and the jobs grow with it too. We did not profile it there ([a later profile](a-thousand-workers.md) found this to be the smaller part). That rate is 750 times the users'; at 3.8 jobs a second the same pool had no trouble.
 
 ## What we would try next, in this order
 

@@ -1,5 +1,7 @@
 # The weight of a node
 
+*Replaced by [stock Ray](stock-ray.md).*
+
 300 whole worker nodes have to fit one 128 GB machine, and four a machine of one core and 4 GB. A restarted worker
 should be back in seconds. Figures are from one or two runs on a 32-core machine that was busy with other work
 (load 50 to 300), which inflates CPU times; memory is PSS.

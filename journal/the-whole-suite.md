@@ -58,3 +58,17 @@ that the tests did not kill themselves.
 its job always has two stripes that cannot be opened while the store is frozen. The test waited until *one* coordinator saw the newcomers, and then drained the others. If the job's owner is the
 other coordinator and has not met them yet, it has under two live workers and lets the job go, as it should. The job then goes on under a new epoch with a crew of two, not four. Holding
 up the owner's relay gives exactly that. The failed run's logs were not kept, so this is only a cause that reproduces the symptom. The test now waits for both coordinators, and shows the job's report if its epoch changes.
+
+## After the suite had grown to 12.5 minutes
+
+On a busy machine, with six files at once, the tests added up to 7,657 s. Most of that is waiting for timers, and a cluster of four workers takes about 30 CPU-seconds to start.
+
+| file | before | after | what changed |
+| --- | --- | --- | --- |
+| `test_safeguards.py` | 575 s | 192 s | Each of its 78 runs of pytest spent 2.4 s on loading plugins that it does not use. It alone had set the length of the whole run. |
+| `api/test_erasure.py` | 309 s | 193 s | It waited out `store.repair_after_s`, and so used 92 s of a limit of 120. With 10 s in place of 60 it uses 41. |
+
+The machine was less busy for the second column. The long files now also start in the order of their length, and not of their names.
+Ray's own timeouts take a minute in each of two tests of `ops/test_rejoining.py`, and were left alone.
+
+The tests of hedging counted attempts against delays of 1 to 100 ms. Those on an event loop now run in simulated time (`tests/net/clock.py`).

@@ -1,5 +1,7 @@
 # Where decoding happens
 
+*Replaced by [a tile goes from worker to worker](a-tile-goes-from-worker-to-worker.md).*
+
 **The problem.** The replies are as large as the table: 160 GB for the largest job. No one process can take them
 in, and whoever decodes can straggle like anyone else.
 

@@ -1,5 +1,7 @@
 # Who multiplies which stripe
 
+*Replaced by [a tile goes from worker to worker](a-tile-goes-from-worker-to-worker.md).*
+
 **The problem.** In the textbook all N workers answer every stripe and the slowest N − pq are thrown away. That
 wastes 12 to 25% when nobody straggles, and it helps not at all once more than N − pq are lost.
 

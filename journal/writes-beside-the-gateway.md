@@ -1,5 +1,7 @@
 # Writes go beside SeaweedFS's S3 gateway
 
+*Replaced by [stock SeaweedFS](stock-seaweedfs.md).*
+
 **Problem.** The largest job was bound by its store, and a PUT cost 13 to 18 CPU-seconds a gigabyte for each copy.
 [Settings had not helped](store-durability-and-cost.md). Go's profiler, on objects of 4 MB, in CPU-s/GB:
 

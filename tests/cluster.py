@@ -10,18 +10,19 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import httpx
 import psutil
 
 import kinmul
 from kinmul.config import Config, Role, load
-from kinmul.launch import children, configure, ports
-from kinmul.launch.children import alive, send, tail
+from kinmul.ops import children, configure, ports
+from kinmul.ops.children import alive, send, tail
+from tests import logs
 
 KINMUL = [sys.executable, "-m", "kinmul"]
 
@@ -83,6 +84,13 @@ def tree(root: psutil.Process) -> list[psutil.Process]:
     return children.tree(root.pid) if alive(root) else []
 
 
+def thread_heaps(process: psutil.Process) -> int:
+    """glibc reserves 64 aligned MiB for each arena but the first, and what it has not used is unreadable."""
+    lines = map(str.split, Path(f"/proc/{process.pid}/maps").read_text().splitlines())
+    reserved = [[int(at, 16) for at in span.split("-")] for span, mode, *_ in lines if mode == "---p"]
+    return sum(end % 2**26 == 0 and end - start > 2**20 for start, end in reserved)
+
+
 @dataclass
 class Node:
     """One entry of cluster.json."""
@@ -94,6 +102,7 @@ class Node:
     argv: list[str]
     process: psutil.Process
     env: Mapping[str, str]
+    workers: list[str] = field(default_factory=list)
 
     @property
     def pid(self) -> int:
@@ -104,6 +113,11 @@ class Node:
         return alive(self.process)
 
     @property
+    def cache(self) -> Path:
+        """Of a node that hosts one worker."""
+        return self.dir / self.name / "cache"
+
+    @property
     def output(self) -> Path:
         return self.dir.parent / "logs" / f"{self.name}.log"
 
@@ -112,7 +126,7 @@ class Node:
 
     def actor(self) -> psutil.Process:
         """The process in which a worker does its work."""
-        return next(each for each in self.processes() if each.cmdline()[0].startswith("ray::"))
+        return next(each for each in self.processes() if each.cmdline()[0].startswith("ray::WorkerActor"))
 
     def freeze(self) -> None:
         freeze_tree(self.process)
@@ -130,6 +144,7 @@ class Node:
     def wipe(self) -> None:
         """Kills it and empties its folder."""
         self.kill()
+        logs.save(self.dir)
         shutil.rmtree(self.dir)
         self.dir.mkdir()
 
@@ -154,7 +169,7 @@ class Cluster:
         """Runs `kinmul up` with these options. After `stop` it carries on with what is stored."""
         description, output = self.dir / "cluster.json", self.dir / "up.log"
         description.unlink(missing_ok=True)
-        env = {**os.environ, **(env or {})}
+        env = {**os.environ, "KINMUL_HOLD": str(self.dir / "hold"), **(env or {})}
         with output.open("ab") as log:
             up = self.up = psutil.Popen(
                 [*KINMUL, "up", "--dir", str(self.dir), *options],
@@ -177,6 +192,7 @@ class Cluster:
                 one["argv"],
                 psutil.Process(one["pid"]),
                 env,
+                one["workers"],
             )
             for one in told["nodes"]
         ]
@@ -198,6 +214,20 @@ class Cluster:
             kill_tree(root)
             if isinstance(root, psutil.Popen):
                 root.wait()
+
+    @contextlib.contextmanager
+    def holding(self, kind: Literal["multiply", "check"] = "multiply") -> Iterator[None]:
+        """No worker starts a task of this kind within the block, so a job submitted in it cannot end in it.
+
+        Uploads and reads go on. With "check", tiles are made and synced, but none is verified.
+        """
+        flag = self.dir / "hold" / kind
+        flag.parent.mkdir(exist_ok=True)
+        flag.touch()
+        try:
+            yield
+        finally:
+            flag.unlink()
 
     def __getitem__(self, name: str) -> Node:
         return next(node for node in self.nodes if node.name == name)
@@ -246,7 +276,7 @@ class Cluster:
 
     def wait_for_state(self, state: str, *nodes: Node, coordinator: int = 0, timeout_s: float = 120) -> None:
         """Until these workers, or all, are in `state`. One that was just killed may still count as live."""
-        names = [node.name for node in nodes or self.workers]
+        names = [name for node in nodes or self.workers for name in node.workers]
 
         def reached() -> bool:
             states = self.states(coordinator)
@@ -259,26 +289,32 @@ class Cluster:
 def running(
     workers: int = 4,
     *,
+    worker_nodes: int | None = None,
     coordinators: int | None = None,
     replicated: bool = False,
     tls: bool = False,
     settings: Mapping[str, object] | None = None,
+    options: Sequence[str] = (),
     env: Mapping[str, str] | None = None,
     timeout_s: float = 300,
 ) -> Iterator[Cluster]:
-    """A fresh cluster that leaves nothing behind. KINMUL_KEEP=1 keeps its folder, for the logs."""
-    options = ["--workers", str(workers), *["--replicated"] * replicated, *["--tls"] * tls]
+    """A fresh cluster that leaves nothing behind, by default with each worker on a node of its name.
+
+    KINMUL_KEEP=1 keeps its whole folder."""
+    options = [*options, "--workers", str(workers), "--worker-nodes", str(worker_nodes or max(1, workers))]
+    options += [*["--replicated"] * replicated, *["--tls"] * tls]
     options += ["--coordinators", str(coordinators)] if coordinators else []
-    for key, value in {"store.intakes": 1, **(settings or {})}.items():  # more would only slow the start
+    for key, value in (settings or {}).items():
         options += ["--set", f"{key}={json.dumps(value)}"]
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="kinmul-test-")))
     try:
-        cluster.start(*options, env=env, timeout_s=timeout_s)
-        yield cluster
+        with logs.watched(cluster.dir):
+            try:
+                cluster.start(*options, env=env, timeout_s=timeout_s)
+                yield cluster
+            finally:
+                cluster.stop()  # PostgreSQL, if killed, would leave its shared memory behind
     finally:
-        try:
-            cluster.stop()  # PostgreSQL, if killed, would leave its shared memory behind
-        finally:
-            cluster.kill()
-            if not os.environ.get("KINMUL_KEEP"):
-                shutil.rmtree(cluster.dir)
+        cluster.kill()
+        if not os.environ.get("KINMUL_KEEP"):
+            shutil.rmtree(cluster.dir)

@@ -1,5 +1,7 @@
 from collections.abc import Iterator
+from pathlib import Path
 
+import numpy  # noqa: F401 (`threadpool_limits` reaches only a BLAS that is loaded)
 import pytest
 from hypothesis import HealthCheck, settings
 from threadpoolctl import threadpool_limits
@@ -12,20 +14,33 @@ settings.load_profile("untimed")
 
 # These start first, or the run would end with one of them alone. `pytest --durations=30` finds them.
 LONGEST = (
-    "history/test_replicated.py",
+    "ops/test_rejoining.py",
     "test_safeguards.py",
-    "history/test_single.py",
-    "kernel/test_product.py",
-    "worker/test_rot.py",
-    "api/test_erasure.py",
-    "launch/test_rejoining.py",
-    "launch/test_standby_head.py",
-    "store/test_single.py",
-    "store/test_room.py",
-    "store/test_replicated.py",
-    "coordinator/test_changing_pool.py",
+    "check/test_mutants.py",
     "worker/test_drills.py",
-    "coordinator/test_blame.py",
+    "history/test_replicated.py",
+    "store/test_catching_up.py",
+    "api/test_erasure.py",
+    "archive/test_waiting.py",
+    "ceph/test_history.py",
+    "coordinator/test_changing_pool.py",
+    "api/test_fuzzing.py",
+    "scheduling/test_simulated.py",
+    "coordinator/test_carrying_on.py",
+    "store/test_replicated.py",
+    "history/test_unarchived.py",
+    "worker/test_rot.py",
+    "ceph/test_rgw.py",
+    "archive/test_surviving.py",
+    "ops/test_standby_head.py",
+    "history/test_single.py",
+    "store/test_single.py",
+    "worker/test_common_bug.py",
+    "store/test_power_cuts.py",
+    "worker/test_limits.py",
+    "store/test_room.py",
+    "store/test_orphans.py",
+    "store/test_access.py",
 )
 
 
@@ -36,12 +51,17 @@ def cluster() -> Iterator[Cluster]:
         yield started
 
 
-def pytest_configure() -> None:
-    threadpool_limits(2)  # BLAS's threads spin for each other, and a busy machine then slows them tenfold
+def pytest_configure(config: pytest.Config) -> None:
+    """BLAS's threads spin for each other, so a busy machine slows them tenfold.
+
+    A quick run uses every core.
+    """
+    threadpool_limits(1 if config.option.quick else 2)
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    items.sort(key=lambda item: not item.path.as_posix().endswith(LONGEST))
+    places = {Path(__file__).parent / name: place for place, name in enumerate(LONGEST)}
+    items.sort(key=lambda item: places.get(item.path, len(places)))
 
 
 def pytest_sessionfinish() -> None:

@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from tests import quick
+
 ROOT = Path(__file__).parent.parent
 SIMULATOR = "scheduling/test_simulated.py::test_every_promise_holds_through_two_thousand_schedules"
 
@@ -25,25 +27,53 @@ class Sabotage:
 
 SAFEGUARDS = {
     "epoch filter on replies": Sabotage(
-        "scheduling/replies.py",
+        "protocol/replies.py",
         "if got == wanted:",
         "if msgspec.structs.replace(got, epoch=wanted.epoch) == wanted:",
         SIMULATOR,
-        "promise 4: a decode took a reply spoiled by stale-epoch",
+        "promise 4: a reply spoiled by stale-epoch was used",
     ),
     "duplicate-point filter": Sabotage(
-        "scheduling/replies.py",
-        "if len(answer) > 1 or wanted.point in self.by_point:",
+        "protocol/replies.py",
+        "if len(answer) > 1:",
         "if False:",
         SIMULATOR,
-        "promise 4: a decode took a reply spoiled by duplicate",
+        "promise 4: a reply spoiled by duplicate was used",
     ),
     "Freivalds' test": Sabotage(
-        "coding/check.py",
-        "return observed(entries, left.weights, right.weights) == expected(left, right)",
+        "check/freivalds.py",
+        "return observed(entries, left.weights, right.weights) == (expectation or expected)(left, right)",
         "return True",
         "worker/test_drills.py::test_the_culprit_is_quarantined_and_the_table_is_exact[miscompute]",
         r"array\(.* == array\(",
+    ),
+    "the check's own codings": Sabotage(
+        "worker/sketching.py",
+        "pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)",
+        "pairs = [(product.left, product.right) for product in plan.products]",
+        "check/test_mutants.py::test_a_bug_spoils_tiles_and_none_of_them_passes[dosage counts carriers]",
+        "a wrong tile passed",
+    ),
+    "two machines derive a cohort": Sabotage(
+        "coordinator/deriving.py",
+        "len(set(map(self._places(), answers[answer]))) > 1",
+        "len(answers[answer]) > 1",
+        "coordinator/test_agreeing.py::test_one_machines_word_is_never_enough_while_the_pool_has_another",
+        "DID NOT RAISE",
+    ),
+    "parts of a VCF join up": Sabotage(
+        "genotypes/formats/isolated.py",
+        "(end and start.offset != end.offset)",
+        "False",
+        "genotypes/test_vcf_parts.py::test_a_part_that_does_not_begin_where_the_last_has_ended_is_not_used",
+        "assert False",
+    ),
+    "two machines reduce": Sabotage(
+        "worker/tile_tasks.py",
+        "storage.expand(stored) == reduced.tobytes()",
+        "True",
+        "reducers/test_agreeing.py -k misreduce",
+        r"assert \('done', 'done'\) == \('wrong', 'wrong'\)",
     ),
     "commit before accept": Sabotage(
         "ledger/jobs.py",
@@ -63,36 +93,63 @@ SAFEGUARDS = {
         "client/transfer.py",
         "return chunks.digest(data) == digest",
         "return True",
-        "client/test_tables.py::test_a_spoilt_chunk_is_an_error_and_is_recomputed[wrong]",
+        "client/test_tables.py::test_a_spoilt_tile_is_an_error_and_is_recomputed[wrong]",
         "DID NOT RAISE .*Corrupt",
     ),
 }
 
 # One for each of the simulator's other checks.
+WRONG_TILE = r"promise 2: ('\w+ \d+' went into the table|no other machine)"
+UNCHECKED = rf"({WRONG_TILE}|promise 6: (w\d+ is sound|tile \d+ is only on))"
 SCHEDULING = {
     "epoch filter on reports": (
         "job.py",
-        " and outcome.epoch == self.epoch",
-        "",
+        "(outcome.job, outcome.epoch) != (self.id, self.epoch)",
+        "outcome.job != self.id",
         "promise 4: another epoch",
     ),
     "the verdict": (
-        "chunks.py",
-        "self._turn(chunk, made, now, doubter=seat)",
-        "self._accept(chunk, made, now)",
-        r"promise 2: ('wrong \d+' went into the table|no other machine)",
+        "judging.py",
+        'if outcome.status == "done":\n            if checkers',
+        'if outcome.status in ("done", "wrong"):\n            if checkers',
+        "promise 2: '' went into the table",
     ),
-    "a second worker checks": (
-        "chunks.py",
-        "return seat is not made.decoder and (",
-        "return (",
-        "promise 2: no other machine checked",
+    "a tile's maker does not check": ("tiles.py", "[maker.slot, *(", "[*(", UNCHECKED),
+    "a machine that replied does not check": (
+        "tiles.py",
+        "for run in maker.needs)",
+        "for run in ())",
+        UNCHECKED,
     ),
-    "a second machine checks": (
-        "chunks.py",
-        "seat.machine != made.decoder.machine or",
-        "True or",
-        "promise 2: no other machine checked",
+    "workers of one machine count once": (
+        "state.py",
+        "return len(self.machines) == 1",
+        "return True",
+        UNCHECKED,
+    ),
+    "two suspects must agree on a check": (
+        "judging.py",
+        "candidate.verdicts.add(checker, (outcome.digest, outcome.entries_hash))",
+        "[checker.name]",
+        UNCHECKED,
+    ),
+    "two suspects must agree on an audit": (
+        "judging.py",
+        " and candidate.verdicts.add(auditor, culprits)",
+        "",
+        r"promise 6: w\d+ is sound",
+    ),
+    "who failed a tile does not settle it alone": (
+        "judging.py",
+        "verdicts_on(candidate.maker, checker)",
+        "verdicts_on(candidate.maker)",
+        r"promise 6: w\d+ is sound",
+    ),
+    "suspects check when nobody else can": (
+        "tiles.py",
+        "return verdicts.domain(worker) not in heard",
+        "return False",
+        "promise 3: the job never ended",
     ),
     "outages do not fail a job": (
         "job.py",
@@ -102,67 +159,276 @@ SCHEDULING = {
     ),
     "done only when whole": (
         "job.py",
-        "return not self._chunks.todo",
-        "return len(self._chunks.todo) < 2",
-        "promise 1: the job is done with chunks missing",
+        "return not self.state.stripes",
+        "return len(self.state.stripes) < 2",
+        "promise 1: the job is done with tiles missing",
     ),
     "lost replies are made again": (
-        "chunks.py",
-        "self._stripes.lose_reply(",
-        "(lambda *_: None)(",
+        "judging.py",
+        'self._state.drop(source, "lost")',
+        "pass",
         "promise 3: the job never ended",
     ),
     "decoding waits for pq replies": (
-        "stripes.py",
-        "len(self.open[index].replies) >= self._needed",
-        "len(self.open[index].replies) >= 1",
+        "tiles.py",
+        "return found if len(found) >= self._plan.needed else []",
+        "return found",
         "promise 4: a decode was ordered from",
     ),
-    "waiting is explained": (
-        "job.py",
-        "if self.finished:",
-        "if True:",
-        "promise 5",
-    ),
+    "waiting is explained": ("job.py", "if self.finished:", "if True:", "promise 5"),
     "a takeover resumes": (
-        "job.py",
-        " if c not in done",
+        "state.py",
+        " if tile not in done",
         "",
-        "promise 6: a committed chunk was made again",
+        "promise 6: a committed tile was made again",
     ),
     "silence is no offence": (
-        "chunks.py",
+        "judging.py",
         'if fault.kind == "spoiled":',
         "if True:",
         r"promise 6: w\d+ is sound",
-    ),
-    "bounded queues": (
-        "chunks.py",
-        " and len(seat.chores) < 2 * seat.slots + 1",
-        "",
-        r"promise 6: w\d+ has \d+ tasks",
     ),
 }
 SAFEGUARDS |= {
     name: Sabotage(f"scheduling/{file}", text, instead, SIMULATOR, reason)
     for name, (file, text, instead, reason) in SCHEDULING.items()
 }
+SAFEGUARDS |= {
+    f"bounded queues of {what}": Sabotage(
+        "scheduling/state.py",
+        text,
+        "return True or 0 <",
+        "scheduling/test_hung_tile_tasks.py",
+        r"promise 6: w\d+ has \d+ tasks",
+    )
+    for what, text in {
+        "products": "return len(slot.products) <",
+        "tile tasks": "return len(slot.tile_tasks) <",
+    }.items()
+}
+
+# These only save time or bytes. Each is named with the test that shows what it gains.
+LAST_WAVE = "test_last_wave.py -k needs_no_timeout"
+TEXTBOOK = f"{LAST_WAVE} and textbook"
+POLICIES = {
+    "parity": ("products.py", 'if plan.scheme == "polynomial" else', "if False else", LAST_WAVE),
+    "parity first": (
+        "products.py",
+        "yield own\n",
+        "yield from [own] * (own < 4 or not group.backlog(4))\n",
+        "begin_with",
+    ),
+    "spares divide the parity": ("products.py", "shares = min(2,", "shares = min(1,", "begin_with"),
+    "a ready decoder": (
+        "tiles.py",
+        "replies = answered or [run",
+        "replies = answered and [run",
+        "without_the_coordinator",
+    ),
+    "two checkers": ("tiles.py", "len(on_time) == 1 and", "False and", LAST_WAVE),
+    "two decoders": ("tiles.py", "(2 if stripe.last_wave else 1)", "1", TEXTBOOK),
+    "decoders know of later replies": (
+        "tiles.py",
+        "answered + self._expected(stripe)",
+        "answered",
+        TEXTBOOK,
+    ),
+    "a textbook code's second checker": (
+        "tiles.py",
+        "if self._plan.systematic or not stripe.group:",
+        "if True:",
+        TEXTBOOK,
+    ),
+    "the replicated baseline": (
+        "products.py",
+        "copies = 2 if",
+        "copies = 1 if",
+        "test_last_wave.py -k without_the_code",
+    ),
+    "one checker before the last wave": (
+        "tiles.py",
+        "elif stripe.last_wave and len(",
+        "elif len(",
+        "done_twice",
+    ),
+    "spares take ordinary work": ("products.py", "or not is_spare ", "or True ", "nobody_idles"),
+    "no work behind parity": ("products.py", " or owes_parity:", ":", "slow_to_make"),
+    "deep queues": ("job.py", "1 + math.ceil(ahead_s / self._product_s)", "1", "nobody_idles"),
+    "spares check": (
+        "tiles.py",
+        "members = self._state.spares(stripe.group)",
+        "members = []",
+        "all_the_checking",
+    ),
+    "the least busy checks": (
+        "tiles.py",
+        "self._burden(slot, tile)), default",
+        "0), default",
+        "all_the_checking",
+    ),
+    "neighbours check": (
+        "tiles.py",
+        "return mine[0] == tiles[0] or mine[1] == tiles[1]",
+        "return False",
+        "two_blocks",
+    ),
+    "late work is repeated": (
+        "job.py",
+        "self._lateness.mark_late_runs(self.report_delay_s() * (1 + 2 * REPORT_SHARE) + lag_s)",
+        "pass",
+        "its_share",
+    ),
+    "a laggard loses its queue": ("lateness.py", "state.drop(waiting)", "pass", "costs_little"),
+    "the slowest sets no pace": ("lateness.py", "if slot != slowest", "", "sets_the_pace"),
+    "a laggard can recover": ("lateness.py", "run.slot.state = SlotState.PROMPT", "pass", "was_away"),
+    "a laggard is tried": (
+        "products.py",
+        " and queue[min(len(queue) - 1, slot.threads)].last_wave",
+        "",
+        "was_away",
+    ),
+    "repeats are urgent": (
+        "products.py",
+        "PARITY, ORDINARY = -1, 0, 1",
+        "PARITY, ORDINARY = -1, -2, -3",
+        "passes_those",
+    ),
+    "a common cause": ("lateness.py", "if rare or age_s", "if True or age_s", "slow_together"),
+    "the pace is measured": ("lateness.py", "pace.update()", "pass", "than_its_forecast"),
+    "a first task may fetch": ("lateness.py", " + run.cold * self._fetch_s", "", "fetch_its_inputs"),
+    "hung tasks are given up": ("lateness.py", "HUNG_S = 120.0", "HUNG_S = 1e9", "test_hung_tile_tasks.py"),
+    "rest after an error": ("job.py", "now + REST_S", "now", "fail_at_once"),
+    "groups share": ("job.py", "self._groups.share()", "pass", "is_behind"),
+    "parity is no backlog": ("state.py", "self.queues[:needed]", "self.queues", "is_behind"),
+    "a lost group's stripes move": ("groups.py", "if not group.present() or", "if", "lost_whole"),
+    "groups join": ("job.py", "self._groups.grow(pool)", "pass", "come_free"),
+    "only idle workers join": ("groups.py", "each.idle and ", "", "no_group_joins"),
+    "a named code does not grow": ("groups.py", " and not plan.pinned", "", "no_group_joins"),
+    "a lent group gives all away": (
+        "groups.py",
+        "(group.ahead_s - self._fetch_s)",
+        "(-self._fetch_s)",
+        "lent_for_long",
+    ),
+    "a lent group takes nothing": ("groups.py", " and group.ahead_s <= NOTICEABLE_S", "", "takes_no_stripes"),
+    "lent workers are not late": (
+        "lateness.py",
+        "if waits and run.slot.outranked:",
+        "if False:",
+        "repeats_nothing",
+    ),
+    "their clocks start again": (
+        "lateness.py",
+        "run.excused_until = self._state.now",
+        "pass",
+        "repeats_nothing",
+    ),
+    "an idle group ends the wait": (
+        "lateness.py",
+        "return not any(each and",
+        "return True or any(each and",
+        "lent_for_long",
+    ),
+    "a few lent workers are passed": (
+        "lateness.py",
+        "if sum(slot.outranked for slot in state.slots) <",
+        "if 1e9 <",
+        "one_member",
+    ),
+    "vacancies are filled": ("job.py", "self._groups.fill_vacancies()", "pass", "a_point_moves"),
+    "the window": ("products.py", "if len(slot.held) < self._window:", "if True:", "far_ahead"),
+    "parity is outside the window": (
+        "products.py",
+        "sum(not run.stripe.last_wave for",
+        "sum(1 for",
+        "small_window",
+    ),
+    "a check speaks for its maker": (
+        "job.py",
+        "self._evidently_finished(run.needs[0], outcome.source_cpu_s)",
+        "pass",
+        "without_the_coordinator",
+    ),
+    "reports are gathered": (
+        "job.py",
+        "REPORT_SHARE * self.remaining_s",
+        "0",
+        "test_last_wave.py -k few_assignments",
+    ),
+    "tasks can wait": ("state.py", "if not (can_wait and", "if not (False and", "can_wait"),
+    "a panel has its own workers": (
+        "placement.py",
+        "max(plan.a, plan.b,",
+        "min(plan.a, plan.b,",
+        "test_placement.py",
+    ),
+    "a warm cache outweighs a backlog": (
+        "placement.py",
+        "backlog_s - refill_s",
+        "backlog_s",
+        "test_placement.py",
+    ),
+    "the slow are passed over": ("placement.py", "SLOW * each.slow if", "0 if", "test_placement.py"),
+    "the busy are passed over": ("placement.py", "return BUSY *", "return 0 *", "test_placement.py"),
+    "groups spread over machines": (
+        "placement.py",
+        "NEIGHBOUR * neighbours",
+        "0 * neighbours",
+        "test_placement.py",
+    ),
+    "spares divide the blocks": ("tiles.py", "OTHER_BLOCK = 8", "OTHER_BLOCK = 0", "spares_divide"),
+    "idle members relieve the spares": (
+        "job.py",
+        "RELIEF_AFTER = 4",
+        "RELIEF_AFTER = 4e9",
+        "members_relieve",
+    ),
+    "decoders may connect": (
+        "lateness.py",
+        "guess_s += connecting_s",
+        "guess_s += 0 * connecting_s",
+        "to_connect",
+    ),
+    "regions are square": ("regions.py", "if height > width else", "if True else", "test_placement.py"),
+    "regions grow from a corner": (
+        "regions.py",
+        "max(each[0] - top, each[1] - left)",
+        "0",
+        "test_placement.py",
+    ),
+}
+SAFEGUARDS |= {
+    name: Sabotage(
+        f"scheduling/{file}",
+        text,
+        instead,
+        f"scheduling/{test}" if ".py" in test else f"scheduling/test_policies.py -k {test}",
+        "assert ",
+    )
+    for name, (file, text, instead, test) in POLICIES.items()
+}
 
 
 @pytest.mark.parametrize("safeguard", SAFEGUARDS)
-def test_without_it_a_test_goes_red(safeguard: str, tmp_path: Path) -> None:
+def test_without_it_a_test_goes_red(safeguard: str, tmp_path: Path, pytestconfig: pytest.Config) -> None:
     sabotage = SAFEGUARDS[safeguard]
     source = shutil.copytree(ROOT / "src" / "kinmul", tmp_path / "kinmul")
     code = (source / sabotage.file).read_text()
     assert code.count(sabotage.text) == 1, f"{sabotage.file} has changed: say here where the safeguard is now"
     (source / sabotage.file).write_text(code.replace(sabotage.text, sabotage.instead))
     options = "-p", "no:cacheprovider", "--tb=short", f"--basetemp={tmp_path / 'tmp'}"
+    options += ("--disable-plugin-autoload", "-p", "asyncio", "-p", "timeout")  # the others take 2 s to load
+    path, _, words = sabotage.test.partition(" -k ")
+    options += ("-x", "-k", words)
+    options += ("--quick",) * pytestconfig.option.quick
     run = subprocess.run(
-        [sys.executable, "-m", "pytest", *options, f"tests/{sabotage.test}"],
+        [sys.executable, "-m", "pytest", *options, f"tests/{path}"],
         cwd=ROOT,
-        env={**os.environ, "PYTHONPATH": str(tmp_path)},
+        env={**os.environ, "PYTHONPATH": str(tmp_path), "OPENBLAS_NUM_THREADS": "1"},
         capture_output=True,
         text=True,
     )
+    if quick.REASON in run.stdout:
+        pytest.skip(quick.REASON)
     assert run.returncode == pytest.ExitCode.TESTS_FAILED, run.stdout + run.stderr
     assert re.search(f"^E .*{sabotage.reason}", run.stdout, re.MULTILINE), run.stdout

@@ -6,12 +6,16 @@ from typing import TYPE_CHECKING
 from kinmul.errors import Corrupt, JobFailed, KinmulError, Refused, Unavailable
 
 if TYPE_CHECKING:
+    from kinmul.client.analyses import grm, kinship, multiply
     from kinmul.client.cohort import Cohort
-    from kinmul.client.connection import Client, connect, multiply
+    from kinmul.client.connection import Client, connect
+    from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
     from kinmul.client.job import Job
     from kinmul.client.pairs import Pairs
+    from kinmul.client.records import JobReport, Provenance
+    from kinmul.client.sparse import SparseTable
     from kinmul.client.table import Table
-    from kinmul.client.verification import verify
+    from kinmul.client.verification import Verified, verify
 
 __version__ = "0.1.0"
 __all__ = [
@@ -20,33 +24,49 @@ __all__ = [
     "Corrupt",
     "Job",
     "JobFailed",
+    "JobReport",
     "KinmulError",
     "Pairs",
+    "Provenance",
     "Refused",
+    "RelationshipMatrix",
+    "SparseRelationshipMatrix",
+    "SparseTable",
     "Table",
     "Unavailable",
+    "Verified",
     "connect",
+    "grm",
+    "kinship",
     "multiply",
     "verify",
 ]
 
-# Every node imports this package, and must not pay for the client.
-_HOMES = {
+# The client is imported only when it is used, because every node imports this package.
+_MODULES = {
     "Client": "connection",
     "Cohort": "cohort",
     "Job": "job",
+    "JobReport": "records",
     "Pairs": "pairs",
+    "Provenance": "records",
+    "RelationshipMatrix": "grm",
+    "SparseTable": "sparse",
+    "SparseRelationshipMatrix": "grm",
     "Table": "table",
+    "Verified": "verification",
     "connect": "connection",
-    "multiply": "connection",
+    "grm": "analyses",
+    "kinship": "analyses",
+    "multiply": "analyses",
     "verify": "verification",
 }
 
 
 def __getattr__(name: str) -> object:
-    if name not in _HOMES:
+    if name not in _MODULES:
         raise AttributeError(f"module 'kinmul' has no attribute {name!r}")
-    return getattr(import_module(f"kinmul.client.{_HOMES[name]}"), name)
+    return getattr(import_module(f"kinmul.client.{_MODULES[name]}"), name)
 
 
 def __dir__() -> list[str]:

@@ -2,9 +2,10 @@
 
 import tomllib
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from kinmul.errors import KinmulError
 
@@ -13,8 +14,11 @@ Role = Literal["worker", "coordinator", "head", "ledger", "store", "etcd"]
 MIB = 1 << 20
 GIB = 1 << 30
 
-# A node owns this many consecutive ports, starting at its `port`.
-PORTS: dict[Role, int] = {"worker": 10, "coordinator": 10, "head": 1, "ledger": 2, "store": 9, "etcd": 3}
+# A node owns this many consecutive ports, starting at its `port`, and more for the workers that it hosts.
+PORTS: dict[Role, int] = {"worker": 16, "coordinator": 2, "head": 20, "ledger": 2, "store": 8, "etcd": 3}
+
+# A worker or driver serves on one port, and Ray needs three: it cannot reuse a killed process's for a minute.
+_PORTS_PER_PROCESS = 4
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -22,19 +26,38 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 
 class Node(Section, frozen=True, kw_only=True):
-    """One process tree. `port` is the one its users call: the API, the lane, SQL, S3 or Ray's."""
+    """One process tree. `port` is the one its users call: the API, a worker's, SQL, S3 or Ray's."""
 
     name: str
     role: Role
     host: str
     port: int
+    workers: int = 1  # that a node of the role "worker" hosts
+    drivers: int = 1  # that a head runs; each calls its own share of the workers
+
+    @property
+    def ports(self) -> range:
+        processes = len(self.worker_names) + self.drivers - 1
+        return range(self.port, self.port + PORTS[self.role] + _PORTS_PER_PROCESS * processes)
+
+    @property
+    def driver_ports(self) -> list[int]:
+        """The first driver has the node's second port, and any others have its last."""
+        return [self.port + 1, *self.ports[len(self.ports) - self.drivers + 1 :]]
+
+    @property
+    def worker_names(self) -> list[str]:
+        if self.role != "worker":
+            return []
+        return [self.name] if self.workers == 1 else [f"{self.name}-{slot}" for slot in range(self.workers)]
 
 
 class Secrets(Section, frozen=True, kw_only=True):
-    admin_token: str
+    admin_token: str = ""
+    ledger_password: str = ""
+    # Heads and workers get only these:
     ray_token: str
-    lane_key: str
-    ledger_password: str
+    pool_key: str  # for requests to workers and to the driver
     store_access_key: str
     store_secret_key: str
 
@@ -43,12 +66,12 @@ class Secrets(Section, frozen=True, kw_only=True):
 
 
 class Tls(Section, frozen=True, kw_only=True):
-    """PEM texts: the cluster's own authority, and the certificate that its listed nodes present."""
+    """PEM texts: an authority, and a certificate from it."""
 
     authority: str
-    authority_key: str  # Ray checks addresses, so each of its nodes issues itself a certificate
-    certificate: str
-    key: str
+    authority_key: str = ""
+    certificate: str = ""
+    key: str = ""
     api_certificate_file: str = ""  # the operator's own for the API, on the coordinators' disks
     api_key_file: str = ""
 
@@ -57,38 +80,55 @@ class Tls(Section, frozen=True, kw_only=True):
 
 
 class WorkerSettings(Section, frozen=True, kw_only=True):
-    cores: float = 0  # 0 takes all of the machine's; a fraction says that workers share a core
+    cores: float = 0  # 0 divides the machine's among its workers; a fraction says that they share a core
     memory_bytes: int = 2 * GIB  # for inputs, replies and decoding, beyond the interpreter itself
     cache_bytes: int = 20 * GIB  # on disk
+    tile_bytes: int = 20 * GIB  # on disk, for tiles that are not archived yet
     share_cache: bool = False  # with the workers whose folders lie beside its own
-    link_bytes_s: float = 500e6  # what it can fetch from another; the slower, the fewer workers a job gets
+    link_bytes_s: float = 500e6  # between two workers; over slower links, a job gets fewer workers
 
 
 class StoreSettings(Section, frozen=True, kw_only=True):
     capacity_bytes: int = 0  # of each bundled store node; 0 is as much as its disk holds
-    intakes: int = 0  # processes that take a store node's writes; 0 is one for every two cores, up to four
     repair_after_s: float = 60  # how long a store node may be silent before its copies are made again
-    scrub_bytes_per_s: int = 10 * MIB  # the pace at which a node with replicas rereads its copies
 
 
-class Policy(Section, frozen=True, kw_only=True):
+class PolicySettings(Section, frozen=True, kw_only=True):
     split_both: bool = False  # plan only codes with p, q >= 2
     running_jobs: int = 64  # for each coordinator
     running_jobs_per_user: int = 12
     queued_jobs_per_user: int = 2000
     quota_bytes: int = 0  # stored for each user; 0 is no limit
+    store_bytes: int = 0  # room for all users, at most; the bundled store also measures its own
+    wait_for_archive: bool = False  # a job is done only when its whole table is in the store
+    archive_backlog_bytes: int = 0  # beyond it jobs wait to start; 0 follows worker.tile_bytes
+    archive_streams: int = 0  # tiles on their way to the store at once; 0 follows the size of the store
+    read_streams: int = 0  # tiles on their way to all readers at once; 0 follows the size of the store
     keep_tables_s: float = 0  # 0 keeps them until they are deleted
+    token_lifetime_s: float = 0  # of new tokens, unless the administrator gives one; 0 is for ever
     abandon_uploads_s: float = 86400
     erase_within_s: float = 86400  # after which no disk holds the genotypes of a deleted cohort
-    scrub_every_s: float = 86400  # how long a table's chunk may go unread before it is checked; 0 is never
+    scrub_every_s: float = 86400  # how long a table's tile may go unread before it is checked; 0 is never
 
 
 class External(Section, frozen=True, kw_only=True):
-    """An operator's own PostgreSQL or S3, used in place of the bundled nodes when set."""
+    """An operator's own Ray, PostgreSQL or S3, used in place of the bundled nodes when set."""
 
+    ray_address: str = ""
+    ray_workers: int = 0  # spread over its nodes; 0 is one on each node that has CPUs
+    ray_cpus: float = 0  # that each worker reserves, so that Ray gives them to no other job
+    ray_directory: str = ""  # for the workers' caches and logs on its nodes; by default a temporary folder
     ledger_dsn: str = ""
     store_endpoint: str = ""
+    store_endpoints: tuple[str, ...] = ()  # further URLs of the same bucket
+    store_authority: str = ""  # PEM text, if the system does not trust the endpoints' certificates
     store_region: str = "us-east-1"
+
+    @property
+    def store_urls(self) -> list[str]:
+        """Empty if the bundled store is used."""
+        urls = (self.store_endpoint, *self.store_endpoints)
+        return list(dict.fromkeys(url.rstrip("/") for url in urls if url))
 
 
 class Config(Section, frozen=True, kw_only=True):
@@ -96,18 +136,45 @@ class Config(Section, frozen=True, kw_only=True):
     nodes: tuple[Node, ...]  # workers need not be listed
     secrets: Secrets
     bucket: str = "kinmul"
-    tls: Tls | None = None
+    tls: Tls | None = None  # for the API, the ledger and the store
+    pool_tls: Tls | None = None  # for Ray and the workers; each node is issued its own when it starts
     worker: WorkerSettings = WorkerSettings()
     store: StoreSettings = StoreSettings()
-    policy: Policy = Policy()
+    policy: PolicySettings = PolicySettings()
     external: External = External()
 
     def nodes_of(self, role: Role) -> tuple[Node, ...]:
         return tuple(node for node in self.nodes if node.role == role)
 
+    def for_pool(self) -> "Config":
+        """All that heads and workers may know, since whoever takes over one of them can read it."""
+        return replace(
+            self,
+            secrets=replace(self.secrets, admin_token="", ledger_password=""),
+            tls=self.tls and Tls(authority=self.tls.authority),
+            external=replace(self.external, ledger_dsn=""),
+        )
+
+    @property
+    def store_urls(self) -> list[str]:
+        """The equivalent endpoints of the bucket: the operator's, or else the bundled nodes'."""
+        scheme = "https" if self.tls else "http"
+        return self.external.store_urls or [f"{scheme}://{n.host}:{n.port}" for n in self.nodes_of("store")]
+
 
 def load(path: Path) -> Config:
     try:
-        return msgspec.convert(tomllib.loads(path.read_text()), Config)
+        return msgspec.convert(_refuse_outdated(path, tomllib.loads(path.read_text())), Config)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise KinmulError(f"{path}: {error}; docs/operating.md lists the settings") from None
+
+
+def _refuse_outdated(path: Path, tables: dict[str, Any]) -> dict[str, Any]:
+    """Refuses a file of commit 3f03ce4, before a node can change data that has yet to be backed up by it."""
+    if isinstance(secrets := tables.get("secrets"), dict) and "lane_key" in secrets:
+        raise KinmulError(
+            f"{path} belongs to a cluster of an earlier kinmul, which this one cannot run; nothing was "
+            "changed. Run `kinmul backup` with that version (commit 3f03ce4), make a new cluster with this "
+            "one, and `kinmul restore` into it. docs/backup.md has the steps"
+        )
+    return tables

@@ -1,6 +1,7 @@
 """What a file needs in order to survive a power cut."""
 
 import os
+import sys
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,7 +17,11 @@ IN_MEMORY = ("tmpfs", "ramfs")
 def sync(*paths: Path) -> None:
     """Flushes files, or the entries of folders."""
     for path in paths:
-        descriptor = os.open(path, os.O_RDONLY)
+        # Windows cannot open a folder, and flushes only a file that is open for writing.
+        on_windows = sys.platform == "win32"
+        if on_windows and path.is_dir():
+            continue
+        descriptor = os.open(path, os.O_RDWR if on_windows else os.O_RDONLY)
         try:
             os.fsync(descriptor)
         finally:

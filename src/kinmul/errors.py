@@ -26,7 +26,7 @@ class JobFailed(KinmulError):
 
 
 class Corrupt(KinmulError):
-    """A stored chunk is missing or fails its hash."""
+    """A stored tile or input chunk is missing or fails its hash."""
 
 
 class Unavailable(KinmulError):

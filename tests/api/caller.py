@@ -1,6 +1,7 @@
 """Bare HTTP calls, so that these tests see what the service says and not what the client makes of it."""
 
 import asyncio
+import functools
 import secrets
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -33,6 +34,10 @@ def in_store(cluster: Cluster, act: Callable[[Store], Awaitable[Any]]) -> Any:
         return thread.submit(asyncio.run, run()).result()
 
 
+def is_archived(job: dict[str, Any]) -> bool:
+    return job["state"] == "done" and job["tiles"]["archived"] == job["tiles"]["total"]
+
+
 class Caller:
     def __init__(self, cluster: Cluster, token: str | None = None, coordinator: int = 0) -> None:
         self.cluster, self.token = cluster, token or cluster.token
@@ -44,6 +49,10 @@ class Caller:
     def new_user(cls, cluster: Cluster, name: str | None = None) -> "Caller":
         told = cls(cluster).ask("POST", "/users", name=name or f"user-{secrets.token_hex(4)}")
         return cls(cluster, told["token"])
+
+    @functools.cached_property
+    def name(self) -> str:
+        return self.ask("GET", "/me")["name"]
 
     def at(self, coordinator: int) -> "Caller":
         return Caller(self.cluster, self.token, coordinator)
@@ -92,7 +101,7 @@ class Caller:
         return wait_until(look, f"job {job_id}")
 
     def finish(self, a: str, b: str | None = None, **options: Any) -> dict[str, Any]:
-        return self.job_when(self.submit(a, b, **options)["id"], lambda job: job["state"] == "done")
+        return self.job_when(self.submit(a, b, **options)["id"], is_archived)
 
     def table(self, job_id: str) -> np.ndarray:
         with self.cluster.connect(self.token) as client:

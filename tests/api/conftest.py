@@ -17,3 +17,8 @@ def ann(cluster: Cluster) -> Caller:
 @pytest.fixture
 def bob(cluster: Cluster) -> Caller:
     return Caller.new_user(cluster)
+
+
+@pytest.fixture
+def eve(cluster: Cluster) -> Caller:
+    return Caller.new_user(cluster)

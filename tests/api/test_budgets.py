@@ -2,12 +2,12 @@ from contextlib import ExitStack
 
 import pytest
 
-from kinmul.api.gate import Budget
+from kinmul.coordinator.http.gate import RequestLimit
 from kinmul.errors import Unavailable
 
 
 def test_one_user_cannot_take_the_whole_budget_and_all_of_them_cannot_pass_it():
-    budget = Budget("bytes", per_user=10)
+    budget = RequestLimit("bytes", per_user=10)
     with ExitStack() as held:
         held.enter_context(budget.holding("ann", 10))
         with pytest.raises(Unavailable):

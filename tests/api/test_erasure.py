@@ -7,27 +7,29 @@ import signal
 import numpy as np
 import pytest
 
+from kinmul.genotypes import chunks
 from kinmul.genotypes.sources import open_source
-from kinmul.store.gateway import Gateway
+from kinmul.store.client import Store
 from tests import matrices
 from tests.cluster import running, signal_all, wait_until
 
 
 def copies(nodes, genotypes):
-    """How often a row of these genotypes stands in the nodes' files."""
-    row, count = open_source(genotypes).packed(0, 1).tobytes(), 0
+    """How often the start of these genotypes, packed or compressed, stands in the nodes' files."""
+    packed, count = open_source(genotypes).packed(0, len(genotypes)).tobytes(), 0
+    compressed = chunks.compress(packed, genotypes.shape[1]), chunks.compress(packed)  # workers write both
+    forms = {bytes(form[:1000]) for form in (packed, *compressed)}
     for path in (path for node in nodes for path in node.dir.rglob("*")):
         with contextlib.suppress(OSError):
-            count += path.read_bytes().count(row) if path.is_file() else 0
+            count += sum(map(path.read_bytes().count, forms)) if path.is_file() else 0
     return count
 
 
 def delete_and_kill_halfway(cluster, cohort, store):
     """The node has forgotten the names, and its volume server never hears that the bytes can go."""
-    (entry,) = [node for node in cluster.config.nodes if node.name == store.name]
 
     async def names():
-        return [key async for page in Gateway(cluster.config, entry).pages("cohorts/") for key in page]
+        return await Store(cluster.config).keys("cohorts/")
 
     signal_all([each for each in store.processes() if "volume" in each.cmdline()], signal.SIGSTOP)
     cohort.delete()
@@ -38,7 +40,10 @@ def delete_and_kill_halfway(cluster, cohort, store):
 @pytest.mark.parametrize(("killed", "limit_s"), [("between deletions", 120), ("in a deletion", 40)])
 def test_a_deleted_cohort_leaves_the_workers_and_a_store_node_that_was_away(killed, limit_s):
     deleted, kept = matrices.cohort(20, 4000, 1), matrices.cohort(4000, 4000, 2)
-    with running(workers=2, replicated=True, settings={"policy.erase_within_s": 10}) as cluster:
+    # Nothing is erased until the lost node's copies have been made again, which is put off for
+    # `repair_after_s`.
+    settings = {"policy.erase_within_s": 10, "store.repair_after_s": 10}
+    with running(workers=2, replicated=True, settings=settings) as cluster:
         client, stores = cluster.connect(), cluster.role("store")
         other, cohort = client.upload(kept), client.upload(deleted)
         if killed == "between deletions":

@@ -13,11 +13,12 @@ from hypothesis import strategies as st
 from schemathesis import GenerationMode
 from schemathesis.specs.openapi.checks import response_schema_conformance, status_code_conformance
 
+from kinmul.protocol.numbers import to_text
 from tests.api.caller import Caller, genotypes
 from tests.matrices import product
 
 A = genotypes(1)
-PATIENCE_S = 100
+TIMEOUT_S = 100
 EXAMPLES = int(os.environ.get("KINMUL_FUZZ_EXAMPLES", "40"))  # for each route, valid and invalid
 
 BROKEN = ["\0", "\ud800", "%s'; --", "%(user)s", "\\", "é" * 150]
@@ -38,8 +39,18 @@ def furnished(admin: Caller) -> tuple[Caller, dict[str, object]]:
     fuzzer = Caller(admin.cluster, told["token"])
     cohort, (upload, digests) = fuzzer.upload(A), fuzzer.stage(A)
     job, user = fuzzer.finish(cohort)["id"], Caller.new_user(fuzzer.cluster).ask("GET", "/me")["name"]
-    named = {"upload_id": upload, "digests": digests, "job_id": job, "name": user}
-    return fuzzer, named | dict.fromkeys(("reference", "a", "b"), cohort)
+    admin.ask("DELETE", f"/users/{user}/token")  # so that their data may be erased
+    named = {"upload_id": upload, "digests": digests, "job_id": job, "group": f"{told['name']}:lab"}
+    named |= dict.fromkeys(("name", "recipient", "member"), user)
+    return fuzzer, named | dict.fromkeys(("reference", "subject", "a", "b"), cohort)
+
+
+def derivation(fuzzer: Caller, parent: object) -> dict[str, object]:
+    """An upload that has a parent, and a choice that fits it."""
+    upload = fuzzer.ask("POST", "/uploads", key="derived", samples=1, markers=1, parent=parent)["id"]
+    return {"upload_id": upload, "first_chunk": 0} | dict.fromkeys(
+        ("rows", "columns", "swapped"), to_text([0])
+    )
 
 
 def fuzz(
@@ -55,7 +66,7 @@ def fuzz(
             if not astray and isinstance(part, dict):
                 part.update({name: things[name] for name in part.keys() & things.keys()})
         answer = case.call(
-            fuzzer.cluster.url, headers={"Authorization": f"Bearer {fuzzer.token}"}, timeout=PATIENCE_S
+            fuzzer.cluster.url, headers={"Authorization": f"Bearer {fuzzer.token}"}, timeout=TIMEOUT_S
         )
         assert answer.status_code < 500, answer.text
         case.validate_response(answer, checks=[status_code_conformance, response_schema_conformance])
@@ -73,7 +84,12 @@ def test_no_request_makes_the_service_fail_or_hang(admin: Caller, ann: Caller, m
             operation.body or operation.path_parameters or operation.query
         ):
             continue
-        statuses = fuzz(fuzzer, operation.as_strategy(generation_mode=mode), things)
+        named = things
+        if operation.path.endswith("/derive"):
+            named = things | derivation(fuzzer, things["a"])
+        if operation.path.endswith("/pairs"):
+            named = things | {"job_id": fuzzer.finish(things["a"], reducer="kinship")["id"]}
+        statuses = fuzz(fuzzer, operation.as_strategy(generation_mode=mode), named)
         print(operation.label, dict(statuses))
         if mode is GenerationMode.POSITIVE and "/workers/" not in operation.label:
             assert min(statuses) < 300, f"the fuzzer never got past the refusals of {operation.label}"

@@ -1,19 +1,26 @@
 """The web page in a real browser."""
 
+import json
+import re
 import shutil
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import psycopg
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
-from kinmul.genotypes.tables import compress_chunk
+import kinmul
+from kinmul.genotypes.chunks import digest
 from kinmul.ledger import connect
+from kinmul.reducers.storage import compress, compress_tile
 from kinmul.store import keys
 from tests.api.caller import Caller, genotypes, in_store
+from tests.client.support import MISSING, overwrite, write_bed
 from tests.cluster import Cluster
 from tests.matrices import product
+from tests.reducers.families import Pedigree
 
 CHROMIUM = shutil.which("chromium")
 
@@ -23,6 +30,10 @@ SHRINK = """async ([job, top, left]) => {
     const [{ call }, { shrink }] = [await import("./web/api.js"), await import("./web/pooling.js")];
     const { largest, step } = await shrink(await call(`jobs/${job}/manifest`), top, left);
     return [step, [...largest]];
+}"""
+HASH = """async (length) => {
+    const bytes = Uint8Array.from({ length }, (_, at) => at % 251);
+    return (await import("./web/blake3.js")).blake3(bytes.buffer);
 }"""
 EXPAND = """async (hex) => {
     const bytes = Uint8Array.from(hex.match(/../g), (pair) => parseInt(pair, 16));
@@ -42,7 +53,7 @@ def browser() -> Iterator[Browser]:
 def page(browser: Browser, cluster: Cluster) -> Iterator[Page]:
     """Fails the test if the page throws, or asks anybody but the coordinator and the store."""
     opened, faults = browser.new_page(), []
-    own = tuple(f"http://{node.host}:{node.port}/" for node in cluster.config.nodes)
+    own = (*(f"http://{node.host}:{node.port}/" for node in cluster.config.nodes), f"blob:{cluster.url}/")
     opened.on("pageerror", lambda error: faults.append(error))
     opened.on("request", lambda request: request.url.startswith(own) or faults.append(request.url))
     opened.on("console", lambda said: "Content Security" in said.text and faults.append(said.text))
@@ -55,6 +66,44 @@ def page(browser: Browser, cluster: Cluster) -> Iterator[Page]:
 def sign_in(page: Page, token: str) -> None:
     page.get_by_label("Your token").fill(token)
     page.get_by_role("button", name="Sign in").click()
+
+
+def submit(page: Page, kind: str, cohort: str) -> None:
+    """Fills in the form, and leaves it open."""
+    page.locator("#open-submit").click()
+    page.get_by_role("radio", name=kind).check()
+    page.locator("[name=a]").select_option(cohort)
+
+
+def press(page: Page, name: str, within: str = "body") -> None:
+    page.locator(within).get_by_role("button", name=name, exact=True).click()
+
+
+def download(page: Page, name: str) -> Path:
+    with page.expect_download() as arriving:
+        press(page, f"↓ {name}")
+    assert arriving.value.suggested_filename == name
+    return Path(arriving.value.path())
+
+
+def verify_downloads(page: Page, folder: Path, *names: str) -> Path:
+    """The first is the result, and the others what belongs beside it. The genotypes are york.bed."""
+    (saved := folder / "downloads").mkdir(exist_ok=True)
+    for name in names:
+        shutil.copy(download(page, name), saved / name)
+    kinmul.verify(saved / names[0], folder / "york.bed", missing="pairwise")
+    return saved
+
+
+def relatives() -> np.ndarray:
+    """A family of three generations, a duplicate, and a sample with no heterozygous call."""
+    pedigree = Pedigree(4000, seed=1)
+    while len(pedigree.people) < 40:
+        pedigree.family(3, 3)
+    pedigree.add(pedigree.people[0])
+    pedigree.add(pedigree.people[1][[0, 0]])
+    calls = pedigree.study().calls.astype(np.int8)
+    return np.where(pedigree.draw.random(calls.shape) < 0.01, MISSING, calls).astype(np.int8)
 
 
 def test_nothing_shows_without_a_valid_token_and_a_user_sees_only_their_own(
@@ -100,7 +149,7 @@ def test_the_timeline_shows_a_frozen_worker_passed_by(page: Page, cluster: Clust
     sign_in(page, ann.token)
     straggler.freeze()
     try:
-        ann.submit(a, p=2, q=1, workers=4)
+        ann.submit(a, p=2, q=1, workers=4, basis="lagrange")  # a grid code need not decode anything
         expect(page.locator("#job .state")).to_have_text("done")
     finally:
         straggler.thaw()
@@ -132,15 +181,178 @@ def test_the_heat_map_holds_the_tables_own_entries(page: Page, cluster: Cluster,
     expect(page.locator(".heat")).to_contain_text("Rows 8,001 to 8,300, columns 1 to 4,500")
 
 
-def test_a_missing_chunk_is_an_error_and_not_a_dark_patch(page: Page, cluster: Cluster, ann: Caller):
+def test_a_missing_tile_is_an_error_and_not_a_dark_patch(page: Page, cluster: Cluster, ann: Caller):
     job = ann.finish(ann.upload(genotypes(6)))["id"]
-    in_store(cluster, lambda store: store.delete_prefix(keys.table_chunk(job, "")))
+    in_store(cluster, lambda store: store.delete_prefix(keys.table_tile(job, "")))
     sign_in(page, ann.token)
-    expect(page.locator("#table .error")).to_contain_text("Chunk 0 could not be read")
+    expect(page.locator("#table .error")).to_contain_text("Tile 0 could not be read")
 
 
 @pytest.mark.parametrize("entries", [1, 31, 128, 1000, 1001, 131_072, 300_004, 300_008])
-def test_the_browser_reads_every_form_of_chunk(page: Page, entries: int):
+def test_the_browser_reads_every_form_of_tile(page: Page, entries: int):
     for low, high in ((0, 1), (1000, 1200), (-(2**31), 2**31)):
-        chunk = np.random.default_rng(entries).integers(low, high, entries, np.int32)
-        assert page.evaluate(EXPAND, compress_chunk(chunk).hex()) == ",".join(map(str, chunk.tolist()))
+        tile = np.random.default_rng(entries).integers(low, high, entries, np.int32)
+        assert page.evaluate(EXPAND, compress_tile(tile).hex()) == ",".join(map(str, tile.tolist()))
+        halves = tile / 2
+        assert page.evaluate(EXPAND, compress(halves).hex()) == ",".join(f"{x:.15g}" for x in halves)
+
+
+def test_the_browser_hashes_as_the_service_does(page: Page):
+    for length in (0, 1, 63, 64, 65, 1023, 1024, 1025, 2048, 2049, 3073, 8192, 1_000_001):
+        assert page.evaluate(HASH, length) == digest(bytes(at % 251 for at in range(length)))
+
+
+def test_a_tile_with_other_entries_is_never_downloaded(page: Page, cluster: Cluster, ann: Caller):
+    cohort = ann.upload(genotypes(7), name="york")
+    job = ann.finish(cohort)["id"]
+    manifest = ann.ask("GET", f"/jobs/{job}/manifest")
+    ann.ask("DELETE", f"/cohorts/{cohort}")  # or the tile would be computed again
+    forged = compress_tile(np.ones(manifest["chunk_shape"], np.int32))
+    overwrite(cluster, keys.table_tile(job, manifest["chunks"]["0"]), forged)
+    sign_in(page, ann.token)
+    press(page, "↓ york.npy")
+    expect(page.locator("#downloads .error")).to_contain_text("it fails its hash")
+
+
+def test_kinship_from_the_form_to_the_plot_and_the_file(page: Page, cluster: Cluster, ann: Caller, tmp_path):
+    client = cluster.connect(ann.token)
+    york = client.upload(write_bed(tmp_path / "york.bed", relatives()), missing="pairwise")
+    sign_in(page, ann.token)
+    submit(page, "Kinship", york.id)
+    page.get_by_label("Calls are missing").uncheck()
+    expect(page.locator("#forecast")).to_contain_text(re.compile("'york.bed' has .* missing calls"))
+    page.get_by_label("Calls are missing").check()
+    expect(page.locator("#forecast")).to_contain_text("to store")
+    page.get_by_role("button", name="Submit").dblclick()
+    expect(page.locator("#job h3")).to_have_text("Kinship of york.bed")
+
+    [job] = client.jobs()
+    pairs = job.result().to_pandas()
+    points = page.locator(".pairs circle")
+    expect(points).to_have_count(len(pairs))
+    for degree, many in pairs["DEGREE"].value_counts().items():
+        expect(page.locator(f".pairs circle.{degree}")).to_have_count(many)
+    placed = np.array(
+        points.evaluate_all("all => all.map(dot => [dot.cx.baseVal.value, dot.cy.baseVal.value])")
+    )
+    ordered = pairs.sort_values("KINSHIP", ascending=False, kind="stable")[::-1]
+    assert np.corrcoef(placed[:, 0], ordered["IBS0"] / ordered["NSNP"])[0, 1] > 0.999999
+    assert np.corrcoef(placed[:, 1], ordered["KINSHIP"])[0, 1] < -0.999999
+    verify_downloads(page, tmp_path, "york.kin0", "york.kin0.json")
+    page.get_by_label("Find a sample").fill("york11")
+    expect(page.locator(".pairs tbody tr")).to_have_count(
+        int((pairs[["IID1", "IID2"]] == "york11").sum().sum())
+    )
+
+    leeds = client.upload(
+        write_bed(tmp_path / "leeds.bed", relatives()[:9], fid=["F"] * 9), missing="pairwise"
+    )
+    client.kinship(york, leeds, missing="pairwise").wait()
+    transposed = client.kinship(leeds, york, missing="pairwise")
+    for each, name in ((job, "york.kin0"), (transposed, "leeds-york.kin0")):
+        page.evaluate(f"location.hash = '{each.id}'")
+        each.result().save(tmp_path / name)
+        assert download(page, name).read_text() == (tmp_path / name).read_text()
+    assert transposed.result().manifest.transposed and "-inf\tunknown" in (tmp_path / name).read_text()
+
+
+@pytest.mark.parametrize(
+    ("samples", "missing", "method", "cutoff"),
+    [(2100, True, "gcta", ""), (50, False, "gcta", ""), (300, False, "vanraden", "0.1")],
+)
+def test_a_relationship_matrix_is_submitted_and_downloaded_whole_or_sparse(
+    page: Page, ann: Caller, tmp_path: Path, samples: int, missing: bool, method: str, cutoff: str
+):
+    calls, client = genotypes(12, samples, 100).astype(np.int8), ann.cluster.connect(ann.token)
+    calls[::7, ::5] = MISSING if missing else 0
+    york = client.upload(write_bed(tmp_path / "york.bed", calls), missing="pairwise")
+    sign_in(page, ann.token)
+    submit(page, "Relationship matrix", york.id)
+    page.get_by_label("Method").select_option(method)
+    page.get_by_label("Sparse cutoff").fill(cutoff)
+    press(page, "Submit")
+    names = [f"york.grm.{ending}" for ending in (["sp", "id"] if cutoff else ["bin", "N.bin", "id"])]
+    downloads = verify_downloads(page, tmp_path, *names, "york.grm.json")
+    expect(page.locator(".heat > canvas")).to_have_count(0 if cutoff else 1)
+
+    matrix = client.jobs()[0].result()
+    matrix.save(tmp_path / "york")
+    assert all((downloads / name).read_bytes() == (tmp_path / name).read_bytes() for name in names)
+    assert matrix.provenance["plan"]["reducer"]["method"] == method
+    assert len(matrix.manifest.chunks) > 1 or samples < 2100
+
+
+def test_a_table_is_submitted_from_the_cohorts_and_downloaded(page: Page, ann: Caller):
+    york, leeds = genotypes(8, 4500, 30), genotypes(9, 70, 30)
+    names = [f"s{row}" for row in range(70)]
+    ids = ann.upload(york, name="York"), ann.upload(leeds, name="<b>Leeds<b>", labels={"samples": names})
+    ann.finish(*ids)
+    sign_in(page, ann.token)
+    page.get_by_role("link", name="Cohorts").click()
+    page.get_by_label("Search cohorts").fill("leeds")
+    expect(page.locator("#cohorts tbody tr")).to_have_count(1)
+    expect(page.locator("#cohorts tbody tr")).to_contain_text("<b>Leeds<b>")
+    press(page, "New job", "#cohorts")
+    page.get_by_role("radio", name="Table").check()
+    page.get_by_label("Against").select_option(ids[0])
+    expect(page.locator("#forecast")).to_contain_text("ready at once")
+    press(page, "Submit")
+    assert np.array_equal(np.load(download(page, "_b_Leeds_b_-York.npy")), product(leeds, york))
+    assert json.loads(download(page, "_b_Leeds_b_-York.npy.json").read_text())["row_samples"] == names
+
+    ann.finish(ids[0])
+    for search, many in (("leeds", 2), ("hull", 0), ("york", 3)):
+        page.get_by_label("Search jobs").fill(search)
+        expect(page.locator("#ended a.job")).to_have_count(many)
+    page.locator("#ended a.job").first.click()
+    assert np.array_equal(np.load(download(page, "York.npy")), product(york, york))
+
+
+def test_a_running_job_shows_its_time_left_is_cancelled_and_then_deleted(
+    page: Page, cluster: Cluster, ann: Caller
+):
+    cluster.wait_for_state("live")
+    cohort = ann.upload(genotypes(10), name="york")
+    sign_in(page, ann.token)
+    with cluster.holding():
+        job = ann.submit(cohort)["id"]
+        expect(page.locator("#job .state")).to_have_text("running")
+        expect(page.locator("#queue")).to_contain_text(re.compile(r"about [\d.]+ (s|min|h) left"))
+        expect(page.locator("#job")).to_contain_text("Slower than expected, because")
+        press(page, "Cancel")
+        press(page, "Keep it")
+        assert ann.ask("GET", f"/jobs/{job}")["state"] == "running"
+        press(page, "Cancel")
+        press(page, "Cancel the job")
+        expect(page.locator("#job .state")).to_have_text("cancelled")
+    press(page, "Delete", "#job")
+    press(page, "Delete", "#ask")
+    expect(page.locator("a.job")).to_have_count(0)
+    ann.refused("not-found", "GET", f"/jobs/{job}")
+
+
+def test_a_result_is_shared_read_logged_and_taken_back(page: Page, ann: Caller, bob: Caller):
+    job = ann.finish(ann.upload(genotypes(11), name="york"))["id"]
+    sign_in(page, ann.token)
+    press(page, "Share", "#job")
+    for who, said in (("nobody", "neither a user"), (bob.name, f"{bob.name}Take back")):
+        page.get_by_label("User or group").fill(who)
+        press(page, "Share", "#share")
+        expect(page.locator("#share")).to_contain_text(said)
+    press(page, "Close")
+    press(page, "Sign out")
+
+    sign_in(page, bob.token)
+    expect(page.locator("#shared a.job")).to_contain_text("york")
+    expect(page.locator(".heat > canvas")).to_be_visible()
+    expect(page.locator("#job button")).to_have_count(0)
+    press(page, "Sign out")
+
+    sign_in(page, ann.token)
+    press(page, "Share", "#job")
+    press(page, "Take back")
+    expect(page.locator("#recipients")).to_have_text("Only you have it.")
+    bob.refused("not-found", "GET", f"/jobs/{job}")
+    press(page, "Close")
+    page.get_by_role("link", name="Log", exact=True).click()
+    expect(page.locator("#audit")).to_contain_text(re.compile(f"unshare.*{bob.name}read"))

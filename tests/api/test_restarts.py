@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from kinmul.ledger import connect
-from tests.api.caller import Caller, genotypes
+from tests.api.caller import Caller, genotypes, is_archived
 from tests.cluster import Cluster, running, wait_until
 from tests.matrices import product
 
@@ -27,17 +27,14 @@ def status_of(caller: Caller, method: str, path: str, **body: object) -> int | N
 
 
 def test_a_frozen_owner_is_taken_over_and_changes_nothing_when_it_thaws(cluster: Cluster, ann: Caller):
-    a, store = ann.upload(A), cluster.role("store")[0]
-    store.freeze()  # so that the job starts and cannot end
-    try:
+    a = ann.upload(A)
+    with cluster.holding("check"):
         begun = ann.job_when(ann.submit(a)["id"], lambda job: job["state"] == "running")
         coordinators = [node.name for node in cluster.role("coordinator")]
         owner, heir = cluster[begun["owner"]], ann.at(1 - coordinators.index(begun["owner"]))
         owner.freeze()
         heir.job_when(begun["id"], lambda job: job["epoch"] > begun["epoch"])
-    finally:
-        store.thaw()
-    done = heir.job_when(begun["id"], lambda job: job["state"] == "done")
+    done = heir.job_when(begun["id"], is_archived)
     owner.thaw()
     former = ann.at(coordinators.index(owner.name))
     cluster.wait_for_state("live", coordinator=coordinators.index(owner.name))

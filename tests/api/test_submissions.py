@@ -4,9 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from kinmul.client import facts
 from kinmul.genotypes.chunks import digest
 from tests.api.caller import Caller, genotypes, packed_chunks
-from tests.cluster import Cluster, running
+from tests.cluster import Cluster, running, wait_until
 from tests.matrices import product
 
 A, B = genotypes(1, 40), genotypes(2, 25)
@@ -42,6 +43,17 @@ def test_a_job_is_reported_and_its_table_comes_with_labels_and_provenance(ann: C
     assert first.items() <= record["inputs"][0].items()
     assert record["primes"] == job["plan"]["primes"] and record["check"]["error_bound_log2"] <= -64
     assert all(words in record["methods"] for words in ("40 and 25 samples", "2 x 2 blocks", content))
+
+
+def test_a_job_that_is_held_up_says_so_and_keeps_its_forecast(cluster: Cluster):
+    client = cluster.connect()
+    a = client.upload(A)
+    with cluster.holding("check"):
+        job = client.submit(a, a, reuse=False)
+        wait_until(lambda: job.report()["slow_because"] and job.info.seconds_left, "it to be called slow")
+        assert {"time left", "slow because", "forecast"} <= facts.of_job(job.info).keys()
+    job.wait(120)
+    assert job.info.forecast_s > 0 and job.info.slow_because and job.info.seconds_left is None
 
 
 def test_a_long_poll_at_either_coordinator_answers_with_the_end(ann: Caller):

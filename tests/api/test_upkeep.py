@@ -1,4 +1,3 @@
-import asyncio
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -9,11 +8,12 @@ import numpy as np
 import psycopg
 import pytest
 
-from kinmul.api.upkeep import COLLECT_EVERY_S
+from kinmul.coordinator.maintenance import COLLECT_EVERY_S
+from kinmul.genotypes.chunks import digest
 from kinmul.ledger import connect
 from kinmul.store import keys
-from kinmul.store.gateway import Gateway
-from tests.api.caller import Caller, genotypes, in_store
+from kinmul.store.client import connect as connect_store
+from tests.api.caller import Caller, genotypes, in_store, is_archived, packed_chunks
 from tests.cluster import Cluster, running, wait_until
 from tests.matrices import product
 
@@ -45,12 +45,15 @@ def wait_until_collected(cluster: Cluster, *prefixes: str) -> None:
 
 
 def spoil(cluster: Cluster, user: Caller, job_id: str, how: str) -> int:
-    """Damages the table's last chunk, and returns its number."""
-    chunk, digest = list(user.ask("GET", f"/jobs/{job_id}/manifest")["chunks"].items())[-1]
-    key = keys.table_chunk(job_id, digest)
-    gateway = Gateway(cluster.config, cluster.config.nodes_of("store")[0], "keeper")
-    asyncio.run(gateway.put(key, b"rot") if how == "rots" else gateway.delete([key]))
-    return int(chunk)
+    """Damages the table's last tile, and returns its number."""
+    tile, digest = list(user.ask("GET", f"/jobs/{job_id}/manifest")["chunks"].items())[-1]
+    key = keys.table_tile(job_id, digest)
+    bucket = connect_store(cluster.config, cluster.config.store_urls[0])
+    if how == "rots":
+        bucket.put(key, b"rot")
+    else:
+        bucket.delete(key)
+    return int(tile)
 
 
 def test_what_is_deleted_leaves_the_store_and_so_does_a_stragglers_late_write(cluster: Cluster, ann: Caller):
@@ -63,7 +66,7 @@ def test_what_is_deleted_leaves_the_store_and_so_does_a_stragglers_late_write(cl
         ann.ask("DELETE", path)
     wait_until_collected(cluster, f"tables/{gone}", f"cohorts/{a}", f"staging/{a}", f"staging/{b}")
 
-    in_store(cluster, lambda store: store.put(keys.table_chunk(gone, "late"), b"x"))
+    in_store(cluster, lambda store: store.put(keys.table_tile(gone, "late"), b"x"))
     wait_until_collected(cluster, f"tables/{gone}")
     assert held(cluster, "tables/unknown-to-the-ledger") and held(cluster, f"cohorts/{b}")
     assert np.array_equal(ann.table(twin), product(B, B))
@@ -106,7 +109,7 @@ def test_abandoned_uploads_and_expired_tables_are_collected(cluster: Cluster, an
 
 
 def test_the_quota_refuses_with_its_numbers_and_deleting_makes_room(ann: Caller):
-    tall = ann.upload(genotypes(4, 20_000, 4))
+    tall = ann.upload(genotypes(4, 40_000, 4))
     assert f"{QUOTA:,}" in ann.refused("no-room", "POST", "/jobs", a=tall)
     large = {"samples": 20_000, "markers": 60_000}
     upload = ann.ask("POST", "/uploads", key="first", **large)["id"]
@@ -115,23 +118,46 @@ def test_the_quota_refuses_with_its_numbers_and_deleting_makes_room(ann: Caller)
     ann.ask("POST", "/uploads", key="second", **large)
 
 
+@pytest.mark.parametrize("route", ["arrived", "complete"])
+def test_new_contents_under_one_chunks_number_count_against_the_quota(
+    cluster: Cluster, ann: Caller, route: str
+):
+    """The completions fail, since the second chunk is never sent, but each stores the first."""
+    room, shape = 1_000_000, (4097, 200)
+    ann.ask("POST", "/uploads", key="most of the quota", samples=(QUOTA - room) // 10_000, markers=40_000)
+    upload, answers = ann.begin(genotypes(0, *shape))["id"], []
+    for seed in range(8):
+        data, _ = packed_chunks(genotypes(seed, *shape))
+        ann.put(upload, 0, data)
+        named = {
+            "arrived": {"chunks": [{"chunk": 0, "digest": digest(data)}]},
+            "complete": {"digests": [digest(data), digest(b"")]},
+        }
+        answers += [ann.send("POST", f"/uploads/{upload}/{route}", **named[route]) for _ in "12"]
+    stored = in_store(cluster, lambda store: store.keys(f"cohorts/{upload}/"))
+    sent = {digest(packed_chunks(genotypes(seed, *shape))[0]) for seed in range(8)}
+    assert len(sent & set(map(keys.digest_of, stored))) == room // len(data) == 4
+    assert [f"{QUOTA:,}" in answer.text for answer in answers] == 8 * [False] + 8 * [True]
+
+
 @pytest.mark.parametrize("how", ["rots", "vanishes"])
-def test_a_reported_chunk_is_recomputed_while_the_job_stays_done(cluster: Cluster, ann: Caller, how: str):
+def test_a_reported_tile_is_recomputed_while_the_job_stays_done(cluster: Cluster, ann: Caller, how: str):
     a, b = genotypes(5, 5000, 8), genotypes(6, 4200, 8)
     job = ann.finish(ann.upload(a), ann.upload(b))
     assert len(ann.ask("GET", f"/jobs/{job['id']}/manifest")["chunks"]) > 1
     report = ("POST", f"/jobs/{job['id']}/corrupt")
-    chunk = spoil(cluster, ann, job["id"], how)
+    tile = spoil(cluster, ann, job["id"], how)
     assert ann.ask(*report, chunk=0)["outcome"] == "intact"
-    assert ann.ask(*report, chunk=chunk)["outcome"] == "repairing"
+    assert ann.ask(*report, chunk=tile)["outcome"] == "repairing"
     ann.ask("POST", f"/jobs/{job['id']}/urls", chunks=[0])
     mended = ann.job_when(job["id"], lambda now: not now["repairing"] or now["state"] != "done")
     assert (mended["state"], mended["error"], mended["ended_at"]) == ("done", None, job["ended_at"])
-    assert ann.ask(*report, chunk=chunk)["outcome"] == "intact"
+    ann.job_when(job["id"], is_archived)
+    assert ann.ask(*report, chunk=tile)["outcome"] == "intact"
     assert np.array_equal(ann.table(job["id"]), product(a, b))
 
 
-def test_a_chunk_whose_cohort_is_gone_is_said_to_be_lost_and_is_not_reused(cluster: Cluster, ann: Caller):
+def test_a_tile_whose_cohort_is_gone_is_said_to_be_lost_and_is_not_reused(cluster: Cluster, ann: Caller):
     a = ann.upload(A)
     job = ann.finish(a)["id"]
     ann.ask("DELETE", f"/cohorts/{a}")
@@ -141,12 +167,32 @@ def test_a_chunk_whose_cohort_is_gone_is_said_to_be_lost_and_is_not_reused(clust
     assert not ann.submit(ann.upload(A))["reused"]
 
 
+def test_a_reused_table_is_repaired_from_its_own_cohorts(cluster: Cluster, ann: Caller):
+    a, b = genotypes(7, 500, 8), genotypes(8, 300, 8)
+    originals = ann.upload(a), ann.upload(b)
+    first = ann.finish(*originals)["id"]
+    job = ann.submit(ann.upload(b), ann.upload(a))
+    assert job["reused"]
+    provenance = ann.ask("GET", f"/jobs/{job['id']}/manifest")["provenance"]
+    for path in (f"/jobs/{first}", *(f"/cohorts/{cohort}" for cohort in originals)):
+        ann.ask("DELETE", path)
+    wait_until_collected(cluster, *(f"cohorts/{cohort}" for cohort in originals))
+    in_store(cluster, lambda store: store.delete_prefix(f"tables/{first}/"))
+    for tile in ann.ask("GET", f"/jobs/{job['id']}/manifest")["chunks"]:
+        assert ann.ask("POST", f"/jobs/{job['id']}/corrupt", chunk=int(tile))["outcome"] == "repairing"
+    assert ann.job_when(job["id"], lambda now: not now["repairing"])["error"] is None
+    assert ann.ask("GET", f"/jobs/{job['id']}/manifest")["provenance"] == provenance
+    assert np.array_equal(ann.table(job["id"]), product(b, a))
+
+
 def test_the_scrub_finds_rot_that_nobody_reported(cluster: Cluster, ann: Caller):
     job = ann.finish(ann.upload(A))
-    chunk = spoil(cluster, ann, job["id"], "rots")
-    age(cluster, "chunks", "checked_at", f"job_id = '{job['id']}'")
-    ann.job_when(job["id"], lambda now: now["epoch"] > job["epoch"] and not now["repairing"])
-    assert ann.ask("POST", f"/jobs/{job['id']}/corrupt", chunk=chunk)["outcome"] == "intact"
+    tile = spoil(cluster, ann, job["id"], "rots")
+    age(cluster, "tiles", "checked_at", f"job_id = '{job['id']}'")
+    ann.job_when(
+        job["id"], lambda now: now["epoch"] > job["epoch"] and not now["repairing"] and is_archived(now)
+    )
+    assert ann.ask("POST", f"/jobs/{job['id']}/corrupt", chunk=tile)["outcome"] == "intact"
 
 
 def test_a_flood_is_refused_at_the_limit_and_what_was_accepted_finishes(

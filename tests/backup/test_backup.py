@@ -13,9 +13,9 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.backup import transfer
-from kinmul.backup.archive import Archive
 from kinmul.ledger import dump
+from kinmul.ops.backup import transfer
+from kinmul.ops.backup.archive import Archive
 from kinmul.store.client import Store
 from tests.cluster import KINMUL, Cluster, running, wait_until
 from tests.matrices import cohort, product
@@ -57,6 +57,7 @@ class Origin:
     done: str
     reused: str
     waiting: str
+    colleague: str
 
 
 @pytest.fixture(scope="module")
@@ -69,10 +70,14 @@ def origin() -> Iterator[Origin]:
         done = client.submit(a, b)
         done.result()
         reused = client.submit(b, a)
+        colleague = cluster.connect().add_user("ben", days=30)
+        done.share_with(client.add_to_group("lab", "ben"))
+        b.share_with("ben")
+        cluster.connect(colleague).cohort(b.id).filter("common", maf=0.3)
         cluster.workers[-1].kill()
         cluster.wait_for_state("down", cluster.workers[-1])
         waiting = client.submit(b, b, p=2, q=2, workers=4)
-        yield Origin(cluster, token, a.id, done.id, reused.id, waiting.id)
+        yield Origin(cluster, token, a.id, done.id, reused.id, waiting.id, colleague)
 
 
 def test_a_fresh_cluster_carries_on_where_the_backup_left_off(origin: Origin, tmp_path: Path) -> None:
@@ -80,10 +85,20 @@ def test_a_fresh_cluster_carries_on_where_the_backup_left_off(origin: Origin, tm
     written = run(origin.cluster, "backup", tmp_path)
     with running(workers=4, replicated=True) as fresh:
         assert run(fresh, "restore", tmp_path) == written
-        client = fresh.connect(origin.token)
+        client, ben = fresh.connect(origin.token), fresh.connect(origin.colleague)
+        logged = origin.cluster.connect(origin.token).audit_log()
+        assert client.audit_log() == logged
+        assert ben.me().expires_at == origin.cluster.connect(origin.colleague).me().expires_at is not None
+        assert np.array_equal(ben.job(origin.done).result()[:9], product(A[:9], B))
+        assert (client.audit_log()[0].actor, client.audit_log()[1:]) == ("ben", logged)
         assert np.array_equal(client.job(origin.done).result()[:], product(A, B))
         assert np.array_equal(client.job(origin.reused).result()[:], product(B, A))
         assert np.array_equal(client.job(origin.waiting).result()[:], product(B, B))
+        derived = ben.cohort("common")
+        common = B[:, abs(B.sum(axis=0) - len(B)) <= 0.4 * len(B)]
+        assert np.array_equal(ben.submit(derived).result()[:], product(common, common))
+        client.cohort(derived.info.borrowed_from).stop_sharing_with("ben")
+        assert ben.cohorts() == []
         other = genotypes(3)
         table = client.submit(client.cohort(origin.a), client.upload(other)).result()
         assert np.array_equal(table[:], product(A, other))
@@ -113,7 +128,7 @@ def test_a_damaged_backup_is_restored_only_on_request(origin: Origin, tmp_path: 
             except kinmul.Corrupt:
                 return []
 
-        assert np.array_equal(wait_until(read, "the chunk to be recomputed")[0], product(A, B))
+        assert np.array_equal(wait_until(read, "the tile to be recomputed")[0], product(A, B))
 
 
 def test_later_backups_copy_only_what_is_new_or_has_rotted(origin: Origin, tmp_path: Path) -> None:
@@ -143,7 +158,7 @@ def test_backing_up_a_new_cluster_prunes_nothing_of_the_one_that_was_lost(
         for _ in range(2):
             run(fresh, "backup", tmp_path, "--keep", "1")
         assert len(Archive(tmp_path).names()) == 2
-        assert run(fresh, "restore", tmp_path, "--snapshot", saved["snapshot"]) == saved
+        assert run(fresh, "restore", tmp_path) == saved
 
 
 def test_what_is_deleted_during_a_backup_is_left_out_whole(

@@ -8,13 +8,13 @@ from benchmarks.cohorts import Cohort, Population, wrong_entries
 ALL = slice(None)
 
 
-def pair(values="alleles"):
+def pair(values="rare"):
     population = Population(1001, values)
     a, b = Cohort(population, 700, (1,)), Cohort(population, 301, (2,))
     return a, b, a[:].astype(np.int64) @ b[:].astype(np.int64).T
 
 
-@pytest.mark.parametrize("values", ["alleles", "uniform"])
+@pytest.mark.parametrize("values", ["rare", "common"])
 def test_the_plain_integer_product_passes_whole_and_in_blocks(values):
     a, b, table = pair(values)
     assert wrong_entries(table, a, b, ALL, ALL) == 0
@@ -41,7 +41,13 @@ def test_any_slice_of_a_cohort_is_the_same_in_any_process():
     assert len(np.unique(a[:], axis=0)) == a.samples
 
 
-def test_minor_allele_frequencies_are_log_uniform():
-    frequencies = Cohort(Population(4000), 3000, (3,))[:].mean(axis=0) / 2
-    expected = 0.01 * 50 ** np.array([0.1, 0.5, 0.9])
-    assert np.quantile(frequencies, [0.1, 0.5, 0.9]) == pytest.approx(expected, rel=0.12)
+def test_rare_data_has_log_uniform_minor_alleles_and_a_fifth_of_its_markers_count_the_major_one():
+    frequencies = Cohort(Population(4000, "rare"), 3000, (3,))[:].mean(axis=0) / 2
+    minor, expected = np.minimum(frequencies, 1 - frequencies), 0.01 * 50 ** np.array([0.1, 0.5, 0.9])
+    assert np.quantile(minor, [0.1, 0.5, 0.9]) == pytest.approx(expected, rel=0.12)
+    assert (frequencies > 0.5).mean() == pytest.approx(0.2, abs=0.02)
+
+
+def test_common_data_has_uniform_frequencies():
+    frequencies = Cohort(Population(4000, "common"), 3000, (3,))[:].mean(axis=0) / 2
+    assert np.quantile(frequencies, [0.1, 0.5, 0.9]) == pytest.approx([0.14, 0.5, 0.86], abs=0.02)

@@ -58,6 +58,13 @@ def test_a_cohort_with_itself_is_checked_in_a_stream(attach):
     assert full_size.main([*attach, "--samples", "900"]) == 0
 
 
+def test_several_readers_check_what_they_read(attach):
+    """In a process of its own, since it forks."""
+    words = ["-m", "benchmarks.readers", *attach, "--samples", "300", "--readers", "2", "--seconds", "0.1"]
+    run = subprocess.run([sys.executable, *words], check=True, stdout=subprocess.PIPE, timeout=240)
+    assert json.loads(run.stdout)["readers"] == 2
+
+
 def test_a_table_of_other_cohorts_is_found_wrong(service):
     service.enrol("doubter")
     a = service.upload("doubter", Cohort(Population(600), 50, (1,)))
@@ -77,5 +84,5 @@ def test_two_drivers_share_one_stock_and_play_every_job_once(attach, tmp_path):
         list(threads.map(partial(subprocess.run, check=True, timeout=240), commands))
     played = results.merge([results.load(file) for file in files]).jobs
     assert [job.at for job in played] == [
-        round(order.at, 3) for order in workload.orders(workload.Traffic(1, 12, 4, 2))
+        round(each.at, 3) for each in workload.requests(workload.Traffic(1, 12, 4, 2))
     ]

@@ -11,32 +11,34 @@ TRAFFIC = workload.Traffic(seed=1, jobs=1000, seconds=360, per_class=150)
 
 
 def test_traffic_has_the_promised_mix():
-    fresh = [order for order in workload.orders(replace(TRAFFIC, per_class=0)) if order.kind == "fresh"]
-    smaller = [min(order.a.samples, order.b.samples) for order in fresh]
+    fresh = [
+        request for request in workload.requests(replace(TRAFFIC, per_class=0)) if request.kind == "fresh"
+    ]
+    smaller = [min(request.a.samples, request.b.samples) for request in fresh]
     assert sum(samples <= 5000 for samples in smaller) == pytest.approx(667, abs=50)
     assert sum(samples >= 150_000 for samples in smaller) == pytest.approx(20, abs=12)
-    assert len({source for order in fresh for source in order.pair if not source.stocked}) > 100
-    assert Counter(order.user for order in fresh).most_common(1)[0][1] > 5 * 1000 / workload.USERS
+    assert len({source for request in fresh for source in request.pair if not source.stocked}) > 100
+    assert Counter(request.user for request in fresh).most_common(1)[0][1] > 5 * 1000 / workload.USERS
 
 
 def test_only_repeats_repeat_a_pair_and_every_class_is_filled():
-    orders = workload.orders(replace(TRAFFIC, burst=(100, 130), warm_up_s=20))
-    pairs = [order.pair for order in orders if order.kind != "repeat"]
+    requests = workload.requests(replace(TRAFFIC, burst=(100, 130), warm_up_s=20))
+    pairs = [request.pair for request in requests if request.kind != "repeat"]
     assert len(set(pairs)) == len(pairs)
-    assert min(Counter(order.size_class for order in orders if order.kind == "fresh").values()) >= 150
+    assert min(Counter(request.size_class for request in requests if request.kind == "fresh").values()) >= 150
 
 
 def test_a_burst_is_tenfold_and_leaves_the_other_traffic_as_it_was():
-    orders = workload.orders(replace(TRAFFIC, burst=(100, 136)))
-    assert [order for order in orders if order.kind != "sweep"] == workload.orders(TRAFFIC)
-    assert sum(order.kind == "sweep" for order in orders) == 900
+    requests = workload.requests(replace(TRAFFIC, burst=(100, 136)))
+    assert [request for request in requests if request.kind != "batch"] == workload.requests(TRAFFIC)
+    assert sum(request.kind == "batch" for request in requests) == 900
 
 
 def test_shards_part_the_traffic_and_keep_each_new_cohort_with_one_driver():
-    orders = workload.orders(TRAFFIC)
-    shards = [workload.shard(orders, index, 3) for index in range(3)]
-    assert Counter(order for shard in shards for order in shard) == Counter(orders)
-    new = [{source for order in shard for source in order.pair if not source.stocked} for shard in shards]
+    requests = workload.requests(TRAFFIC)
+    shards = [workload.shard(requests, index, 3) for index in range(3)]
+    assert Counter(request for shard in shards for request in shard) == Counter(requests)
+    new = [{source for request in shard for source in request.pair if not source.stocked} for shard in shards]
     assert sum(map(len, new)) == len(set().union(*new))
 
 

@@ -92,6 +92,29 @@ def test_missing_calls_are_uploaded_only_on_request_and_never_multiplied(kinmul,
     assert "60 missing calls" in kinmul("multiply", cohort, "--out", "t.npy", status=1).stderr
 
 
+def test_a_visitor_is_given_data_renews_a_token_leaves_and_is_erased(kinmul):
+    host = kinmul("user", "add", "host").stdout.strip()
+    first = json.loads(kinmul("user", "add", "guest", "--days", 30, "--json").stdout)
+    renewed = json.loads(kinmul("user", "renew", "--json", KINMUL_TOKEN=first["token"]).stdout)
+    assert renewed["expires_at"] > first["expires_at"]
+    guest = renewed["token"]
+
+    kinmul("upload", "york.bed", "--name", "hosts", KINMUL_TOKEN=host)
+    kinmul("groups", "add", "lab", "guest", KINMUL_TOKEN=host)
+    assert "shared with host:lab" in kinmul("share", "hosts", "host:lab", KINMUL_TOKEN=host).stderr
+    job = kinmul("submit", "hosts", "leeds.bed", KINMUL_TOKEN=guest).stdout.strip()
+    kinmul("share", job, "host", KINMUL_TOKEN=guest)
+    assert "hosts x leeds.bed" in kinmul("jobs", "--shared", KINMUL_TOKEN=host).stdout
+    assert "not shared" in kinmul("unshare", "hosts", "guest", status=1, KINMUL_TOKEN=host).stderr
+    assert "is private" in kinmul("unshare", "hosts", KINMUL_TOKEN=host).stderr
+    assert job in kinmul("audit", "hosts", "--actor", "guest", KINMUL_TOKEN=host).stdout
+
+    kinmul("user", "revoke", "guest")
+    assert "1 cohorts and 1 jobs" in kinmul("user", "erase", "guest", status=1).stderr
+    kinmul("user", "erase", "guest", "--yes")
+    assert json.loads(kinmul("user", "data", "guest", "--json").stdout) == []
+
+
 def test_users_share_cohorts_and_lose_their_tokens(kinmul):
     ada, bob = (kinmul("user", "add", name).stdout.strip() for name in ("ada", "bob"))
     cohort = kinmul("upload", "york.bed", "--name", "adas", KINMUL_TOKEN=ada).stdout.strip()
@@ -153,15 +176,16 @@ def test_mistakes_are_explained_and_leave_no_job_or_file(cluster, kinmul, tmp_pa
     before = len(cluster.connect().jobs()), set(tmp_path.iterdir())
     for arguments, env, words in [
         (["york.bed", "--out", "t.csv"], {}, ".npy or as .zarr"),
-        (["york.bed", "--out", "nowhere/t.npy"], {}, "no folder"),
+        (["york.bed", "--out", "nowhere/t.npy"], {}, "not a folder"),
         (["york.bed", "--out", "thesis.zarr"], {}, "not replaced"),
         (["york.bed", "--out", "genotypes.zarr"], {}, "not replaced"),
-        (["yrok", "--out", "t.npy"], {}, "no file"),
+        (["yrok", "--out", "t.npy"], {}, "neither a file nor a stored cohort"),
         (["york.bed", "--out", "t.npy"], {"KINMUL_URL": ""}, "KINMUL_URL"),
         (["york.bed", "--out", "t.npy"], {"KINMUL_TOKEN": ""}, "KINMUL_TOKEN"),
+        (["york.bed", "--out", "t.npy"], {"KINMUL_TIMEOUT": "30s"}, "set KINMUL_TIMEOUT to a number"),
         (
             ["york.bed", "--out", "t.npy"],
-            {"KINMUL_URL": "http://127.0.0.1:1", "KINMUL_PATIENCE": "1"},
+            {"KINMUL_URL": "http://127.0.0.1:1", "KINMUL_TIMEOUT": "1"},
             "refused",
         ),
     ]:
@@ -179,7 +203,13 @@ def loaded_by(*arguments):
 
 
 def test_nodes_do_not_import_the_client_nor_clients_the_server():
-    assert not loaded_by("node", "--help") & {"numpy", "zarr", "httpx", "kinmul.wire", "kinmul.client"}
+    assert not loaded_by("node", "--help") & {
+        "numpy",
+        "zarr",
+        "httpx",
+        "kinmul.protocol.models",
+        "kinmul.client",
+    }
     everything = loaded_by("--help")
     assert "httpx" in everything
     assert not everything & {

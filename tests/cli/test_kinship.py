@@ -12,6 +12,7 @@ import bed_reader
 import numpy as np
 import pytest
 
+import kinmul
 from kinmul.client import kinship as kin0
 from kinmul.errors import Corrupt
 from kinmul.genotypes.labels import Marker
@@ -71,6 +72,11 @@ def test_every_pair_within_a_cohort_equals_a_direct_count_over_its_autosomes(run
     assert list(read_kin0("a.kin0").items()) == list(expected.items())
     (told, _) = json.loads(Path("a.kin0.json").read_text())["provenance"]["inputs"]
     assert told["alignment"] == {"dropped_not_autosomal": 1}
+    assert "820 pairs were counted again" in run("verify a.kin0 a.vcf.gz --missing pairwise").stderr
+    assert (
+        "not made from"
+        in run("verify a.kin0 a.vcf.gz --missing pairwise --all-chromosomes", succeeds=False).stderr
+    )
 
 
 def test_two_cohorts_give_the_same_pairs_either_way_round_and_when_fetched_again(run):
@@ -82,10 +88,11 @@ def test_two_cohorts_give_the_same_pairs_either_way_round_and_when_fetched_again
     run(f"fetch {job['id']} --out again.kin0")
     assert read_kin0("ab.kin0") == count_directly(a, b, np.ndindex(13, 30))
     assert read_kin0("ba.kin0") == read_kin0("again.kin0") == count_directly(b, a, np.ndindex(30, 13))
+    assert kinmul.verify("ba.kin0", "b.pgen", "a.bed", missing="pairwise").provenance_compared
 
 
 @pytest.mark.parametrize("code", ["", "--p 2 --q 2 --workers 4"])
-def test_a_minimum_keeps_just_the_relatives_among_many_chunks(run, code):
+def test_a_minimum_keeps_just_the_relatives_among_many_tiles(run, code):
     data = study(4500, 2000)
     relatives = [(0, 1), (7, 4499), (2047, 2048), (4100, 4498)]
     for i, j in relatives:
@@ -93,6 +100,7 @@ def test_a_minimum_keeps_just_the_relatives_among_many_chunks(run, code):
     write(data, Path("a.bed"))
     run(f"kinship a --min 0.177 --no-reuse --out a.kin0 {code}")
     assert read_kin0("a.kin0") == count_directly(data, data, relatives)
+    assert kinmul.verify("a.kin0", "a.bed").pairs == len(relatives)
 
 
 def test_missing_calls_and_mismatched_markers_are_refused_and_nothing_is_written(run):
@@ -105,16 +113,19 @@ def test_missing_calls_and_mismatched_markers_are_refused_and_nothing_is_written
     assert not list(Path().glob("x.*"))
 
 
-def test_a_stored_cohort_with_sex_chromosomes_is_warned_of(run):
+def test_a_stored_cohorts_sex_chromosomes_are_left_out_unless_they_are_asked_for(run):
     write(study(10, 50).relabel(49, chromosome="X"), Path("a.bed"))
     run("upload a.bed --name stored")
-    assert "1 markers on X" in run("kinship stored --out a.kin0").stderr
+    assert "not autosomal 1" in run("kinship stored --out a.kin0").stderr
+    assert {counts[0] for counts in read_kin0("a.kin0").values()} == {49}
+    run("kinship stored --all-chromosomes --out a.kin0")
+    assert {counts[0] for counts in read_kin0("a.kin0").values()} == {50}
 
 
 def test_a_download_that_breaks_off_leaves_no_file(cluster, tmp_path):
     def break_off(done, total):
         if done == total:
-            raise Corrupt("the last chunk")
+            raise Corrupt("the last tile")
 
     client = cluster.connect()
     pairs = client.kinship(client.upload(study(10, 50).calls)).result()
@@ -168,6 +179,8 @@ def test_real_people_get_plink2s_counts_and_kinship(run, europeans, blanked):
     run(f"kinship {bed} --min 0.02 --missing pairwise --out related.kin0")
     related = {pair: row for pair, row in theirs.items() if row[3] >= 0.02}
     assert related and differences(read_kin0("related.kin0", frozenset), related) == []
+    for name in ("ours.kin0", "second.kin0"):  # the second is plink2's
+        assert kinmul.verify(name, bed, missing="pairwise").pairs == len(theirs)
 
 
 @pytest.mark.parametrize("blanked", [0, 0.03])
@@ -194,3 +207,14 @@ def test_real_halves_align_to_plink2s_answer_after_shuffling_swapping_and_flippi
     report = json.loads(Path("ours.kin0.json").read_text())["provenance"]["inputs"][1]["alignment"]
     assert (report["matched"], report["dropped_ambiguous"]) == (46_227, 7_824)
     assert min(report["swapped"], report["flipped"], report["flipped_and_swapped"]) > 1000
+
+
+def test_real_halves_on_different_genome_builds_are_refused(run, europeans):
+    data = load(europeans, 0)
+    second = data.take(slice(190, None))
+    second.markers[8:] = [marker._replace(position=marker.position + 10**9) for marker in second.markers[8:]]
+    write(data.take(slice(190)), Path("a.bed"))
+    write(second, Path("b.bed"))
+    refusal = run("kinship a.bed b.bed --align --min 0.0442 --out x.kin0", succeeds=False).stderr
+    assert "of 54,051 markers" in refusal and "genome build" in refusal
+    assert not list(Path().glob("x.*"))

@@ -5,7 +5,6 @@ import json
 import numpy as np
 import pytest
 
-import kinmul
 from tests import matrices
 from tests.client.support import MISSING, run, write_bed
 
@@ -50,5 +49,7 @@ def test_submit_takes_it_too(cluster):
 @pytest.mark.parametrize("basis", ["lagrange", "monomial"])
 def test_coded_blocks_leave_them_out_too(cluster, basis):
     code = {"p": 1, "q": 3, "workers": 4, "basis": basis, "reuse": False}
-    table = kinmul.multiply("a.bed", "b.bed", client=cluster.connect(), missing="pairwise", **code)
+    client = cluster.connect()
+    cohorts = [client.upload(name, missing="pairwise") for name in ("a.bed", "b.bed")]
+    table = client.submit(*cohorts, missing="pairwise", **code).result()
     assert table[:].tolist() == over_shared_markers(A, B)

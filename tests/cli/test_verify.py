@@ -72,5 +72,5 @@ def test_a_table_from_elsewhere_is_checked_by_its_entries_alone():
 
 def test_a_truncated_table_is_refused(tmp_path):
     (tmp_path / "table.npy").write_bytes((tmp_path / "table.npy").read_bytes()[:-4])
-    with pytest.raises(kinmul.Refused, match="no readable"):
+    with pytest.raises(kinmul.Refused, match="not a readable"):
         kinmul.verify("table.npy", "york.bed", "leeds.bed")

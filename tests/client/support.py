@@ -9,8 +9,7 @@ import bed_reader
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.store.client import Store
-from kinmul.store.gateway import Gateway
+from kinmul.store.client import Store, connect
 from tests.cluster import KINMUL, Cluster
 
 MISSING = -127
@@ -32,9 +31,8 @@ def write_bed(path: Path, calls: NDArray, **properties: list) -> Path:
 
 
 def overwrite(cluster: Cluster, key: str, data: bytes) -> None:
-    """Changes every copy in the store, behind the service's back."""
-    for node in cluster.config.nodes_of("store"):
-        asyncio.run(Gateway(cluster.config, node).put(key, data))
+    """Changes an object in the store, behind the service's back."""
+    connect(cluster.config, cluster.config.store_urls[0]).put(key, data, use_multipart=False)
 
 
 def erase(cluster: Cluster, prefix: str) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import secrets
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -10,8 +11,10 @@ import numpy as np
 import pytest
 
 import kinmul
+from kinmul.client import upload
 from kinmul.client.transfer import Transfer
-from kinmul.genotypes.chunks import chunk_bytes, chunk_count
+from kinmul.genotypes.chunks import chunk_count, compress
+from kinmul.genotypes.sources import open_source
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests import matrices
@@ -50,6 +53,11 @@ def holds(client, cohort, calls):
     )
 
 
+def new_user(cluster):
+    """The token of one who has stored nothing, and so sends every chunk."""
+    return cluster.connect().add_user(secrets.token_hex(4))
+
+
 def through(cluster, meddle):
     return relay(cluster.url.split(",")[0], meddle)
 
@@ -84,7 +92,7 @@ def test_a_call_rides_out_a_restart_of_every_coordinator(cluster):
     for node in cluster.role("coordinator"):
         node.kill()
     with pytest.raises(kinmul.Unavailable, match=r"no coordinator answered.*refused"):
-        kinmul.connect(cluster.url, cluster.token, patience=1).jobs()
+        kinmul.connect(cluster.url, cluster.token, timeout=1).jobs()
     with ThreadPoolExecutor(1) as pool:
         waiting = pool.submit(lambda: client.submit(cohort, reuse=False).result(120)[:])
         for node in cluster.role("coordinator"):
@@ -149,7 +157,7 @@ def test_a_lost_refusal_does_not_cost_an_old_user_their_token(cluster):
 
 
 def test_expired_urls_are_signed_again(cluster):
-    expired = {}
+    expired, size = {}, len(compress(open_source(SMALL).packed(0, len(SMALL)).tobytes()))
 
     def meddle(method, path, answer):
         """The first URLs of the upload and of the table are real ones whose second has passed."""
@@ -157,12 +165,12 @@ def test_expired_urls_are_signed_again(cluster):
         if not path.endswith("/urls") or kind in expired:
             return answer
         if kind == "uploads":
-            verb, sizes = "PUT", [(keys.staged("none", 0), chunk_bytes(*SMALL.shape, 0))]
+            verb, sizes = "PUT", [(keys.staged("none", 0), size)]
             expired[kind] = Store(cluster.config).upload_urls(sizes, 1)
         else:
             verb = "GET"
             expired[kind] = asyncio.run(Store(cluster.config).download_urls(["tables/none/none"], 1))
-        body = bytes(chunk_bytes(*SMALL.shape, 0)) if verb == "PUT" else None
+        body = bytes(size) if verb == "PUT" else None
         wait_until(
             lambda: httpx.request(verb, expired[kind][0][0], content=body).status_code == 403,
             "the URL to expire",
@@ -170,7 +178,7 @@ def test_expired_urls_are_signed_again(cluster):
         return json.dumps({"urls": expired[kind] * len(json.loads(answer)["urls"])}).encode()
 
     with through(cluster, meddle) as url:
-        client = kinmul.connect(url, cluster.token)
+        client = kinmul.connect(url, new_user(cluster))
         assert np.array_equal(kinmul.multiply(SMALL, client=client), matrices.product(SMALL, SMALL))
     assert set(expired) == {"uploads", "jobs"}
 
@@ -185,7 +193,7 @@ def interrupt(client, calls):
 
 
 def test_an_interrupted_upload_carries_on(cluster, sent):
-    client = cluster.connect()
+    client = cluster.connect(new_user(cluster))
     interrupt(client, TALL)
     cohort = client.upload(TALL)
     assert all(sent.count(number) == 1 for number in range(CHUNKS // 4))
@@ -194,7 +202,7 @@ def test_an_interrupted_upload_carries_on(cluster, sent):
 
 
 def test_an_upload_does_not_keep_chunks_of_a_file_that_has_changed_since(cluster):
-    client, changed = cluster.connect(), TALL.copy()
+    client, changed = cluster.connect(new_user(cluster)), TALL.copy()
     changed[5000] = 2 - changed[5000]
     interrupt(client, TALL)
     assert holds(client, client.upload(changed), changed)
@@ -235,7 +243,8 @@ def test_an_upload_does_not_take_the_name_or_the_sharing_of_an_interrupted_one(c
 
 
 @pytest.mark.parametrize("fate", ["lost", "spoilt"])
-def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster, fate):
+def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster, fate, monkeypatch):
+    monkeypatch.setattr(upload._Arrivals, "add", lambda *_: None)  # or they might be safe already
     uploads = []
 
     def note(method, path, answer):
@@ -249,7 +258,7 @@ def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster, fa
             overwrite(cluster, keys.staged(uploads[0], 3), bytes(2 * 4096))
 
     with through(cluster, note) as url:
-        client = kinmul.connect(url, cluster.token)
+        client = kinmul.connect(url, new_user(cluster))
         assert holds(client, client.upload(TALL, progress=sabotage), TALL)
 
 

@@ -1,12 +1,8 @@
-"""The client while nodes of a replicated store freeze or lose their copies."""
-
-import asyncio
+"""The client while nodes of a replicated store freeze."""
 
 import numpy as np
 import pytest
 
-from kinmul.store import keys
-from kinmul.store.gateway import Gateway
 from tests import matrices
 from tests.cluster import running
 
@@ -44,14 +40,3 @@ def test_a_cohort_is_uploaded_past_a_frozen_gateway(cluster):
         assert np.array_equal(table, matrices.product(A[::-1], B))
     finally:
         node.thaw()
-
-
-def test_one_spoilt_copy_costs_the_reader_nothing(cluster, job):
-    digests = job.result().manifest.chunks.values()
-
-    async def spoil():
-        gateway = Gateway(cluster.config, cluster.config.nodes_of("store")[0], "service")
-        await asyncio.gather(*(gateway.put(keys.table_chunk(job.id, digest), b"rot") for digest in digests))
-
-    asyncio.run(spoil())
-    assert np.array_equal(job.result(), matrices.product(A, B))

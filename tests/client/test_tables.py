@@ -4,12 +4,14 @@ import pickle
 from concurrent.futures import ThreadPoolExecutor
 
 import dask.array
+import msgspec
 import numpy as np
 import pytest
 import zarr
 
 import kinmul
-from kinmul.genotypes.tables import compress_chunk, expand_chunk
+from kinmul.client import records
+from kinmul.reducers.storage import compress_tile, expand_tile
 from kinmul.store import keys
 from tests import matrices
 from tests.client.support import erase, overwrite, write_bed
@@ -45,13 +47,13 @@ def product(request, client, cohorts):
         request.param == "symmetric",
         request.param == "transposed",
     )
-    assert min(manifest.grid) > 1, "these tests are about tables of several chunks each way"
+    assert min(manifest.grid) > 1, "these tests are about tables of several tiles each way"
     return job, expected
 
 
 def test_every_kind_of_index_reads_what_numpy_would(product):
     job, expected = product
-    table, (height, width) = job.result(), job.result().chunk_shape
+    table, (height, width) = job.result(), job.result().tile_shape
     rows = np.random.default_rng(0).integers(-2000, 2000, 50)
     indexes = [
         np.s_[:], np.s_[...], np.s_[7], np.s_[-1], np.s_[:, -3], np.s_[5, 9], np.s_[-1, -1], np.s_[..., 4],
@@ -139,28 +141,28 @@ def test_forked_processes_do_not_read_each_others_answers(client, cohorts):
 
 
 def spoilt_job(cluster, client, cohorts, how):
-    """A fresh table whose last chunk is gone, or is well formed and wrong."""
+    """A fresh table whose last tile is gone, or is well formed and wrong."""
     job = client.submit(*cohorts, reuse=False)
-    table = job.result()
+    table = job.result(archived=True)
     number, digest = max(table.manifest.chunks.items())
     if how == "gone":
         erase(cluster, f"tables/{job.id}/")
     else:
-        entries = expand_chunk(table.chunk(number), table.manifest.chunk_shape)
-        overwrite(cluster, keys.table_chunk(job.id, digest), compress_chunk(entries + 1))
+        entries = expand_tile(table.tile(number), table.manifest.chunk_shape)
+        overwrite(cluster, keys.table_tile(job.id, digest), compress_tile(entries + 1))
     return job
 
 
 @pytest.mark.parametrize("how", ["gone", "wrong"])
-def test_a_spoilt_chunk_is_an_error_and_is_recomputed(cluster, client, cohorts, how):
+def test_a_spoilt_tile_is_an_error_and_is_recomputed(cluster, client, cohorts, how):
     job = spoilt_job(cluster, client, cohorts, how)
-    with pytest.raises(kinmul.Corrupt, match=f"chunk .* of job {job.id}"):
+    with pytest.raises(kinmul.Corrupt, match=f"tile .* of job {job.id}"):
         job.result()[-1, -1]
     assert job.result(timeout=120)[-1, -1] == matrices.product(A[-1:], B[-1:]).item()
 
 
-def test_xarray_does_not_fill_in_a_missing_chunk(cluster, client, cohorts):
-    labelled = spoilt_job(cluster, client, cohorts, "gone").result().to_xarray()  # opening reads no chunk
+def test_xarray_does_not_fill_in_a_missing_tile(cluster, client, cohorts):
+    labelled = spoilt_job(cluster, client, cohorts, "gone").result().to_xarray()  # opening reads no tile
     with pytest.raises(kinmul.Corrupt):
         labelled[-1, -1].load()
 
@@ -179,3 +181,11 @@ def test_a_table_deleted_under_its_reader_is_not_found(client, cohorts):
     with pytest.raises(kinmul.Refused) as refusal:
         table[0]
     assert refusal.value.reason == "not-found"
+
+
+def test_reports_and_provenance_are_plain_dicts_of_their_declared_types(client, cohorts):
+    job = client.submit(*cohorts)
+    provenance = job.result().provenance
+    for value, kind in ((job.report(), records.JobReport), (provenance, records.Provenance)):
+        assert type(value) is dict
+        assert msgspec.convert(value, kind) == value  # it refuses an absent key, and drops an undeclared one

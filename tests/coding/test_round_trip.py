@@ -17,20 +17,24 @@ from kinmul.kernel.operand import CENTRED, DOSAGE
 from tests import matrices
 
 
-def coded_product(code, a, b, points, lens=DOSAGE, low=0):
+def coded_product(code, a, b, points, coding=DOSAGE, low=0):
     packed = [open_source(each).packed(0, len(each)) for each in (a, b)]
-    grain = -(-len(a) // code.p), -(-len(b) // code.q)
+    block_shape = -(-len(a) // code.p), -(-len(b) // code.q)
 
     def blocks(side, block):
-        rows = packed[side][block * grain[side] : (block + 1) * grain[side]]
-        return [part for part in (rows if len(rows) else 0, grain[side] - len(rows)) if np.ndim(part) or part]
+        rows = packed[side][block * block_shape[side] : (block + 1) * block_shape[side]]
+        return [
+            part
+            for part in (rows if len(rows) else 0, block_shape[side] - len(rows))
+            if np.ndim(part) or part
+        ]
 
-    replies = {n: encode.reply(code, n, blocks, (lens, lens), code.primes, a.shape[1]) for n in points}
+    replies = {n: encode.reply(code, n, blocks, (coding, coding), code.primes, a.shape[1]) for n in points}
     pieces = {prime: {n: replies[n][at] for n in points} for at, prime in enumerate(code.primes)}
-    chunk = decode(code, pieces, low)
-    assert not chunk[len(a) :].any()
-    assert not chunk[:, len(b) :].any()
-    return chunk[: len(a), : len(b)]
+    tile = decode(code, pieces, low)
+    assert not tile[len(a) :].any()
+    assert not tile[:, len(b) :].any()
+    return tile[: len(a), : len(b)]
 
 
 def code_for(basis, p, q, points, bits, span):

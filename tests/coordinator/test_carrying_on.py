@@ -1,21 +1,17 @@
 """A job outlives its workers and its owner."""
 
+import contextlib
+
 import pytest
 
-from tests import matrices
-from tests.cluster import running, wait_until
-
-A, B = matrices.cohort(2500, 20_000, 1), matrices.cohort(3100, 20_000, 2)
-EXACT = matrices.product(A, B)
+from tests.cluster import wait_until
+from tests.coordinator.long_job import exact, uploaded
 
 
 @pytest.fixture(scope="module")
 def service():
-    # So little memory that a job has many stripes, however fast the machine.
-    settings = {"worker.memory_bytes": 96 << 20, "worker.cores": 1}
-    with running(workers=6, coordinators=2, settings=settings) as cluster:
-        client = cluster.connect()
-        yield cluster, client, client.upload(A), client.upload(B)
+    with uploaded(workers=6, coordinators=2) as started:
+        yield started
 
 
 @pytest.fixture
@@ -30,32 +26,33 @@ def submit(service):
         node.thaw() if node.alive else node.restart()
 
 
-def held_job(cluster, submit, **code):
-    """A job that runs, and the frozen store that keeps it from ending before the fault under test strikes."""
-    store = cluster.role("store")[0]
-    store.freeze()
-    job = submit(**code)
-    wait_until(lambda: job.report()["workers"], "the job to start")
-    assert job.state == "running"
-    return job, store
+@contextlib.contextmanager
+def held_job(cluster, submit, kind="check", **code):
+    """A job whose tasks of this kind wait until the block ends. It must then give the exact table."""
+    with cluster.holding(kind):
+        job = submit(**code)
+        wait_until(lambda: job.report()["workers"], "the job to start")
+        assert job.state == "running"
+        yield job
+    assert (job.result(timeout=200)[:] == exact()).all()
+    assert not job.report()["quarantined"]
 
 
+@pytest.mark.parametrize("basis", ["grid", "lagrange"])
 @pytest.mark.parametrize("fault", ["freeze", "kill"])
 @pytest.mark.parametrize("lost", [2, 4])
-def test_a_job_ends_without_its_spares_and_moves_points_when_it_loses_more(service, submit, fault, lost):
-    job, store = held_job(service[0], submit, p=2, q=2, workers=6)
-    for worker in service[0].workers[:lost]:
-        getattr(worker, fault)()
-    store.thaw()
-    assert (job.result(timeout=200)[:] == EXACT).all()
+def test_a_job_ends_without_its_spares_and_moves_points_when_it_loses_more(
+    service, submit, fault, lost, basis
+):
+    with held_job(service[0], submit, p=2, q=2, workers=6, basis=basis):
+        for worker in service[0].workers[:lost]:
+            getattr(worker, fault)()
 
 
 def test_a_job_takes_in_other_workers_for_those_it_loses(service, submit):
-    job, store = held_job(service[0], submit, p=1, q=2, workers=3)
-    for name in job.report()["workers"][:3]:
-        service[0][name].freeze()
-    store.thaw()
-    assert (job.result(timeout=200)[:] == EXACT).all()
+    with held_job(service[0], submit, "multiply", p=1, q=2, workers=3) as job:
+        for name in job.report()["workers"][:3]:
+            service[0][name].freeze()
     assert len(job.report()["workers"]) > 3
 
 
@@ -71,23 +68,20 @@ def test_too_few_live_workers_means_queued_with_the_reason(service, submit):
     assert "worker" in wait_until(lambda: job.report()["waiting_for"], "a reason")
     assert (job.state, job.report()["stripes_done"]) == ("queued", 0)
     cluster.workers[0].thaw()
-    assert (job.result(timeout=200)[:] == EXACT).all()
+    assert (job.result(timeout=200)[:] == exact()).all()
 
 
 @pytest.mark.parametrize("fault", ["freeze", "kill"])
 def test_another_coordinator_takes_over_at_a_higher_epoch(service, submit, fault):
     cluster = service[0]
-    job, store = held_job(cluster, submit, p=2, q=2, workers=6)
-    before = job.report()
-    getattr(cluster[before["owner"]], fault)()
-    store.thaw()
-    table = job.result(timeout=200)
+    with held_job(cluster, submit, p=2, q=2, workers=6) as job:
+        before = job.report()
+        getattr(cluster[before["owner"]], fault)()
     after = job.report()
     assert after["epoch"] > before["epoch"]
-    assert (table[:] == EXACT).all()
     if fault == "freeze":
         cluster[before["owner"]].thaw()
-        assert (submit().result(timeout=200)[:] == EXACT).all()
+        assert (submit().result(timeout=200)[:] == exact()).all()
         assert (job.state, job.report()["epoch"], job.report()["owner"]) == (
             "done",
             after["epoch"],
@@ -97,9 +91,37 @@ def test_another_coordinator_takes_over_at_a_higher_epoch(service, submit, fault
 
 def test_restarted_coordinators_resume_their_jobs(service, submit):
     cluster = service[0]
-    job, store = held_job(cluster, submit, scheme="uncoded")
-    for coordinator in cluster.role("coordinator"):
-        coordinator.kill()
-    store.thaw()
-    cluster.role("coordinator")[0].restart()
-    assert (job.result(timeout=200)[:] == EXACT).all()
+    with held_job(cluster, submit, scheme="uncoded"):
+        for coordinator in cluster.role("coordinator"):
+            coordinator.kill()
+        cluster.role("coordinator")[0].restart()
+
+
+@pytest.mark.parametrize(
+    ("scheme", "places"),
+    [
+        ("polynomial", (0, 3)),
+        ("polynomial", (1, 4)),
+        ("polynomial", (4, 5)),
+        ("uncoded", (0,)),
+        ("uncoded", (0, 1, 2)),
+        ("replicated", (0,)),
+        ("replicated", (0, 1, 2)),
+    ],
+    ids=[
+        "two of the grid",
+        "one of the grid and a spare",
+        "both spares",
+        "uncoded",
+        "uncoded, a whole group",
+        "replicated",
+        "replicated, a whole group",
+    ],
+)
+def test_a_job_ends_without_workers_that_are_frozen_before_its_first_product(service, submit, scheme, places):
+    code = {"p": 2, "q": 2} if scheme == "polynomial" else {"scheme": scheme}
+    with held_job(service[0], submit, "multiply", workers=6, **code) as job:
+        for place in places:
+            service[0][job.report()["workers"][place]].freeze()
+    assert job.info.plan.scheme == scheme
+    assert scheme == "polynomial" or job.info.tiles.decoded == 0

@@ -2,26 +2,23 @@
 
 import contextlib
 import shutil
-import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import kinmul
-from tests import matrices
-from tests.cluster import running, signal_all, wait_until
-
-A, B = matrices.cohort(2500, 20_000, 1), matrices.cohort(3100, 20_000, 2)
-EXACT = matrices.product(A, B)
+from kinmul.ops import configure, ports
+from tests.cluster import wait_until
+from tests.coordinator.long_job import cohorts, exact, uploaded
+from tests.links import link
 
 
 @pytest.fixture(scope="module")
 def service():
-    settings = {"worker.memory_bytes": 96 << 20, "worker.cores": 1}
-    with running(workers=4, coordinators=2, settings=settings) as cluster:
-        client = cluster.connect()
-        yield cluster, client, client.upload(A), client.upload(B)
+    with uploaded(workers=4, coordinators=2) as started:
+        yield started
 
 
 @pytest.fixture
@@ -32,18 +29,14 @@ def cluster(service):
 
 
 @contextlib.contextmanager
-def held_job(service, **code):
-    """A job that has its workers, and cannot end before the block does, since the store is frozen."""
+def held_job(service, kind="check", **code):
+    """A job that has its workers, and cannot end before the block does."""
     cluster, client, a, b = service
-    store = cluster.role("store")[0]
-    store.freeze()
-    try:
+    with cluster.holding(kind):
         job = client.submit(a, b, reuse=False, **code)
-        wait_until(lambda: job.report()["workers"], "a crew")
+        wait_until(lambda: job.report()["workers"], "the job to start")
         yield job
-    finally:
-        store.thaw()
-    assert (job.result(timeout=100)[:] == EXACT).all()
+    assert (job.result(timeout=100)[:] == exact()).all()
 
 
 def leave(cluster, worker):
@@ -73,7 +66,7 @@ def test_workers_that_join_take_over_from_those_that_drain(service, cluster):
     client, early, late = service[1], cluster.workers[:2], cluster.workers[2:]
     for worker in late:
         leave(cluster, worker)
-    with contextlib.ExitStack() as draining, held_job(service, p=1, q=2, workers=2) as job:
+    with contextlib.ExitStack() as draining, held_job(service, "multiply", p=1, q=2, workers=2) as job:
         assert set(job.report()["workers"]) == {worker.name for worker in early}
         for worker in late:
             worker.restart()
@@ -84,34 +77,48 @@ def test_workers_that_join_take_over_from_those_that_drain(service, cluster):
             client.drain_worker(worker.name)
             draining.callback(client.release_worker, worker.name)
 
-        def seated():
+        def placed():
             report = job.report()
             assert report["epoch"] == epoch, report
             return len(report["workers"]) == 4
 
-        wait_until(seated, "the newcomers to be seated")
+        wait_until(placed, "the newcomers to be placed")
     assert worked(job) >= {worker.name for worker in late}
 
 
+@contextlib.contextmanager
+def links_to_the_head(cluster):
+    """Restarts each coordinator with a link of its own to the driver. Gives what cuts each link."""
+    config, path = cluster.config, cluster.dir / "cluster.toml"
+    (head,) = config.nodes_of("head")
+    with contextlib.ExitStack() as stack:
+        cuts = {}
+        for node in cluster.role("coordinator"):
+            moved = replace(head, port=next(ports.free_blocks()))
+            cuts[node.name] = stack.enter_context(link(moved.port + 1, head.port + 1))
+            own = cluster.dir / f"{node.name}.toml"
+            configure.save(replace(config, nodes=tuple(moved if n == head else n for n in config.nodes)), own)
+            stack.callback(node.restart)
+            stack.callback(setattr, node, "argv", node.argv)
+            node.argv = [str(own) if word == str(path) else word for word in node.argv]
+            node.restart()
+        for coordinator in (0, 1):
+            cluster.wait_for_state("live", coordinator=coordinator)
+        yield cuts
+
+
 def test_a_coordinator_that_reaches_no_worker_leaves_its_job_to_another(service, cluster):
-    with held_job(service) as job:
+    with links_to_the_head(cluster) as cuts, held_job(service) as job:
         before = job.report()
-        owner = cluster[before["owner"]]
-        relay = [each for each in owner.processes() if "relay" in each.cmdline()]
-        assert relay
-        owner.process.send_signal(signal.SIGSTOP)  # so that it starts no other
-        signal_all(relay, signal.SIGKILL)
-        try:
-            wait_until(lambda: job.report()["owner"] != before["owner"], "a takeover")
-        finally:
-            owner.thaw()
+        cuts[before["owner"]].set()
+        wait_until(lambda: job.report()["owner"] != before["owner"], "a takeover")
         assert job.report()["epoch"] == before["epoch"] + 1
 
 
 def test_a_worker_of_another_protocol_gets_no_work_and_the_reason_is_shown(service, cluster, tmp_path):
     (_, client, a, b), worker = service, cluster.workers[0]
     other = shutil.copytree(Path(kinmul.__file__).parent, tmp_path / "kinmul")
-    with (other / "scheduling" / "messages.py").open("a") as source:
+    with (other / "protocol" / "tasks.py").open("a") as source:
         source.write("PROTOCOL = 0\n")
     worker.stop()
     worker.restart({"PYTHONPATH": str(tmp_path)})
@@ -120,23 +127,23 @@ def test_a_worker_of_another_protocol_gets_no_work_and_the_reason_is_shown(servi
         [shown] = [each for each in client.workers() if each.name == worker.name]
         assert "protocol 0" in shown.note and "upgrade" in shown.note
         job = client.submit(a, b, reuse=False)
-        assert (job.result(timeout=100)[:] == EXACT).all()
+        assert (job.result(timeout=100)[:] == exact()).all()
         assert worker.name not in job.report()["workers"]
     finally:
         restart_politely(cluster, worker)
 
 
-def test_a_small_job_passes_a_large_one_and_a_sweep_starves_nobody(service, cluster):
+def test_a_small_job_passes_a_large_one_and_a_batch_starves_nobody(service, cluster):
     _, client, a, b = service
     other = cluster.connect(client.add_user("other"))
-    theirs, small = (other.upload(A), other.upload(B)), client.upload(A[:50])
+    theirs, small = tuple(map(other.upload, cohorts())), client.upload(cohorts()[0][:50])
     with held_job(service), ThreadPoolExecutor(4) as threads:
-        sweep = list(threads.map(lambda _: client.submit(a, b, reuse=False), range(30)))
+        batch = list(threads.map(lambda _: client.submit(a, b, reuse=False), range(30)))
         passers = [other.submit(*theirs), client.submit(small)]
-    for job in sweep + passers:
+    for job in batch + passers:
         job.wait(200)
     for job in passers:
-        assert sum(each.info.ended_at < job.info.ended_at for each in sweep) < 10
+        assert sum(each.info.ended_at < job.info.ended_at for each in batch) < 10
 
 
 def test_workers_of_unequal_size_and_kernel_share_a_job(service, cluster):
@@ -149,9 +156,11 @@ def test_workers_of_unequal_size_and_kernel_share_a_job(service, cluster):
     assert "numpy" in {worker.kernel for worker in client.workers()}
     for code in ({"p": 2, "q": 2}, {"p": 1, "q": 3}, {"p": 2, "q": 2, "basis": "monomial"}):
         job = client.submit(a, b, workers=4, reuse=False, **code)
-        assert (job.result(timeout=200)[:] == EXACT).all()
+        assert (job.result(timeout=200)[:] == exact()).all()
         assert not job.report()["quarantined"]
-    few = client.upload(A[:300])  # two machines must come to the same bytes, whatever their kernels
+    few = client.upload(
+        cohorts()[0][:300]
+    )  # two machines must come to the same bytes, whatever their kernels
     for _ in range(8):
         job = client.kinship(few, p=2, q=2, reuse=False)
         assert len(job.result(timeout=200).read()) == 300 * 299 // 2

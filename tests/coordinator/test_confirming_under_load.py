@@ -1,7 +1,7 @@
 """A store that is too busy is not given the same upload's chunks again and again.
 
 The coordinators' and the workers' parts are the real ones. Between them calls are direct, and the store's
-answers are held back until every batch has been late several times over.
+answers are held back until every chunk has been late several times over.
 """
 
 import asyncio
@@ -14,8 +14,9 @@ import pytest
 
 from kinmul.coordinator import confirming
 from kinmul.errors import Refused
-from kinmul.genotypes.chunks import chunk_rows, digest
-from kinmul.scheduling.messages import Confirm
+from kinmul.genotypes.chunks import Chunk, chunk_rows, digest
+from kinmul.protocol.tasks import Address, Confirm
+from kinmul.scheduling.spreading import Homes
 from kinmul.store.client import Missing
 from kinmul.worker.confirming import Confirmations
 
@@ -32,10 +33,11 @@ class Service:
         self.probes = 0
         self.live_count = workers
         names = [f"worker-{n}" for n in range(workers)]
-        self.lines = {
+        self.sessions = {
             n: SimpleNamespace(member=SimpleNamespace(actor=n), live=True, slow_until=0) for n in names
         }
-        equipment = SimpleNamespace(store=self, inputs=SimpleNamespace(keep=self.put))
+        self.homes = Homes([Address(name, "", 0) for name in names])
+        equipment = SimpleNamespace(store=self, inputs=SimpleNamespace(adopt=self.put))
         self._workers = {name: Confirmations(equipment) for name in names}
 
     def confirm(self):
@@ -45,23 +47,25 @@ class Service:
 
     def send(self, name):
         self.probes += 1
-        self.lines[name].live = name not in self.frozen
+        self.sessions[name].live = name not in self.frozen
 
-    async def call(self, actor, _, payload):
+    async def call(self, actor, method, payload):
+        if method != "confirm":
+            return b""
         if actor in self.frozen:
             await asyncio.Event().wait()
         return msgspec.msgpack.encode(
             await self._workers[actor].answer(msgspec.msgpack.decode(payload, type=Confirm))
         )
 
-    async def get_checked(self, key, _, size=None):
+    async def get_chunk(self, key, _, size=None):
         self.reads[key] += size is not None
         await self.open.wait()
         if self.lost:
             raise Missing(key)
-        return CHUNK
+        return Chunk(CHUNK, CHUNK)
 
-    async def put(self, *_):
+    async def put(self, *_, **__):
         await self.open.wait()
 
 
@@ -71,7 +75,7 @@ def service(monkeypatch):
     return Service()
 
 
-@pytest.mark.parametrize(("coordinators", "most"), [(1, CHUNKS + 2 * confirming.BATCH), (6, 3 * CHUNKS)])
+@pytest.mark.parametrize(("coordinators", "most"), [(1, CHUNKS + 2), (6, 3 * CHUNKS)])
 async def test_second_attempts_and_other_coordinators_add_few_reads(service, coordinators, most):
     twins = asyncio.gather(*(service.confirm() for _ in range(coordinators)))
     deadline = time.monotonic() + 30
@@ -95,5 +99,5 @@ async def test_a_repeated_request_is_answered_from_memory_unless_it_went_badly(s
 
 async def test_any_number_of_frozen_workers_is_passed(service):
     service.open.set()
-    service.frozen = set(list(service.lines)[1:])
+    service.frozen = set(list(service.sessions)[1:])
     assert (await service.confirm()).samples == CHUNKS * len(CHUNK)

@@ -7,23 +7,22 @@ import msgspec
 
 from kinmul.coordinator.owned import OwnedJob
 from kinmul.coordinator.pool import Pool
-from kinmul.ledger.members import Member
+from kinmul.coordinator.watchdog import Watchdog
 from kinmul.ledger.ownership import Claim, Fenced
-from kinmul.scheduling.messages import PROTOCOL, Report
-from kinmul.scheduling.plan import Request
-from kinmul.scheduling.planner import plan
+from kinmul.planning.plan import Request
+from kinmul.planning.planner import plan
+from kinmul.protocol.members import Member
+from kinmul.protocol.tasks import PROTOCOL, Report
 from tests.scheduling.examples import cohort, pool
 
 PLAN = plan(Request(a=cohort(30_000), b=cohort(30_000, name="b")), pool(6))
 
 
 async def test_committed_stripes_still_count_while_a_new_owner_has_no_worker():
-    done = dict.fromkeys(
-        PLAN.stripes[0].chunks + PLAN.stripes[1].chunks + PLAN.stripes[2].chunks[1:], "digest"
-    )
+    done = dict.fromkeys(PLAN.stripes[0].tiles + PLAN.stripes[1].tiles + PLAN.stripes[2].tiles[1:], "digest")
     ledger = AsyncMock()
     ledger.ownership.commit.side_effect = Fenced
-    await OwnedJob(Claim("job", "ada", 2, PLAN, 0, done), Pool("one", Mock(), 1e8), ledger).run()
+    await OwnedJob(Claim("job", "ada", 2, PLAN, 0, done), Pool("one", Mock(), 1e8), ledger, Watchdog()).run()
     assert ledger.ownership.commit.call_args.args[3].stripes_done == 2
 
 
@@ -35,7 +34,17 @@ async def test_workers_are_missed_when_calls_to_them_neither_fail_nor_return():
         return answers.pop() if answers else await asyncio.Event().wait()
 
     workers = Pool("one", Mock(call=call), 1e8)
-    place = {"name": "w", "machine": "m", "host": "h", "port": 1, "actor": "a", "version": "", "kernel": ""}
+    place = {
+        "name": "w",
+        "machine": "m",
+        "host": "h",
+        "port": 1,
+        "actor": "a",
+        "pid": 1,
+        "node_start": "",
+        "version": "",
+        "kernel": "",
+    }
     workers.set_members([Member(**place, protocol=PROTOCOL, cores=1, rate=1, memory_bytes=1)])
     async with asyncio.timeout(120):
         for live in (1, 0):

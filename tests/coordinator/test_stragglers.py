@@ -13,18 +13,14 @@ import pytest
 
 from kinmul.ledger import members
 from tests import matrices
-from tests.cluster import running, signal_all, wait_until
-
-A, B = matrices.cohort(2500, 20_000, 1), matrices.cohort(3100, 20_000, 2)
-EXACT = matrices.product(A, B)
+from tests.cluster import signal_all, wait_until
+from tests.coordinator.long_job import cohorts, exact, uploaded
 
 
 @pytest.fixture(scope="module")
 def service():
-    # So little memory that a job has many stripes, however fast the machine.
-    with running(workers=8, settings={"worker.memory_bytes": 96 << 20, "worker.cores": 1}) as cluster:
-        client = cluster.connect()
-        yield cluster, client, client.upload(A), client.upload(B)
+    with uploaded(workers=8) as started:
+        yield started
 
 
 @pytest.fixture(autouse=True)
@@ -62,8 +58,8 @@ def state_of(client, worker):
 def unread_bytes(worker):
     """What waits in the kernel for it to thaw."""
     _, *rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-    port = f":{worker.ports[0]:04X}"
-    return sum(int(row[4].split(":")[1], 16) for row in rows if row[1].endswith(port) and row[3] != "0A")
+    ports = tuple(f":{port:04X}" for port in worker.ports)
+    return sum(int(row[4].split(":")[1], 16) for row in rows if row[1].endswith(ports) and row[3] != "0A")
 
 
 def test_an_overloaded_worker_is_slow_though_it_has_no_work_and_live_again_afterwards(service):
@@ -80,7 +76,7 @@ def test_an_overloaded_worker_is_given_less_of_a_job_that_needs_it(service):
     worker = cluster.workers[1]
     with overloaded(worker):
         job = client.submit(a, b, p=2, q=4, workers=8, reuse=False)  # no point is spare
-        assert (job.result(timeout=200)[:] == EXACT).all()
+        assert (job.result(timeout=200)[:] == exact()).all()
     done = Counter(
         span.worker for span in job.timeline() if (span.kind, span.outcome) == ("multiply", "done")
     )
@@ -90,13 +86,12 @@ def test_an_overloaded_worker_is_given_less_of_a_job_that_needs_it(service):
 
 def test_nothing_piles_up_for_a_paused_worker_and_it_takes_new_work_on_thawing(service):
     cluster, client, a, b = service
-    worker, (store,), few = cluster.workers[2], cluster.role("store"), client.upload(A[:200])
-    store.freeze()
-    held = client.submit(a, b, p=2, q=3, workers=8, reuse=False)
-    wait_until(lambda: worker.name in held.report()["workers"], "it to have work")
-    worker.freeze()
-    store.thaw()
-    assert (held.result(timeout=200)[:] == EXACT).all()
+    worker, few = cluster.workers[2], client.upload(cohorts()[0][:200])
+    with cluster.holding("check"):
+        held = client.submit(a, b, p=2, q=3, workers=8, reuse=False)
+        wait_until(lambda: worker.name in held.report()["workers"], "it to have work")
+        worker.freeze()
+    assert (held.result(timeout=200)[:] == exact()).all()
     wait_until(lambda: state_of(client, worker) == "down", "it to be missed")
     before = unread_bytes(worker)
     for job in [client.submit(few, reuse=False) for _ in range(10)]:
@@ -105,25 +100,24 @@ def test_nothing_piles_up_for_a_paused_worker_and_it_takes_new_work_on_thawing(s
     worker.thaw()
     wait_until(lambda: state_of(client, worker) == "live", "it to be live")
     job = client.submit(a, b, p=2, q=4, workers=8, reuse=False)
-    assert (job.result(timeout=200)[:] == EXACT).all()
+    assert (job.result(timeout=200)[:] == exact()).all()
     assert worker.name in {span.worker for span in job.timeline() if span.outcome == "done"}
 
 
 def test_a_burst_drains_while_a_rack_that_paused_at_its_peak_stays_paused(service):
     cluster, client, a, b = service
-    rack, (store,), before = cluster.workers[5:], cluster.role("store"), members.registered(cluster.config)
+    rack, before = cluster.workers[5:], members.registered(cluster.config)
     other = cluster.connect(client.add_user("other"))
-    store.freeze()
-    burst = [client.submit(a, b, reuse=False) for _ in range(12)]
-    crews = lambda: {name for job in burst for name in job.report()["workers"]}  # noqa: E731
-    wait_until(lambda: crews() >= {worker.name for worker in rack}, "the rack to have work")
-    for worker in rack:
-        worker.freeze()
-    store.thaw()
+    with cluster.holding("check"):
+        burst = [client.submit(a, b, reuse=False) for _ in range(12)]
+        recruited = lambda: {name for job in burst for name in job.report()["workers"]}  # noqa: E731
+        wait_until(lambda: recruited() >= {worker.name for worker in rack}, "the rack to have work")
+        for worker in rack:
+            worker.freeze()
     new = matrices.cohort(700, 20_000, 3)  # uploaded and planned before the rack is missed
     assert (other.submit(other.upload(new)).result(timeout=200)[:] == matrices.product(new, new)).all()
     for job in burst:
-        assert (job.result(timeout=200)[:] == EXACT).all()
+        assert (job.result(timeout=200)[:] == exact()).all()
         assert not job.report()["quarantined"]
     for worker in rack:
         worker.thaw()

@@ -115,7 +115,7 @@ def test_a_lost_zarr_chunk_does_not_read_as_zeros(tmp_path):
 
 @pytest.mark.parametrize(("blow", "why"), [(signal.SIGKILL, "crashed"), (signal.SIGSTOP, "stuck")])
 def test_a_reader_that_dies_or_hangs_is_a_refusal_and_leaves_no_process(blow, why, tmp_path, monkeypatch):
-    panel = open_panel(write(study(1000, 1000), tmp_path / "a.pgen"))  # more than a pipe holds
+    panel = open_panel(write(study(1000, 5000), tmp_path / "a.pgen"))  # more than is read ahead
     (reader,) = (child for child in psutil.Process().children() if isolated.__name__ in child.cmdline())
     reader.send_signal(blow)
     monkeypatch.setattr(isolated, "SILENCE_S", 5)

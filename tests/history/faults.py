@@ -34,18 +34,21 @@ def copy_disk(node: Node) -> None:
         node.thaw()
 
 
+def take_down(node: Node, kind: str) -> None:
+    """Kills it, and leaves it with its own disk, an empty one or an old one."""
+    node.kill() if kind == "kill" else node.wipe()
+    if kind == "old disk":
+        subprocess.run(["cp", "-a", f"{old_disk(node)}/.", node.dir], check=True)
+
+
 def strike(node: Node, kind: str, seconds: float) -> None:
     """Returns once the node has been thawed or started again."""
     if kind == "freeze":
         node.freeze()
     elif kind in DRILLS:
         node.restart({"KINMUL_DRILL": kind.removeprefix("drill ")})
-    elif kind == "kill":
-        node.kill()
     else:
-        node.wipe()
-        if kind == "old disk":
-            subprocess.run(["cp", "-a", f"{old_disk(node)}/.", node.dir], check=True)
+        take_down(node, kind)
     time.sleep(seconds)
     node.thaw() if kind == "freeze" else node.restart()
 

@@ -3,16 +3,19 @@
 It knows the promises and the public interface, and nothing of how they are kept.
 """
 
+import math
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
-from tests.history import stalls, truth
+from tests.history import sharing, stalls, truth
 from tests.history.record import ENDED, Call, History, Life
 from tests.history.stalls import STALL_S
 from tests.history.truth import Question, Recipe
 
 SPARE_SHARE = 0.12
+MATRIX_ERROR = 1e-7
+FORMULA_ERROR = 1e-11  # of the checker's own floating point
 UNEXPLAINED_QUEUE_S = 10
 NOTICE_S = 20  # for so long after its return a worker may still be taken for lost
 
@@ -59,7 +62,8 @@ def one_job_a_key(history: History) -> Iterator[str]:
 
 def tables_are_exact(history: History) -> Iterator[str]:
     """2. Whatever was read equals what numpy makes of the cohorts that were sent."""
-    reads = [call for call in history.of("read") if call.ok]
+    yield from matrices_are_within_their_bounds(history)
+    reads = [call for call in history.of("read") if call.ok and not is_of_a_matrix(history, call)]
     questions = [question_of(history, call) for call in reads]
     right = truth.answers(questions)
     for call, question in zip(reads, questions, strict=True):
@@ -71,11 +75,28 @@ def tables_are_exact(history: History) -> Iterator[str]:
             yield f"the provenance names other inputs: {call}"
 
 
+def is_of_a_matrix(history: History, read: Call) -> bool:
+    return history.jobs[read.sent["job"]].submission.sent["reducer"] == "grm"
+
+
+def matrices_are_within_their_bounds(history: History) -> Iterator[str]:
+    """And they have the same bits at every reading, also after a tile was computed again."""
+    bits: dict[str, str] = {}
+    for call in history.of("read"):
+        if call.ok and is_of_a_matrix(history, call):
+            if not call.got["error"] - FORMULA_ERROR <= call.got["declared"] < MATRIX_ERROR:
+                yield f"WRONG by more than its bound: {call}"
+            if bits.setdefault(call.sent["job"], call.got["bits"]) != call.got["bits"]:
+                yield f"a matrix changed: {call}"
+
+
 def question_of(history: History, read: Call) -> Question:
     submission = history.jobs[read.sent["job"]].submission
     sent, block = submission.sent, read.sent["block"]
     a, b = recipes(history, submission)
-    if sent["kinship"]:
+    if sent["reducer"] == "above":
+        return Question(a, b, above=sent["options"]["threshold"])
+    if sent["reducer"] == "kinship":
         return Question(a, b, kinship=True, within=sent["b"] is None, minimum=sent["options"].get("min"))
     return Question(a, b, block=block and tuple(block), above=read.sent.get("above"))
 
@@ -96,8 +117,13 @@ def lost_workers_are_outlived(history: History) -> Iterator[str]:
         if chosen and not life.last["reused"] and spares < SPARE_SHARE * plan["workers"]:
             yield f"{life.id} has too few spares: {plan}"
         dispensable = max(spares, pool - plan["workers"] * plan["teams"])
-        for stall in stalls.unexcused(history, *stalls.waiting_span(life), dispensable):
-            yield f"{life.id} stalled {stall}"
+        for span in stalls.waiting_spans(history, life):
+            yield from (
+                f"{life.id} stalled {stall}" for stall in stalls.unexcused(history, *span, dispensable)
+            )
+    roll_calls = history.of("absent")
+    if not roll_calls or roll_calls[-1].got:
+        yield f"workers did not come back by themselves: {roll_calls[-1:]}"
 
 
 def versions_are_kept_apart(history: History) -> Iterator[str]:
@@ -114,7 +140,7 @@ def versions_are_kept_apart(history: History) -> Iterator[str]:
     drills = [fault for fault in history.faults if fault.kind.startswith("drill")]
     free_at: dict[str, float] = defaultdict(float)
     for call in history.of("quarantined"):
-        for worker in history.setting["workers"] if call.ok else ():
+        for worker in {*history.setting["workers"], *history.pool} if call.ok else ():
             if worker not in call.got:
                 free_at[worker] = call.start
             elif not any(
@@ -171,6 +197,8 @@ def needs(submission: Call) -> int:
 
 
 def refusal_has_cause(history: History, call: Call) -> bool:
+    if call.outcome == "no-room":
+        return history.store_was_full(call.start, call.end)
     if call.outcome == "too-few-workers":
         faults = history.faults_during(call.start, call.end, NOTICE_S)
         left = set(history.setting["workers"]).difference(*(fault.named("worker") for fault in faults))
@@ -188,7 +216,8 @@ def confirmed_data_stays(history: History) -> Iterator[str]:
     """6. Faults cost only time: tables, cohorts, progress and deletions stay, and all answers once healed."""
     audited = history.audited
     for call in history.calls:
-        expected = (call.op, call.outcome) == ("misuse-key", "bad-input")
+        expected = call.outcome == "bad-input" and call.op in ("misuse-key", "lend")
+        expected |= call.outcome == "no-room" and history.store_was_full(call.start, call.end)
         if call.outcome in ("crash", "unauthorized", "no-room", "bad-input") and not expected:
             yield f"no fault excuses {call}"
         if call.outcome == "unavailable" and (
@@ -197,13 +226,84 @@ def confirmed_data_stays(history: History) -> Iterator[str]:
             yield f"nothing was wrong, and yet: {call}"
     for life in history.jobs.values():
         for earlier, later in in_order(life, lambda report: report["stripes_done"]):
-            if later.got["stripes_done"] < earlier.got["stripes_done"] and not later.got["repairing"]:
+            fell = later.got["stripes_done"] < earlier.got["stripes_done"] and not later.got["repairing"]
+            if fell and not may_have_lost_tiles(history, life, earlier, later):
                 yield f"{earlier.got['stripes_done']} stripes were committed, and then: {later}"
-    for span in stalls.idle_spans(history):
-        for stall in stalls.unexcused(history, *span, max(1, len(history.setting["workers"]) // 10)):
-            yield f"the service stood still {stall}"
+    yield from the_service_moves(history)
+    yield from only_computing_needs_the_pool(history)
+    yield from deleted_tables_leave_the_store(history)
     yield from tables_stay(history, audited)
+    yield from tables_are_archived(history, audited)
     yield from cohorts_stay(history, audited)
+
+
+def the_service_moves(history: History) -> Iterator[str]:
+    spans = {"the service stood still": stalls.idle_spans(history)}
+    spans |= {
+        f"no {op} was answered": stalls.futile_spans(history.of(op)) for op in ("submit", "upload", "read")
+    }
+    for what, times in spans.items():
+        for span in times:
+            yield from (
+                f"{what} {stall}" for stall in stalls.unexcused(history, *span, stalls.spare_workers(history))
+            )
+
+
+def only_computing_needs_the_pool(history: History) -> Iterator[str]:
+    """Without heads and workers the API answers, and archived tables can be read."""
+    for call in history.of("status", "read"):
+        if call.outcome == "unavailable" and (life := history.jobs.get(call.sent["job"])):
+            archived = any(is_archived(one) and one.end < call.start for one in life.reports)
+            roles = {
+                role for fault in history.faults_during(call.start, call.end) for role in fault.nodes.values()
+            }
+            if (archived or call.op == "status") and roles <= {"worker", "head"}:
+                yield f"it needed no worker, and yet: {call}"
+
+
+def is_archived(report: Call) -> bool:
+    return report.got["state"] == "done" and report.got["tiles"]["archived"] == report.got["tiles"]["total"]
+
+
+def deleted_tables_leave_the_store(history: History) -> Iterator[str]:
+    yield from (
+        f"it did not leave the store: {call}" for call in history.of("erase") if call.got != [200, 404]
+    )
+
+
+def may_have_lost_tiles(history: History, life: Life, earlier: Call, later: Call) -> bool:
+    """A running job computes a tile again, under a new epoch, if both of its holders were struck."""
+    faults = history.faults_during(life.submission.start, later.end, NOTICE_S)
+    struck = set().union(*(fault.named("worker") for fault in faults))
+    return later.got["epoch"] > earlier.got["epoch"] and len(struck) >= 2
+
+
+def tables_are_archived(history: History, audited: float) -> Iterator[str]:
+    """In the end every table is archived, and what was archived stays so."""
+    archived = {call.sent["job"] for call in history.of("archived") if call.ok and call.start >= audited}
+    yield from nothing_is_called_archived_early(history)
+    for life in history.jobs.values():
+        if life.last["state"] == "done" and life.id not in archived and not history.tried("delete", life.id):
+            yield f"the table of {life.id} was never archived"
+        for earlier, later in in_order(life, lambda report: report["tiles"]["archived"]):
+            before, tiles = earlier.got["tiles"]["archived"], later.got["tiles"]
+            if (
+                later.got["state"] in ("running", "done")
+                and not before <= tiles["archived"] <= tiles["total"]
+            ):
+                yield f"{before} tiles were archived, and then: {later}"
+
+
+def nothing_is_called_archived_early(history: History) -> Iterator[str]:
+    """Neither by `wait(archived=True)`, nor by `kinmul archive`, which speaks of all that was done."""
+    said = {call.sent["job"]: call.end for call in reversed(history.of("archived")) if call.ok}
+    drains = [call for call in history.of("archive") if call.ok]
+    for life in history.jobs.values():
+        done = min((call.end for call in life.reports if call.got["state"] == "done"), default=math.inf)
+        since = min([said.get(life.id, math.inf), *(drain.end for drain in drains if done < drain.start)])
+        for call in life.reports:
+            if call.start > since and not is_archived(call):
+                yield f"it was called archived at {since:.2f}, and then: {call}"
 
 
 def tables_stay(history: History, audited: float) -> Iterator[str]:
@@ -266,6 +366,8 @@ def data_is_private(history: History) -> Iterator[str]:
         if not all(may_use(history, call, upload) for upload in history.inputs(call)):
             yield f"another's cohort was used: {call}"
     yield from reuse_stays_with_its_user(history)
+    yield from sharing.shares_open_and_close(history)
+    yield from sharing.all_is_logged(history)
     for call in history.of("inventory"):
         if call.ok:
             jobs = [
@@ -330,7 +432,9 @@ PROMISES = (
 )
 
 
-def broken(history: History) -> dict[str, list[str]]:
+def broken(
+    history: History, promises: Sequence[Callable[[History], Iterator[str]]] = PROMISES
+) -> dict[str, list[str]]:
     """The evidence, by promise. Empty if all were kept."""
-    found = {promise.__name__: list(promise(history)) for promise in PROMISES}
+    found = {promise.__name__: list(promise(history)) for promise in promises}
     return {name: evidence for name, evidence in found.items() if evidence}

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import kinmul
+from tests.history.truth import REAL_SIZE, Matrix, Recipe
 
 ENDED = ("done", "failed", "cancelled")
 RECOVERY_S = 60  # for so long after a fault has ended it may still be blamed for a delay
@@ -37,6 +38,11 @@ class Call:
         """If not, it may or may not have taken effect."""
         return self.outcome not in ("unavailable", "timeout")
 
+    @property
+    def target(self) -> str:
+        """The job or cohort that it is about."""
+        return self.sent.get("job") or self.sent.get("cohort") or self.sent["subject"]
+
     def __str__(self) -> str:
         got = str(self.got)[:400]
         return f"{self.user}'s {self.op} {self.sent} at {self.start:.2f}-{self.end:.2f}: {self.outcome} {got}"
@@ -53,6 +59,9 @@ class Fault:
 
     def named(self, role: str) -> set[str]:
         return {name for name, its in self.nodes.items() if its == role}
+
+    def fills(self, role: str) -> bool:
+        return self.kind == "full disk" and bool(self.named(role))
 
 
 class Recorder:
@@ -120,8 +129,8 @@ class History:
                 job = call.sent.get("job", call.got["id"])
                 self.jobs.setdefault(job, Life(job, submission)).reports.append(call)
         self._asked: dict[tuple[str, str], list[Call]] = defaultdict(list)
-        for call in self.of("cancel", "delete", "delete-cohort", "unshare"):
-            self._asked[call.op, call.sent.get("job") or call.sent["cohort"]].append(call)
+        for call in self.of("cancel", "delete", "delete-cohort", "unshare", "lend", "take-back"):
+            self._asked[call.op, call.target].append(call)
 
     def of(self, *ops: str) -> list[Call]:
         return [call for call in self.calls if call.op in ops]
@@ -132,10 +141,29 @@ class History:
         loads = [call.got for call in self.of("begin")]
         return loads[0] | {"users": [user for load in loads for user in load["users"]]}
 
+    @property
+    def pool(self) -> list[str]:
+        """The workers that there should be in the end."""
+        return next((call.got for call in self.of("new pool")), self.setting["workers"])
+
     @cached_property
     def audited(self) -> float:
         """When the audit began. Never, if there was none: then nothing counts as ended or read back."""
         return max((call.start for call in self.of("audit")), default=float("inf"))
+
+    @cached_property
+    def load_ended(self) -> float:
+        return min([self.audited, *(call.start for call in self.of("restore"))])
+
+    def is_of_real_size(self, submission: Call) -> bool:
+        (rows, markers), (columns, _) = (upload.got["shape"] for upload in self.inputs(submission))
+        return rows * columns * markers >= REAL_SIZE
+
+    def matrix(self, submission: Call) -> Matrix | None:
+        return Matrix.asked_for(submission.sent, Recipe(*self.inputs(submission)[0].sent["recipe"]))
+
+    def store_was_full(self, start: float, end: float) -> bool:
+        return any(fault.fills("store") for fault in self.faults_during(start, end))
 
     def inputs(self, submission: Call) -> tuple[Call, Call]:
         """The uploads of its two cohorts."""

@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 from tests.cluster import Cluster, wait_until
-from tests.history import promises, truth
+from tests.history import backups, promises, truth
 from tests.history.audit import audit
 from tests.history.load import Habits, loaded
 from tests.history.record import Call, Fault, History, Recorder, read
@@ -21,8 +21,9 @@ class Forgery:
         self.job = next(
             life
             for life in history.jobs.values()
-            if not (life.last["reused"] or life.submission.sent["kinship"])
+            if not (life.last["reused"] or life.submission.sent["reducer"] != "table")
             and not promises.given_up(history, life.id, float("inf"))
+            and not history.tried("lend", life.id)
             and not any(history.tried(op, life.submission.sent["a"]) for op in ("delete-cohort", "unshare"))
         )
         self.submission, self.user = self.job.submission, self.job.submission.user
@@ -74,6 +75,33 @@ class Forgery:
         self.add("submit", self.submission.sent, "unavailable", at=self.after + 100)
         self.add("audit", {}, at=self.after + 200)
 
+    def fail_to_upload(self) -> None:
+        for second in range(0, 100, 10):
+            at = self.after + second
+            self.events.append(Call("upload", self.user, self.cohort.sent, at, at + 15, "unavailable", None))
+
+    def read_a_matrix(self, *changes: dict[str, Any]) -> None:
+        self.submit(got=self.job.last | {"id": "j-new", "key": "new"}, key="new", reducer="grm")
+        for change in changes:
+            self.add("read", {"job": "j-new"}, got={"bits": "0", "error": 0, "declared": 6e-8} | change)
+
+    def lose_the_head(self) -> None:
+        self.events.append(Fault("kill", {"head-0": "head"}, self.after, self.after + 10))
+        self.report(tiles={"total": 1, "archived": 1})
+        self.ask("read", "unavailable")
+
+    def visit(self, status: int, *earlier: str) -> None:
+        for op in ("lend", *earlier):
+            self.add(op, {"subject": "c-lent"})
+        self.add("visit", {"subject": "c-lent"}, got=status)
+
+    def log(self, change: Callable[[list], list]) -> None:
+        self.add("audit-log", {}, got=change(History(self.events).of("audit-log")[-1].got))
+
+    def pass_on(self) -> None:
+        self.add("unshare", {"cohort": self.cohort.got["id"]})
+        self.add("lend", {"subject": self.job.id}, user="eve")
+
     def use_after(self, op: str, user: str) -> None:
         self.add(op, {"cohort": self.cohort.got["id"]})
         self.user = user
@@ -100,12 +128,16 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
     },
     promises.tables_are_exact: {
         "WRONG": Forgery.one_entry_off,
+        "more than its bound": lambda it: it.read_a_matrix({"error": 7e-8}),
+        "'declared': 2e-07": lambda it: it.read_a_matrix({"declared": 2e-7}),
+        "a matrix changed": lambda it: it.read_a_matrix({}, {"bits": "1"}),
         "other inputs": lambda it: it.ask("provenance", got=["0", "0"]),
     },
     promises.lost_workers_are_outlived: {
         "failed": lambda it: it.always(state="failed"),
         "stalled": lambda it: it.stall({it.workers[0]: "worker"}),
         "s, with only": Forgery.stall_while_workers_come_and_go,
+        "did not come back": lambda it: it.add("absent", {}, got=it.workers[:1]),
         "too few spares": lambda it: it.new_job(
             "done", plan={"scheme": "polynomial", "p": 3, "q": 3, "workers": 10}
         ),
@@ -125,12 +157,21 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
         "too few workers": lambda it: it.new_job("running", p=5, q=5),
         "without a reason": lambda it: it.new_job("queued"),
         "without cause": lambda it: it.submit("too-few-workers", "4", key="new"),
+        "no-room": lambda it: it.submit("no-room", "full", key="new"),
         "though it was refused": lambda it: (
             it.submit("too-few-workers", "4", key="new"),
             it.add("status", {"job": "j-new"}, got=it.job.last | {"key": "new"}),
         ),
     },
     promises.confirmed_data_stays: {
+        "was never archived": lambda it: it.drop("archived", "job", it.job.id),
+        "tiles were archived, and then": lambda it: [
+            it.report(tiles=it.job.last["tiles"] | {"archived": count}) for count in (1, 0)
+        ],
+        "was called archived": lambda it: it.report(tiles={"total": 2, "archived": 1}),
+        "did not leave the store": lambda it: it.ask("erase", got=[200, 200]),
+        "needed no worker": Forgery.lose_the_head,
+        "no upload was answered": Forgery.fail_to_upload,
         "table was lost": lambda it: it.ask("read", "corrupt"),
         "no table": lambda it: it.ask("read", "job-failed"),
         "the table of": lambda it: it.drop("read", "job", it.job.id),
@@ -148,6 +189,13 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
     promises.data_is_private: {
         "let in: eve's trespass": lambda it: it.add("trespass", {"forged": False}, got=200, user="eve"),
         "let in: eve's cohort": lambda it: it.add("cohort", {"cohort": it.private.got["id"]}, user="eve"),
+        "after it was taken back": lambda it: it.visit(200, "take-back"),
+        "a share did not work": lambda it: it.visit(404),
+        "acted as the owner": lambda it: it.add("overstep", {}, got=204),
+        "were passed on": Forgery.pass_on,
+        "refused without cause": lambda it: it.add("lend", {"subject": "c-lent"}, "not-found"),
+        "lacks 'read'": lambda it: it.log(lambda entries: [one for one in entries if one[1] != "read"]),
+        "eve got at": lambda it: it.log(lambda entries: [*entries, ["eve", "read", it.job.id]]),
         "the store let in": lambda it: it.add("misuse-url", {}, got=204),
         "another's cohort was used": lambda it: it.use_after("unshare", "eve"),
         "never asked for": lambda it: it.add(
@@ -191,6 +239,24 @@ def test_a_job_may_wait_for_the_only_ledger(record: list[Call | Fault]) -> None:
     forgery = Forgery(record)
     forgery.stall({"ledger-0": "ledger"})
     assert not list(promises.lost_workers_are_outlived(History(forgery.events)))
+
+
+def test_an_upload_may_be_refused_while_the_store_is_full(record: list[Call | Fault]) -> None:
+    forgery = Forgery(record)
+    forgery.add("upload", forgery.cohort.sent, "no-room", "full")
+    assert set(promises.broken(History(forgery.events))) == {"nothing_is_half_run", "confirmed_data_stays"}
+    full = Fault("full disk", {"store-0": "store"}, forgery.after - 1, forgery.after + 1)
+    assert not promises.broken(History([*forgery.events, full]))
+
+
+def test_a_restored_cluster_must_have_what_was_there_before_the_backup(record: list[Call | Fault]) -> None:
+    forgery = Forgery(record)
+    forgery.add("backup", {})
+    forgery.ask("delete")  # too late to excuse the loss
+    forgery.events = list(backups.as_of_the_backup(History(forgery.events)))
+    assert not promises.broken(History(forgery.events))
+    forgery.ask("read", "not-found")
+    assert any("table was lost" in one for one in promises.confirmed_data_stays(History(forgery.events)))
 
 
 def test_a_record_without_an_audit_does_not_pass(record: list[Call | Fault]) -> None:

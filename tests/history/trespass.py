@@ -7,6 +7,7 @@ import httpx
 import kinmul
 
 Request = tuple[str, str, Any]  # method, path under /v1, body
+MISUSES = ("unsigned", "another key", "PUT", "DELETE")
 
 
 def for_data(job: str, cohort: str) -> list[Request]:
@@ -14,10 +15,16 @@ def for_data(job: str, cohort: str) -> list[Request]:
     return [
         ("GET", f"jobs/{job}/manifest", None),
         ("POST", f"jobs/{job}/urls", {"chunks": [0]}),
+        ("POST", f"jobs/{job}/tiles", {"chunks": [0]}),
+        ("POST", f"jobs/{job}/above", {"chunks": [0], "minimum": 0}),
+        ("GET", f"jobs/{job}/pairs", None),
         ("GET", f"cohorts/{cohort}/labels", None),
+        ("POST", f"cohorts/{cohort}/counts", {"rows": None}),
         ("PATCH", f"cohorts/{cohort}", {"shared": True}),
         ("POST", f"uploads/{cohort}/urls", {"chunks": [0]}),
         ("POST", "jobs", {"a": cohort, "b": cohort}),
+        *((method, f"shares/{each}/admin", None) for method in ("PUT", "DELETE") for each in (job, cohort)),
+        ("PUT", "groups/nobody:lab/members/admin", None),
     ]
 
 
@@ -31,12 +38,14 @@ def for_control(job: str, cohort: str) -> list[Request]:
     ]
 
 
-def ask(method: str, url: str, body: Any = None, token: str | None = None) -> httpx.Response:
+def ask(
+    method: str, url: str, body: Any = None, token: str | None = None, timeout_s: float = 2
+) -> httpx.Response:
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     try:
         # Whose certificate it is does not matter to a trespasser.
         answer = httpx.request(
-            method, url, json=body, headers=headers, verify=False, trust_env=False, timeout=2
+            method, url, json=body, headers=headers, verify=False, trust_env=False, timeout=timeout_s
         )
     except httpx.TransportError as error:
         raise kinmul.Unavailable(repr(error)) from error
@@ -45,10 +54,15 @@ def ask(method: str, url: str, body: Any = None, token: str | None = None) -> ht
     return answer
 
 
-def misuse_url(api: str, job: str, token: str, method: str | None) -> int | None:
-    """The store's answer to a URL for reading, used with another method or, for None, unsigned."""
-    answer = ask("POST", f"{api}/jobs/{job}/urls", {"chunks": [0]}, token)
-    if answer.status_code != 200:
+def signed_url(api: str, job: str, token: str, timeout_s: float = 2) -> str | None:
+    answer = ask("POST", f"{api}/jobs/{job}/urls", {"chunks": [0]}, token, timeout_s)
+    return answer.json()["urls"][0][0] if answer.status_code == 200 else None
+
+
+def misuse_url(api: str, job: str, token: str, misuse: str) -> int | None:
+    """The store's answer to a URL for reading that is used for something else."""
+    if not (url := signed_url(api, job, token)):
         return None
-    url = answer.json()["urls"][0][0]
-    return ask(method or "GET", url if method else url.partition("?")[0]).status_code
+    address, _, signature = url.partition("?")
+    requests = {"unsigned": ("GET", address), "another key": ("GET", f"{address}0?{signature}")}
+    return ask(*requests.get(misuse, (misuse, url))).status_code

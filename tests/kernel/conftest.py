@@ -15,7 +15,8 @@ def ways(kernel):
     """Left to choose by price, a path would never reach some of its forms in a small test."""
     if not isinstance(kernel, Native):
         return [pytest.param(kernel, id=kernel.name())]
-    free = dict.fromkeys(kernel.prices, FREE)
+    # The forms for small weights would take over from the residues. test_small_weights.py asks for them.
+    free = dict.fromkeys(kernel.prices, FREE) | {Form.SMALL: DEAR, Form.DIFFERENCES: DEAR}
     prices = {
         "lists": free | {Form.LISTS: 1, Form.QUADS: DEAR},
         "quads": free | {Form.LISTS: DEAR, Form.QUADS: 1},

@@ -22,19 +22,19 @@ def random_rows(rng, height, markers):
     return [size if rng.random() < 0.2 else pack(rng.integers(0, 4, (size, markers))) for size in sizes]
 
 
-def random_share(rng, height, markers, blocks, prime, lens):
+def random_share(rng, height, markers, blocks, prime, coding):
     """`blocks` = 0 makes a raw share."""
     weights = rng.integers(0, prime, blocks).tolist() or [1]
-    return Share([random_rows(rng, height, markers) for _ in weights], weights, lens)
+    return Share([random_rows(rng, height, markers) for _ in weights], weights, coding)
 
 
-def values(rows, lens, markers):
+def values(rows, coding, markers):
     place = np.arange(markers)
     return np.concatenate(
         [
             np.zeros((part, markers), np.int64)
             if isinstance(part, int)
-            else np.array(lens)[part[:, place // 4] >> 2 * (place % 4) & 3]
+            else np.array(coding)[part[:, place // 4] >> 2 * (place % 4) & 3]
             for part in rows
         ]
     )
@@ -43,7 +43,7 @@ def values(rows, lens, markers):
 def product(left, right, markers, prime):
     a, b = (
         sum(
-            w * values(block, share.lens, markers)
+            w * values(block, share.coding, markers)
             for block, w in zip(share.blocks, share.weights, strict=True)
         )
         % prime

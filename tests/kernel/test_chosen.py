@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from kinmul.check import sums
 from kinmul.kernel import chosen, library
 from kinmul.kernel.operand import Share
 
@@ -16,7 +17,8 @@ def test_every_path_that_the_cpu_has_was_built():
     # The build may fail without failing the install, and then the other tests would try numpy alone.
     flags = set(Path("/proc/cpuinfo").read_text().split())
     needs = {"avx512vnni": {"avx512bw", "avx512vl", "avx512_vnni"}, "avx2": {"avx2"}, "numpy": set()}
-    assert [kernel.name() for kernel in chosen.usable()] == [name for name in needs if needs[name] <= flags]
+    wanted = [name for name in needs if needs[name] <= flags]
+    assert [kernel.name() for kernel in chosen.usable()] == sums.usable_paths() == wanted
 
 
 def test_the_environment_can_name_a_path(monkeypatch, kernel):

@@ -12,10 +12,10 @@ from kinmul.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, Share, 
 from tests.kernel import plain
 
 LARGEST = (1 << 31) - 1
-LENSES = [DOSAGE, CALLED, HETEROZYGOUS, CENTRED, (-1, 2, 1, 0)]
+CODINGS = [DOSAGE, CALLED, HETEROZYGOUS, CENTRED, (-1, 2, 1, 0)]
 PRIMES = [2, 3, 17, 241, 251, 257, 1021, 2039, 4093, 32749, 65521, 65537, 1048573]
 
-lenses = st.sampled_from(LENSES)
+codings = st.sampled_from(CODINGS)
 blocks = st.sampled_from([0, 0, 0, 1, 2, 5, 16, 70])
 
 
@@ -26,12 +26,14 @@ def holds(way, left, right, markers, prime):
 
 
 @settings(max_examples=120)
-@given(st.integers(0), blocks, blocks, lenses, lenses, st.sampled_from(PRIMES))
-def test_any_two_shares_multiply_exactly(way, seed, left_blocks, right_blocks, left_lens, right_lens, prime):
+@given(st.integers(0), blocks, blocks, codings, codings, st.sampled_from(PRIMES))
+def test_any_two_shares_multiply_exactly(
+    way, seed, left_blocks, right_blocks, left_coding, right_coding, prime
+):
     rng = np.random.default_rng(seed)
     markers = int(np.exp(rng.uniform(0, 8.6)))
-    left = plain.random_share(rng, int(rng.integers(70)), markers, left_blocks, prime, left_lens)
-    right = plain.random_share(rng, int(rng.integers(70)), markers, right_blocks, prime, right_lens)
+    left = plain.random_share(rng, int(rng.integers(70)), markers, left_blocks, prime, left_coding)
+    right = plain.random_share(rng, int(rng.integers(70)), markers, right_blocks, prime, right_coding)
     holds(way, left, right, markers, prime)
 
 
@@ -43,13 +45,13 @@ def test_tall_shares_multiply_exactly(way, shape, blocks, prime):
     holds(way, left, right, 9, prime)
 
 
-@pytest.mark.parametrize(("left_lens", "right_lens"), list(itertools.product(LENSES, repeat=2)))
-def test_rows_of_one_code_multiply_exactly_over_200_000_markers(way, left_lens, right_lens):
+@pytest.mark.parametrize(("left_coding", "right_coding"), list(itertools.product(CODINGS, repeat=2)))
+def test_rows_of_one_code_multiply_exactly_over_200_000_markers(way, left_coding, right_coding):
     # Every code lies beside every other, one row away and 16 or 32 rows away, where kernels pair them.
     codes = np.array([0, 0, 1, 0, 2, 0, 3, 1, 1, 2, 1, 3, 2, 2, 3, 3] * 2 + [0, 1, 2, 3] * 8 + [2, 0, 2])
     rows = [[plain.constant(codes, 200_000)]]
-    got = way.product(Share(rows, [1], left_lens), Share(rows, [1], right_lens), 200_000, LARGEST)
-    wanted = 200_000 * np.outer(np.array(left_lens)[codes], np.array(right_lens)[codes]) % LARGEST
+    got = way.product(Share(rows, [1], left_coding), Share(rows, [1], right_coding), 200_000, LARGEST)
+    wanted = 200_000 * np.outer(np.array(left_coding)[codes], np.array(right_coding)[codes]) % LARGEST
     np.testing.assert_array_equal(got, wanted)
 
 
@@ -116,13 +118,13 @@ def test_primes_that_would_overflow_are_refused():
         portable.product(Share([twos], [1]), Share([twos] * 3, [357913938] * 3), 8, 715827881)
 
 
-@pytest.mark.parametrize("lens", [DOSAGE, CENTRED])
+@pytest.mark.parametrize("coding", [DOSAGE, CENTRED])
 @pytest.mark.parametrize("markers", [30, 2100])
 @pytest.mark.parametrize("weights", [[1, LARGEST - 7], [LARGEST - 1, 30, 32], [0, 0]])
-def test_small_weights_serve_with_the_largest_prime(kernel, lens, markers, weights):
+def test_small_weights_serve_with_the_largest_prime(kernel, coding, markers, weights):
     rng = np.random.default_rng(markers)
-    raw = plain.random_share(rng, 9, markers, 0, LARGEST, lens)
-    small = replace(plain.random_share(rng, 100, markers, len(weights), LARGEST, lens), weights=weights)
+    raw = plain.random_share(rng, 9, markers, 0, LARGEST, coding)
+    small = replace(plain.random_share(rng, 100, markers, len(weights), LARGEST, coding), weights=weights)
     holds(kernel, raw, small, markers, LARGEST)
     holds(kernel, small, raw, markers, LARGEST)
 

@@ -3,30 +3,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kinmul.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, residue_type
+from kinmul.kernel.operand import residue_type
 from tests.kernel import plain
-
-
-@settings(max_examples=60)
-@given(st.integers(0), st.sampled_from([DOSAGE, CALLED, HETEROZYGOUS, CENTRED]))
-def test_a_sketch_is_the_weighted_sum_of_the_rows(kernel, seed, lens):
-    rng = np.random.default_rng(seed)
-    height, markers = int(rng.integers(200)), int(np.exp(rng.uniform(0, 8.6)))
-    rows = plain.random_rows(rng, height, markers)
-    weights = rng.integers(0, 256, (rng.integers(1, 14), height), np.uint8)
-    got = kernel.sketch(rows, lens, weights, markers)
-    assert got.dtype == np.int32
-    np.testing.assert_array_equal(got, weights @ plain.values(rows, lens, markers))
-
-
-def test_a_sketch_is_exact_up_to_its_limit_and_refused_beyond(kernel):
-    most = (1 << 31) // 510
-    rows = np.full((most + 1, 1), 0b10_01_10_10, np.uint8)
-    weights = np.full((1, most + 1), 255, np.uint8)
-    got = kernel.sketch([rows[:most]], DOSAGE, weights[:, :most], 4)
-    assert got.tolist() == [[510 * most, 510 * most, 255 * most, 510 * most]]
-    with pytest.raises(ValueError, match="overflow"):
-        kernel.sketch([rows], DOSAGE, weights, 4)
 
 
 @settings(max_examples=100)

@@ -5,12 +5,13 @@ from pathlib import Path
 import pytest
 
 from kinmul.ledger import Ledger
+from tests import logs
 from tests.ledger.desk import Desk, Server
 
 
 @pytest.fixture(scope="module")
 def server() -> Iterator[Server]:
-    with tempfile.TemporaryDirectory(prefix="kinmul-test-") as root:
+    with tempfile.TemporaryDirectory(prefix="kinmul-test-") as root, logs.watched(Path(root)):
         started = Server(Path(root))
         try:
             started.start()
@@ -25,6 +26,7 @@ async def desk(server: Server) -> AsyncIterator[Desk]:
     server.sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
     opened = Desk(server)
     await opened.furnish()
+    await opened.enrol_holders()
     yield opened
     opened.close()
 

@@ -8,18 +8,27 @@ import msgspec
 import psutil
 import psycopg
 
-from kinmul.config import Policy
+from kinmul.config import PolicySettings
 from kinmul.kernel.operand import DOSAGE
-from kinmul.launch import configure
 from kinmul.ledger import Ledger, connect
 from kinmul.ledger.cohorts import PackedLabels
-from kinmul.ledger.jobs import JobRecord, Order, Work
-from kinmul.ledger.ownership import Claim, Progress
+from kinmul.ledger.jobs import JobRecord, JobRequest, Work
+from kinmul.ledger.ownership import Claim, JobProgress
 from kinmul.ledger.users import User
-from kinmul.scheduling.plan import Cohort, Plan, Product, Reducer
+from kinmul.ops import configure
+from kinmul.planning.plan import CohortFacts, Plan, Product
+from kinmul.protocol.members import Member
+from kinmul.protocol.tiles import VerifiedTile
+from kinmul.reducers.above import AboveReducer
+from kinmul.reducers.table import TableReducer
 from tests.cluster import KINMUL, Node, local_configuration, wait_until
 
-CHUNKS = [(chunk, f"{chunk:064x}", 100) for chunk in range(4)]
+
+def verified(tile: int, digest: str | None = None) -> VerifiedTile:
+    return VerifiedTile(tile, digest or f"{tile:064x}", 100, f"entries of {tile}", ("maker", "checker"))
+
+
+TILES = [verified(tile) for tile in range(4)]
 
 
 class Server:
@@ -68,7 +77,9 @@ class Desk:
 
     def open(self, **policy: Any) -> Ledger:
         """What another coordinator would have."""
-        self._opened.append(Ledger(msgspec.structs.replace(self.server.config, policy=Policy(**policy))))
+        self._opened.append(
+            Ledger(msgspec.structs.replace(self.server.config, policy=PolicySettings(**policy)))
+        )
         return self._opened[-1]
 
     def close(self) -> None:
@@ -80,21 +91,31 @@ class Desk:
         for name in ("ann", "bob"):
             await self.ledger.users.add(User(name, False), name)
 
-    async def cohort(self, user: str = "ann", name: str | None = None, shared: bool = False) -> Cohort:
+    async def enrol_holders(self) -> None:
+        """The maker and the checker are on two machines, and the neighbour is on the maker's."""
+        machines = {"maker": "one", "neighbour": "one", "checker": "two"}
+        blank = {field.name: field.type() for field in msgspec.structs.fields(Member) if field.required}
+        await self.ledger.members.register(
+            [Member(**blank | {"name": name, "machine": machine}) for name, machine in machines.items()]
+        )
+
+    async def cohort(self, user: str = "ann", name: str | None = None, shared: bool = False) -> CohortFacts:
         upload = await self.ledger.cohorts.begin(user, secrets.token_hex(4), 8, 40, 80)
-        facts = Cohort(id=upload.id, digest="d" * 64, samples=8, markers=40, max_square_norm=160)
+        facts = CohortFacts(id=upload.id, digest="d" * 64, samples=8, markers=40, max_square_norm=160)
         await self.ledger.cohorts.complete(user, facts, PackedLabels({}, b"", b""), name, shared)
         return facts
 
     async def job(
         self,
-        cohort: Cohort | None = None,
+        cohort: CohortFacts | None = None,
         *,
         user: str = "ann",
         key: str | None = None,
         rank: float = 0,
         size_class: int = 0,
         pinned: bool = False,
+        minimum: int | None = None,
+        size: int = 256,
         through: Ledger | None = None,
     ) -> JobRecord:
         """Of four chunks, by a code that takes four replies."""
@@ -103,36 +124,54 @@ class Desk:
             a=cohort,
             b=cohort,
             products=(Product(DOSAGE, DOSAGE, 0, 160),),
-            reducer=Reducer(),
+            reducer=TableReducer() if minimum is None else AboveReducer(minimum),
             scheme="polynomial",
             basis="monomial",
             p=2,
             q=2,
             workers=5,
             primes=(251,),
-            grain=(2, 2),
+            block_shape=(2, 2),
             stripe_bands=(1, 1),
             pinned=pinned,
         )
-        work = Work(plan=plan, multiply_adds=2560, table_bytes=256, size_class=size_class, rank=rank)
-        return await (through or self.ledger).jobs.accept(order(cohort, user, key), work)
+        work = Work(plan=plan, multiply_adds=2560, table_bytes=size, size_class=size_class, rank=rank)
+        return await (through or self.ledger).jobs.accept(job_request(cohort, user, key), work)
 
     async def claim(self, owner: str = "one", through: Ledger | None = None, **limits: Any) -> list[Claim]:
         limits = {"lease_s": 600, "limit": 100, "per_user": 100, "live_workers": 5} | limits
         return await (through or self.ledger).ownership.claim(owner, **limits)
 
-    async def finished(self, cohort: Cohort | None = None, through: Ledger | None = None) -> str:
+    async def archive(self) -> None:
+        """Records that the store has confirmed every tile so far."""
+        for table in await self.ledger.archive.backlog({}):
+            await self.ledger.archive.archived(table.id, table.tiles)
+
+    async def finished(self, cohort: CohortFacts | None = None, through: Ledger | None = None) -> str:
+        job_id = await self.done(cohort, through)
+        await self.archive()
+        return job_id
+
+    async def done(self, cohort: CohortFacts | None = None, through: Ledger | None = None) -> str:
+        """A job whose tiles lie only on workers."""
         await self.job(cohort, through=through)
         [claim] = await self.claim()
-        await self.ledger.ownership.commit(claim.job_id, claim.epoch, CHUNKS, Progress(), finished=True)
+        await self.ledger.ownership.commit(claim.job_id, claim.epoch, TILES, JobProgress(), finished=True)
         return claim.job_id
 
-    async def graves(self, through: Ledger | None = None) -> set[str]:
-        await (through or self.ledger).garbage.bury()
-        return set(self.server.sql("SELECT prefix FROM graves"))
+    async def tombstones(self, through: Ledger | None = None) -> set[str]:
+        await (through or self.ledger).garbage.collect()
+        return set(self.server.sql("SELECT prefix FROM tombstones"))
 
 
-def order(cohort: Cohort, user: str = "ann", key: str | None = None) -> Order:
-    return Order(
-        user=user, key=key, worded="w", meant="m", content="c", a=cohort.id, b=cohort.id, version="0"
+def job_request(cohort: CohortFacts, user: str = "ann", key: str | None = None) -> JobRequest:
+    return JobRequest(
+        user=user,
+        key=key,
+        request_hash="w",
+        resolved_hash="m",
+        content="c",
+        a=cohort.id,
+        b=cohort.id,
+        version="0",
     )

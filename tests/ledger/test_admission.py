@@ -3,9 +3,10 @@ import asyncio
 import pytest
 
 from kinmul.errors import Refused
-from kinmul.ledger import Ledger
+from kinmul.ledger import Ledger, room
 from kinmul.ledger.cohorts import OPEN_UPLOADS
-from tests.ledger.desk import Desk, order
+from kinmul.ledger.ownership import Fenced, JobProgress
+from tests.ledger.desk import TILES, Desk, job_request
 
 
 async def test_one_key_gives_one_job_however_many_coordinators_race(desk: Desk):
@@ -18,7 +19,7 @@ async def test_one_key_gives_one_job_however_many_coordinators_race(desk: Desk):
 async def test_a_late_copy_of_a_submission_does_not_revive_a_deleted_job(desk: Desk, ledger: Ledger):
     cohort = await desk.cohort()
     await ledger.jobs.delete("ann", (await desk.job(cohort, key="run-7")).id)
-    await ledger.garbage.bury()
+    await ledger.garbage.collect()
     with pytest.raises(Refused, match="was deleted"):
         await desk.job(cohort, key="run-7")
 
@@ -34,6 +35,46 @@ async def test_a_flood_through_several_coordinators_stops_exactly_at_the_limit(d
     await desk.job(user="bob", through=ledgers[0])
     await ledgers[0].jobs.cancel("ann", accepted.id)
     await desk.job(cohort, through=ledgers[0])
+
+
+@pytest.mark.parametrize("limit", ["quota_bytes", "store_bytes"])
+async def test_a_sparse_answer_outgrows_its_reservation_only_while_there_is_room(desk: Desk, limit: str):
+    """The cohort takes 80 bytes, the job reserves 256, and each tile takes 100."""
+    ledger = desk.open(**{limit: 80 + 350})
+    job = await desk.job(minimum=7, through=ledger)
+    [claim] = await desk.claim()
+    await ledger.ownership.commit(job.id, claim.epoch, TILES[:3], JobProgress(), finished=False)
+    assert (await ledger.users.accounts("ann"))[0].stored_bytes == 80 + 300
+    with pytest.raises(Fenced):
+        await ledger.ownership.commit(job.id, claim.epoch, TILES[3:], JobProgress(), finished=True)
+    job = await ledger.jobs.get("ann", job.id)
+    assert job.state == "failed" and "430 bytes; raise the minimum" in job.error
+    assert (await ledger.users.accounts("ann"))[0].stored_bytes == 80
+
+
+async def test_a_sparse_answer_cannot_fill_a_store_whose_size_is_only_measured(desk: Desk, ledger: Ledger):
+    """A full store lets no job start or end, so this one would hold up every user until it was cancelled."""
+    room.report(desk.server.config, 80 + 350, 80 + 350, 80 + 350)
+    job = await desk.job(minimum=7)
+    [claim] = await desk.claim()
+    await ledger.ownership.commit(job.id, claim.epoch, TILES[:3], JobProgress(), finished=False)
+    with pytest.raises(Fenced):
+        await ledger.ownership.commit(job.id, claim.epoch, TILES[3:], JobProgress(), finished=False)
+    job = await ledger.jobs.get("ann", job.id)
+    assert job.state == "failed" and "left of the store; raise the minimum" in job.error
+
+
+async def test_cancelling_the_job_that_filled_the_store_lets_others_start(desk: Desk, ledger: Ledger):
+    cohort = await desk.cohort()
+    large = await desk.job(cohort)
+    [claim] = await desk.claim()
+    await ledger.ownership.commit(large.id, claim.epoch, TILES[:2], JobProgress(), finished=False)
+    await ledger.archive.refused(large.id, "the store is full")
+    queued = await desk.job(cohort)
+    assert await desk.claim() == []
+    await ledger.jobs.cancel("ann", large.id)
+    assert f"tables/{large.id}" in await desk.tombstones()
+    assert [claim.job_id for claim in await desk.claim()] == [queued.id]
 
 
 async def test_unfinished_uploads_are_limited_and_count_towards_the_quota(desk: Desk, ledger: Ledger):
@@ -59,17 +100,4 @@ async def test_one_user_cannot_reuse_anothers_table(desk: Desk, ledger: Ledger):
     cohort = await desk.cohort(shared=True)
     job_id = await desk.finished(cohort)
     assert not (await ledger.jobs.precedents("bob", None, ["c"])).stored
-    assert await ledger.jobs.reuse(order(cohort, "bob"), job_id) is None
-
-
-async def test_nobody_can_take_over_a_name_that_another_shared_first(desk: Desk, ledger: Ledger):
-    async def meaning(user: str) -> str:
-        return (await ledger.cohorts.find(user, "panel"))["panel"].facts.id
-
-    older = await desk.cohort("bob", "panel")
-    first = await desk.cohort("ann", "panel", shared=True)
-    await desk.cohort("bob", "panel", shared=True)
-    await ledger.cohorts.change("bob", older.id, None, True)
-    assert await meaning("admin") == first.id
-    assert await meaning("bob") != first.id
-    assert (await desk.cohort("ann", "panel", shared=True)).id == await meaning("admin")
+    assert await ledger.jobs.reuse(job_request(cohort, "bob"), job_id) is None

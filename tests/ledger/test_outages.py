@@ -8,21 +8,21 @@ import pytest
 
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger, schema
-from kinmul.ledger.ownership import Progress
+from kinmul.ledger.ownership import JobProgress
 from tests.ledger.desk import Desk, Server
 
 # An owner that does nothing but write, so that wherever it is frozen it is likely to be inside a call.
 BUSY_OWNER = """
 import asyncio, pickle, sys
 from kinmul.ledger import Ledger
-from kinmul.ledger.ownership import Fenced, Progress
+from kinmul.ledger.ownership import Fenced, JobProgress
 
 async def main(config):
     ownership = Ledger(config).ownership
     while True:
         for claim in await ownership.claim("busy", lease_s=0, limit=1, per_user=9, live_workers=9):
             try:
-                progress = Progress(timeline=[("worker", "multiply", 0, 0.0, 1.0, "used")] * 5000)
+                progress = JobProgress(timeline=[("worker", "multiply", 0, 0.0, 1.0, "used")] * 5000)
                 await ownership.commit(claim.job_id, claim.epoch, [], progress, finished=False)
                 await ownership.renew("busy", {claim.job_id: claim.epoch}, 0)
                 print(flush=True)
@@ -82,7 +82,7 @@ async def test_an_owner_frozen_at_any_moment_holds_up_no_takeover(desk: Desk, se
                     pass
             open_transactions = "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'"
             assert not server.sql(open_transactions)
-            await desk.ledger.ownership.commit(job.id, claims[0].epoch, [], Progress(), finished=False)
+            await desk.ledger.ownership.commit(job.id, claims[0].epoch, [], JobProgress(), finished=False)
             await desk.ledger.ownership.renew("heir", {job.id: claims[0].epoch}, 0)
             owner.resume()
     finally:

@@ -9,9 +9,10 @@ import pytest
 
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
-from kinmul.ledger.ownership import Progress
-from tests.launch import ledgers
-from tests.ledger.desk import CHUNKS, Desk
+from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.store_catalog import turn_to_repair
+from tests.ledger.desk import TILES, Desk
+from tests.ops import ledgers
 
 
 class Replicated:
@@ -42,7 +43,7 @@ async def test_a_commit_that_only_the_primary_holds_is_never_reported(desk: Desk
     [claim] = await desk.claim()
     calls = [
         lambda: desk.job(cohort, key="run-7"),
-        lambda: ledger.ownership.commit(running.id, claim.epoch, CHUNKS, Progress(), finished=True),
+        lambda: ledger.ownership.commit(running.id, claim.epoch, TILES, JobProgress(), finished=True),
         lambda: ledger.jobs.with_key("ann", "run-7"),
         lambda: ledger.jobs.get("ann", running.id),
         lambda: ledger.tables.get("ann", running.id),
@@ -67,3 +68,20 @@ async def test_a_commit_that_only_the_primary_holds_is_never_reported(desk: Desk
     server.nodes.kill(primary)
     assert (await answered(calls[2])).id == accepted.id
     assert (await answered(calls[3])).state == "done"
+
+
+def test_a_store_node_knows_when_a_failover_has_ended_its_turn_to_repair(server):
+    nodes, config = server.nodes, server.config
+
+    def anothers_turn() -> bool:
+        with turn_to_repair(config) as is_its_turn:
+            return is_its_turn()
+
+    primary, *_ = nodes.roles()
+    with turn_to_repair(config) as is_our_turn:
+        assert is_our_turn()
+        assert not anothers_turn()
+        nodes.signal(signal.SIGSTOP, primary)
+        ledgers.until("a turn at the new primary", anothers_turn)
+        nodes.signal(signal.SIGCONT, primary)  # it may answer before it learns that it was deposed
+        assert not is_our_turn()

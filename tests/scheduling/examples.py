@@ -1,14 +1,14 @@
 """Cohorts and pools to plan for."""
 
-from kinmul.scheduling.plan import Cohort
-from kinmul.scheduling.pool import WorkerView
+from kinmul.planning.plan import CohortFacts
+from kinmul.planning.pool import WorkerView
 
 
 def cohort(
     samples: int, markers: int = 60_000, norm: int | None = None, name: str = "a", missing: int = 0
-) -> Cohort:
+) -> CohortFacts:
     norm = markers * 2 // 3 if norm is None else norm
-    return Cohort(
+    return CohortFacts(
         id=name, digest=name, samples=samples, markers=markers, max_square_norm=norm, missing=missing
     )
 

@@ -9,27 +9,43 @@ other tests. A reply's bytes only say whether it is right. tests/test_safeguards
 
 import heapq
 import itertools
+import math
 import multiprocessing
 import random
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-import msgspec
+from msgspec.structs import replace
 
 from kinmul.kernel.operand import DOSAGE
-from kinmul.scheduling.job import Job
-from kinmul.scheduling.messages import Audit, Check, Fault, Multiply, Outcome
-from kinmul.scheduling.plan import Plan, Product, Reducer
-from kinmul.scheduling.pool import WorkerView
-from kinmul.scheduling.replies import Pieces, Tag, seal
-from tests.scheduling.examples import cohort
+from kinmul.planning import planner
+from kinmul.planning.plan import Plan, Product, Request
+from kinmul.planning.pool import WorkerView
+from kinmul.protocol.replies import Tag, flaw, seal
+from kinmul.protocol.tasks import Fault, Multiply, Outcome
+from kinmul.reducers.kinship import KinshipReducer
+from kinmul.reducers.table import TableReducer
+from kinmul.scheduling.events import Outranked, PoolSeen, TaskEnded, TimePassed, WorkerDown, WorkerUp
+from kinmul.scheduling.job import JobScheduler
+from tests.scheduling.examples import cohort, pool
 
 TICK_S = 0.25
 STORM_S = 15  # after this no new fault strikes, and the passing ones end
 OUTAGE_S = 40  # of the store: longer than a job bears errors
 LIMIT_S = 900
-VICES = ("stale-epoch", "wrong-point", "duplicate", "miscompute", "misdecode", "misstore", "misjudge")
+VICES = (
+    "stale-epoch",
+    "wrong-point",
+    "duplicate",
+    "miscompute",
+    "misdecode",
+    "misstore",
+    "misjudge",
+    "mishear",
+)
+MISREAD = "misread"  # the vice of a whole machine, which is wrong in the same way in products and checks
+MISREDUCE = "misreduce"  # and of one whose products are right, but not what it reduces them to
 
 
 class Broken(AssertionError):
@@ -39,6 +55,22 @@ class Broken(AssertionError):
 def promise(number, kept, what):
     if not kept:
         raise Broken(f"promise {number}: {what}")
+
+
+def promise_bounded(plan, view, tasks):
+    """Whatever the size of the job and of the pool. scheduling/state.py derives these figures."""
+    products = sum(isinstance(task, Multiply) for task in tasks)
+    most_others = 16 * (max(2, plan.needed) if plan.systematic else 2)
+    bounded = products <= 24 * view.threads and len(tasks) - products <= most_others * view.threads
+    promise(6, bounded, f"{view.name} has {len(tasks)} tasks, and queues are to be bounded")
+
+
+@dataclass(frozen=True)
+class Result:
+    reply: str  # "right", "wrong" or "misread"
+    makers: set  # the failure domains that had a part in it
+    number: int
+    reduced: str  # "", or MISREDUCE
 
 
 @dataclass(eq=False)
@@ -52,68 +84,107 @@ class Worker:
     sequence: int = -1
     tasks: dict = field(default_factory=dict)
     outcomes: dict = field(default_factory=dict)
-    held: set = field(default_factory=set)
+    held: dict = field(default_factory=dict)  # by task: what its result says, and the domains that made it
+    keep: tuple = ()
 
     def forget(self):
-        self.tasks, self.outcomes, self.held, self.sequence = {}, {}, set(), -1
+        self.tasks, self.outcomes, self.held, self.sequence = {}, {}, {}, -1
 
 
 @dataclass(eq=False)
 class Owner:
-    job: Job
+    job: JobScheduler
     lives: dict
     frozen_until: float = 0
     uncommitted: list = field(default_factory=list)
+    roster: list = field(default_factory=list)
+    unheard: list = field(default_factory=list)  # reports that are handled together with what comes next
 
 
 def random_plan(draw):
-    p, q = draw.choice([(1, 1), (1, 2), (1, 4), (3, 1), (2, 2), (2, 3)])
-    down = draw.randint(1, 4)
-    symmetric = p == q and draw.random() < 0.3
+    p, q = draw.choice([(1, 1), (1, 2), (1, 4), (3, 1), (2, 2), (2, 2), (2, 2), (2, 3)])
+    scheme = draw.choice(["uncoded", "replicated", "polynomial"]) if p * q == 1 else "polynomial"
+    basis = "grid" if scheme != "polynomial" else draw.choice(["grid", "grid", "lagrange"])
+    down, symmetric = draw.randint(1, 4), p == q and draw.random() < 0.3
     return Plan(
-        a=cohort(down * p * 100),
-        b=cohort((down if symmetric else draw.randint(1, 3)) * q * 100),
+        a=cohort(down * p * 100 - (ragged := draw.choice([0, 0, 100 * (p > 1)]))),
+        b=cohort(down * q * 100 - ragged if symmetric else draw.randint(1, 3) * q * 100),
         products=(Product(DOSAGE, DOSAGE, 0, 9),),
-        reducer=Reducer(draw.choice(["table", "table", "kinship"])),
-        scheme="uncoded" if p * q == 1 and draw.random() < 0.7 else "polynomial",
-        basis=draw.choice(["monomial", "lagrange"]),
+        reducer=draw.choice([TableReducer(), TableReducer(), KinshipReducer()]),
+        scheme=scheme,
+        basis=basis,
         p=p,
         q=q,
-        workers=max(2, p * q + draw.randint(0, 3)),
+        workers=max(2, p * q + draw.choice([0, 1, 2, 2, 3])),
         primes=(65521,),
-        grain=(100, 100),
-        stripe_bands=(draw.randint(1, 2), draw.randint(1, 2)),
+        block_shape=(100, 100),
+        stripe_bands=(p, q) if basis == "grid" else (draw.randint(1, 2), draw.randint(1, 2)),
         symmetric=symmetric,
-        teams=1 if p * q == 1 else draw.choice([1, 1, 2, 3]),
+        groups=draw.choice([1, 1, 2, 3]),
     )
 
 
+def planned(draw, workers):
+    """What the planner makes of a job that gives so many workers a few tiles each."""
+    samples = [int(draw.uniform(20, 500) * workers**0.5) for _ in "ab"]
+    a = cohort(samples[0])
+    b = draw.choice([a, cohort(samples[1], name="b"), cohort(draw.randint(1, 100), name="b")])
+    reducer = draw.choice([TableReducer(), TableReducer(), KinshipReducer(within=a is b)])
+    side = math.isqrt(workers * 7 // 8)
+    named = {"p": side, "q": side, "workers": workers, "basis": draw.choice([None, "lagrange"])}
+    code = draw.choice(
+        [{}, {}, {}, {"scheme": "uncoded"}, {"scheme": "replicated"}, *[named] * (workers <= 300)]
+    )
+    return planner.plan(Request(a=a, b=b, reducer=reducer, **code), pool(workers))
+
+
+def as_first_released(plan):
+    """Ledgers still hold uncoded plans of kinmul 0.1, which had one group and stripes of several tiles."""
+    return replace(plan, basis="lagrange", stripe_bands=(2, 2), workers=plan.slots, groups=1)
+
+
+def any_plan(draw):
+    plan = planned(draw, draw.randint(2, 14)) if draw.random() < 0.15 else random_plan(draw)
+    if plan.systematic and draw.random() < 0.05:  # long enough for further groups to join
+        plan = replace(plan, a=cohort(8 * plan.a.samples), symmetric=False, groups=1)
+    return as_first_released(plan) if plan.scheme == "uncoded" and draw.random() < 0.5 else plan
+
+
 class World:
-    def __init__(self, seed, verbose=False):
+    def __init__(self, seed, verbose=False, choose_plan=any_plan):
         self.draw = draw = random.Random(seed)
         self.verbose = verbose
         self.now = 0.0
         self.events, self.count = [], itertools.count()
-        self.plan = random_plan(draw)
+        self.plan = choose_plan(draw)
         self.loss, self.echo = draw.choice([0, 0.05, 0.3]), draw.choice([0, 0.2])
+        self.batching = draw.choice([0, 0.5, 0.9])
+        self.lent = draw.choice(
+            [0, 0, 0.2, 0.7]
+        )  # the share of workers that more urgent jobs are said to have
         self.seen = Counter()
         self.workers = self._hire(draw)
         self.epoch, self.committed, self.done = 0, {}, False  # the ledger
+        if draw.random() < 0.1:  # a repair
+            lost = draw.choices(self.plan.tiles, k=3)
+            self.committed = {tile: "" for tile in self.plan.tiles if tile not in lost}
         self.quarantined = set()
-        self.stored, self.passed_by = {}, {}  # by digest: who made it, and who vouched for it in an epoch
-        self.makers = []  # a stored chunk's size is its place in here, which tells equal chunks apart
+        # Who made each tile that passed a check. Its size is its place in here, which tells equal ones apart.
+        self.makers, self.passed_by = [], {}
+        # The tasks that have synced each of them, by worker, and those whose tiles workers may remove.
+        self.synced, self.copies, self.abandoned = defaultdict(set), [], set()
         self.store_back_at = draw.choice([0, 0, 0, 0, OUTAGE_S])
         self.owners = []
 
     def _hire(self, draw):
-        count = self.plan.seats + draw.choice([0, 0, 2])
-        machines = draw.choice([1, count, count, count - 1])
+        count = self.plan.slots + draw.choice([0, 0, 2, min(12, self.plan.workers + 1)])
+        machines = draw.choice([1, count, count, count - 1, min(count, draw.randint(2, 4))])
         workers = [
             Worker(
                 WorkerView(
                     name=f"w{n}",
                     machine=f"m{n % machines}",
-                    rate=6e9,
+                    rate=10 * math.prod(self.plan.block_shape) * self.plan.markers,
                     memory_bytes=1 << 30 * (count % 2),
                     cores=draw.choice([1, 2]),
                 ),
@@ -127,8 +198,16 @@ class World:
         for worker in doomed:
             self.at(draw.uniform(0, 3), self.strike, worker, draw.choice(["paused", "dead"]), None)
         sound = [worker for worker in workers if worker not in doomed]
-        if len(sound) > 3 and draw.random() < 0.6:
-            draw.choice(sound).vice = draw.choice(VICES)
+        self.domains = {each: each.view.machine if machines > 1 else each.view.name for each in workers}
+        # It takes two sound machines to outvote one that misreads or mishears.
+        can_outvote = len({self.domains[each] for each in sound}) > 2
+        if can_outvote and draw.random() < 0.3:
+            faulty = self.domains[draw.choice(sound)]
+            vice = MISREAD if self.plan.reducer.stores_product else draw.choice([MISREAD, MISREDUCE])
+            for worker in workers:
+                worker.vice = vice * (self.domains[worker] == faulty)
+        elif len(sound) > 3 and draw.random() < 0.6:
+            draw.choice(sound).vice = draw.choice(VICES if can_outvote else VICES[:-1])
         for _ in range(draw.choice([0, 2, 8])):
             start = draw.uniform(0, STORM_S) * draw.random()
             fault = draw.choice(["paused", "dead", "cut"])
@@ -161,8 +240,12 @@ class World:
             action(*arguments)
             job = self.owners[-1].job
             promise(1, not job.failure, f"the job failed for no good reason: {job.failure}")
-            promise(3, self.now < LIMIT_S, f"the job never ended; it says it waits for {job.waiting_for}")
-        promise(1, set(self.committed) == set(self.plan.chunks), "the job is done with chunks missing")
+            if self.now >= LIMIT_S:
+                promise(3, False, f"the job never ended; it says it waits for {job.waiting_for}")
+        promise(1, set(self.committed) == set(self.plan.tiles), "the job is done with tiles missing")
+        promise(
+            6, all(tasks - self.abandoned for tasks in self.copies), "a holder was told to remove its tile"
+        )
         return self.seen
 
     # Faults
@@ -179,7 +262,7 @@ class World:
     def evict(self, worker):
         """It drops its replies for want of memory, and tells nobody."""
         self.seen["evicted"] += bool(worker.held)
-        worker.held = set()
+        worker.held = {}
 
     def recover(self, worker):
         worker.life += worker.state == "dead"
@@ -191,8 +274,8 @@ class World:
             self.owners[-1].frozen_until = self.now + self.draw.choice([0, 2, LIMIT_S])
             self.seen["takeover"] += 1
         self.epoch += 1
-        views = [w.view for name, w in self.workers.items() if name not in self.quarantined]
-        job = Job("job", self.epoch, self.plan, set(self.committed), views[: self.plan.seats], self.now)
+        views = [replace(w.view, live=name not in self.quarantined) for name, w in self.workers.items()]
+        job = JobScheduler("job", self.epoch, self.plan, set(self.committed), views, self.now)
         self.owners.append(Owner(job, {name: worker.life for name, worker in self.workers.items()}))
 
     # Coordinators
@@ -200,46 +283,53 @@ class World:
     def tick(self):
         for owner in self.owners:
             if owner.frozen_until <= self.now:
-                self.watch_workers(owner)
-                owner.job.tick(self.now)
-                self.decide(owner, everyone=self.draw.random() < 0.5)
+                self.handle(
+                    owner, [*self.watch_workers(owner), TimePassed()], everyone=self.draw.random() < 0.5
+                )
                 self.commit(owner)
         self.at(TICK_S, self.tick)
 
+    def is_live(self, worker):
+        return worker.state in ("up", "cut") and worker.view.name not in self.quarantined
+
     def watch_workers(self, owner):
         """Failures are noticed late, and in the storm also imagined."""
-        job = owner.job
-        for name, worker in self.workers.items():
-            live = worker.state in ("up", "cut") and name not in self.quarantined
-            if self.now < STORM_S and self.draw.random() < 0.02:
-                live = False
-            if (seat := job.crew.by_name.get(name)) is None:
-                if live and job.vacancies > 0:
-                    owner.lives[name] = worker.life
-                    job.recruit([worker.view], self.now)
-            elif owner.lives[name] != worker.life and self.draw.random() < 0.5:
-                owner.lives[name] = worker.life
-                job.worker_down(name, self.now, for_good=True)
-            elif seat.up != live and self.draw.random() < 0.4:
-                job.worker_up(name, self.now) if live else job.worker_down(name, self.now)
+        yield PoolSeen([replace(w.view, live=self.is_live(w)) for w in self.workers.values()])
+        if self.lent and self.draw.random() < 0.2:
+            ahead_s = self.draw.choice([0.5, 30]) * (self.now < STORM_S)
+            yield Outranked({name: ahead_s for name in self.workers if self.draw.random() < self.lent})
+        for slot in owner.job.state.slots:
+            worker = self.workers[slot.name]
+            live = self.is_live(worker) and not (self.now < STORM_S and self.draw.random() < 0.02)
+            if owner.lives[slot.name] != worker.life and self.draw.random() < 0.5:
+                owner.lives[slot.name] = worker.life
+                yield WorkerDown(slot.name, for_good=True)
+            elif slot.up != live and self.draw.random() < 0.4:
+                yield WorkerUp(slot.name) if live else WorkerDown(slot.name)
 
-    def decide(self, owner, everyone=False):
+    def handle(self, owner, events, everyone=False):
         job = owner.job
-        instructions = job.decide(self.now)
-        owner.uncommitted += instructions.verified
+        events, owner.unheard = [*events, *owner.unheard][:: self.draw.choice([1, 1, -1])], []
+        instructions = job.handle(events, self.now)
+        owner.uncommitted += instructions.commit
+        self.abandoned.update((job.epoch, task) for _, task in instructions.abandon)
         for name, reason in instructions.quarantine:
             promise(6, self.workers[name].vice, f"{name} is sound, but was quarantined: it {reason}")
             self.quarantined.add(name)
             self.seen["caught " + self.workers[name].vice] += 1
-        up = sum(seat.up for seat in job.crew.seats)
+        slots = job.state.slots
+        self.seen["checker from outside"] += any(
+            job.state.by_name[n].group is None for n in instructions.enlist
+        )
+        self.seen["a group joined"] += bool(instructions.enlist) and len(job.state.groups) > self.plan.groups
+        up = any(slot.up for slot in slots)
         promise(5, up or job.finished or job.waiting_for, "nobody works on the job and it does not say so")
-        roster = [seat.name for seat in job.crew.seats]
-        for name in roster if everyone else sorted(instructions.changed):
-            tasks = job.tasks_of(name)
-            promise(6, len(tasks) <= 8, f"{name} has {len(tasks)} tasks, and queues are to be bounded")
-            self.send(
-                self.obey, self.workers[name], job.epoch, next(self.count), tasks, job.open_stripes, roster
-            )
+        roster = owner.roster
+        roster += instructions.enlist
+        for name in roster if everyone else sorted(instructions.send):
+            tasks, keep = job.tasks_of(name), tuple(job.state.by_name[name].held)
+            promise_bounded(self.plan, self.workers[name].view, tasks)
+            self.send(self.apply, self.workers[name], job.epoch, next(self.count), tasks, keep, roster)
 
     def commit(self, owner):
         if owner.job.epoch != self.epoch:  # fenced
@@ -247,11 +337,16 @@ class World:
                 owner.frozen_until = LIMIT_S
             return
         for each in owner.uncommitted:
-            promise(2, each.digest == f"right {each.chunk}", f"'{each.digest}' went into the table")
-            maker, judges = self.makers[each.size], self.passed_by.get((self.epoch, each.digest), ())
-            promise(2, any(may_judge(*judge, maker) for judge in judges), "no other machine checked a chunk")
-            promise(6, each.chunk not in self.committed, "a committed chunk was made again")
-            self.committed[each.chunk] = each.digest
+            promise(2, each.digest == f"right {each.tile}", f"'{each.digest}' went into the table")
+            makers, judges = self.makers[each.size], self.passed_by[each.size]
+            domains = {self.domains[self.workers[name]] for name in each.holders}
+            promise(6, len(domains) > 1, f"tile {each.tile} is only on {each.holders}")
+            self.seen["decoded"] += each.decoded and self.plan.systematic
+            promise(2, judges - makers or len(judges) > 1, "no other machine checked a tile")
+            self.seen["two checkers"] += judges <= makers
+            promise(6, each.tile not in self.committed, "a committed tile was made again")
+            self.committed[each.tile] = each.digest
+            self.copies += (self.synced[each.size, name] for name in each.holders)
         owner.uncommitted.clear()
         self.done = owner.job.finished
 
@@ -260,21 +355,29 @@ class World:
         for owner in self.owners:
             if owner.frozen_until <= self.now:
                 job, name = owner.job, worker.view.name
-                stale = outcome.epoch != job.epoch and name in job.crew.by_name
-                before = stale and job.tasks_of(name)
-                job.reported(name, outcome, self.now)
-                promise(4, not stale or job.tasks_of(name) == before, "another epoch's report was believed")
-                self.decide(owner)
+                if (
+                    name in job.state.by_name
+                    and outcome.epoch == job.epoch
+                    and self.draw.random() < self.batching
+                ):
+                    owner.unheard.append(TaskEnded(name, outcome))
+                elif name in job.state.by_name:
+                    self.handle(owner, [])
+                    before = job.tasks_of(name)
+                    self.handle(owner, [TaskEnded(name, outcome)])
+                    ignored = job.tasks_of(name) == before
+                    promise(4, outcome.epoch == job.epoch or ignored, "another epoch's report was believed")
 
     # Workers
 
-    def obey(self, worker, epoch, sequence, tasks, keep, roster):
+    def apply(self, worker, epoch, sequence, tasks, keep, roster):
         if worker.state in ("paused", "dead") or (epoch, sequence) <= (worker.epoch, worker.sequence):
             return
         if epoch > worker.epoch:
             worker.forget()
         worker.epoch, worker.sequence = epoch, sequence
-        worker.held = {reply for reply in worker.held if reply[0] in keep}
+        worker.keep, wanted = keep, {*keep, *(task.id for task in tasks)}
+        worker.held = {task: result for task, result in worker.held.items() if task in wanted}
         for task in tasks:
             if task.id in worker.outcomes:
                 self.send(self.hear, worker, worker.outcomes[task.id])
@@ -293,77 +396,120 @@ class World:
         outage = self.now < self.store_back_at and not isinstance(task, Multiply)
         if outage or (self.now < STORM_S and self.draw.random() < 0.02):
             result = {"status": "unavailable", "detail": "the store"}
-        elif isinstance(task, Multiply):
-            worker.held.add((task.stripe, task.point))
-            result = {"status": "done"}
-        elif type(task) is Check:
-            result = self.check(worker, task, roster)
         else:
-            result = self.decode(worker, task, roster)
+            result = getattr(self, type(task).__name__.lower())(worker, task, roster)
+        if result is None:  # what it needs is still coming
+            self.at(0.1, self.perform, worker, epoch, task, roster)
+            return
         worker.outcomes[task.id] = Outcome("job", epoch, task.id, **result)
         self.send(self.hear, worker, worker.outcomes[task.id])
 
-    def gather(self, worker, task, roster):
-        points = [point for point, _ in task.holders]
-        promise(4, len(set(points)) == len(points) >= self.plan.needed, f"a decode was ordered from {points}")
-        pieces, used, faults = Pieces(2), [], []
-        for point, seat in task.holders:
-            holder, tag = (
-                self.workers[roster[seat]],
-                Tag("job", "", worker.epoch, task.stripe, task.chunk, point),
-            )
-            if holder is not worker and (holder.state, worker.state) != ("up", "up"):
-                faults.append(Fault(point, seat, "silent"))
-            elif holder.epoch != worker.epoch or (task.stripe, point) not in holder.held:
-                faults.append(Fault(point, seat, "gone"))
-            elif flaw := pieces.offer(tag, answer(holder, tag)):
-                faults.append(Fault(point, seat, "spoiled", flaw))
-            elif len(used) < self.plan.needed:
-                promise(4, holder.vice not in VICES[:3], f"a decode took a reply spoiled by {holder.vice}")
-                used.append((point, seat))
-        wrong = tuple(
-            Fault(n, seat, "spoiled", "miscomputed") for n, seat in used if pieces.by_point[n] != b"ok"
+    def fetch(self, worker, source, roster):
+        """The source's result, a fault, or None while it is coming."""
+        holder, tag = (
+            self.workers[roster[source.slot]],
+            Tag("job", "", worker.epoch, 0, 0, source.point, source.task),
         )
-        return tuple(used), tuple(faults), wrong
+        if holder is not worker and (holder.state, worker.state) != ("up", "up"):
+            return Fault(source.task, "silent") if self.draw.random() < 0.1 else None
+        if holder.epoch != worker.epoch or source.task not in holder.held:
+            known = holder.epoch == worker.epoch and (
+                source.task in holder.keep or source.task in holder.outcomes
+            )
+            return Fault(source.task, "gone") if known else None
+        if spoiled := flaw(tag, answer(holder, tag), None):
+            return Fault(source.task, "spoiled", spoiled)
+        if worker.vice == "mishear":
+            return Fault(source.task, "spoiled", "sent a reply that fails its checksum")
+        promise(4, holder.vice not in VICES[:3], f"a reply spoiled by {holder.vice} was used")
+        return holder.held[source.task]
 
-    def decode(self, worker, task, roster):
-        used, faults, wrong = self.gather(worker, task, roster)
-        if len(used) < self.plan.needed:
-            return {"status": "short", "faults": faults}
-        if isinstance(task, Audit):
-            right = task.digest == f"right {task.chunk}"
-            return {"status": "short", "faults": wrong} if wrong else {"status": "done" if right else "wrong"}
-        digest = f"{'wrong' if wrong or worker.vice == 'misdecode' else 'right'} {task.chunk}"
-        self.stored.setdefault(digest, []).append(worker)
-        self.makers.append(worker)
-        size = len(self.makers) - 1
-        return {"status": "done", "digest": digest, "size": size, "used": used, "faults": faults}
+    def gather(self, worker, task, roster, needed):
+        points = [source.point for source in task.replies]
+        promise(4, len(set(points)) == len(points) >= needed, f"a decode was ordered from {points}")
+        fetched = {source.task: self.fetch(worker, source, roster) for source in task.replies}
+        faults = tuple(each for each in fetched.values() if isinstance(each, Fault))
+        replies = dict(
+            itertools.islice(((n, r) for n, r in fetched.items() if isinstance(r, Result)), needed)
+        )
+        if len(replies) == needed:
+            return replies, None
+        return None, {"status": "short", "faults": faults} if len(points) - len(faults) < needed else None
 
-    def check(self, worker, task, roster):
-        makers = self.stored[task.digest]
-        if all(maker.vice == "misstore" for maker in makers):
-            return {"status": "garbled"}
-        if task.holders:
-            used, faults, _ = self.gather(worker, task, roster)
-            if len(used) < self.plan.needed:
-                return {"status": "short", "faults": faults}
-        if task.digest != f"right {task.chunk}" or worker.vice == "misjudge":
-            return {"status": "wrong"}
-        machines = {self.workers[name].view.machine for name in roster}
-        self.passed_by.setdefault((worker.epoch, task.digest), []).append((worker, len(machines)))
+    def multiply(self, worker, task, _):
+        reply = "wrong" if worker.vice == "miscompute" else reading(worker)
+        self.hold(
+            worker,
+            task,
+            reply,
+            {self.domains[worker]},
+            self.plan.systematic and task.point < self.plan.needed,
+        )
         return {"status": "done"}
 
+    def decode(self, worker, task, roster):
+        replies, short = self.gather(worker, task, roster, self.plan.needed)
+        if replies is None:
+            return short
+        makers = {self.domains[worker]}.union(*(each.makers for each in replies.values()))
+        self.hold(worker, task, mixture(each.reply for each in replies.values()), makers, True)
+        return {"status": "done", "used": tuple(replies)}
 
-def may_judge(judge, machines, maker):
-    return judge is not maker and (judge.view.machine != maker.view.machine or machines == 1)
+    def hold(self, worker, task, reply, makers, is_tile):
+        tile = "wrong" if worker.vice in ("misdecode", "misstore") else reply
+        if worker.vice == MISREAD and not self.plan.reducer.stores_product:
+            tile = mixture([tile, MISREAD])
+        self.synced[len(self.makers), worker.view.name].add((worker.epoch, task.id))
+        self.makers.append(makers)
+        worker.held[task.id] = Result(
+            tile if is_tile else reply, makers, len(self.makers) - 1, reducing(worker)
+        )
+
+    def check(self, worker, task, roster):
+        if not isinstance(made := self.fetch(worker, task.source, roster), Result):
+            if made and made.kind == "spoiled":
+                return {"status": "wrong"}
+            return made and {"status": "short", "faults": (made,)}
+        if not agrees(worker, made) or worker.vice == "misjudge":
+            return {"status": "wrong"}
+        self.synced[made.number, worker.view.name].add((worker.epoch, task.id))
+        self.passed_by.setdefault(made.number, set()).add(self.domains[worker])
+        return {"status": "done", "digest": f"{made.reply}{made.reduced} {task.tile}", "size": made.number}
+
+    def audit(self, worker, task, roster):
+        replies, short = self.gather(worker, task, roster, len(task.replies))
+        if replies is None:
+            return short
+        if not isinstance(made := self.fetch(worker, task.source, roster), Result):
+            return made and {"status": "short", "faults": (made,)}
+        if wrong := [
+            Fault(n, "wrong", "miscomputed") for n, each in replies.items() if each.reply != reading(worker)
+        ]:
+            return {"status": "short", "faults": tuple(wrong)}
+        return {"status": "done" if agrees(worker, made) else "wrong"}
+
+
+def reading(worker):
+    """The reply that follows from the inputs as this worker reads them."""
+    return MISREAD if worker.vice == MISREAD else "right"
+
+
+def reducing(worker):
+    return MISREDUCE * (worker.vice == MISREDUCE)
+
+
+def agrees(worker, made):
+    return (made.reply, made.reduced) == (reading(worker), reducing(worker))
+
+
+def mixture(replies):
+    """Misread rows may all lie in one reply, so at worst the machine that misreads likes any mixture."""
+    return min(replies, key=["wrong", MISREAD, "right"].index)
 
 
 def answer(holder, tag):
     spoiled = {"stale-epoch": {"epoch": tag.epoch - 1}, "wrong-point": {"point": tag.point ^ 1}}
-    piece = seal(
-        msgspec.structs.replace(tag, **spoiled.get(holder.vice, {})),
-        b"no" if holder.vice == "miscompute" else b"ok",
-    )
+    piece = seal(replace(tag, **spoiled.get(holder.vice, {})), b"")
     return [piece, piece] if holder.vice == "duplicate" else [piece]
 
 

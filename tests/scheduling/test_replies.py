@@ -1,30 +1,26 @@
 import msgspec
 import pytest
 
-from kinmul.scheduling.replies import Piece, Pieces, Tag, seal
+from kinmul.protocol.replies import Piece, Tag, flaw, seal
 
-TAG = Tag("job", "plan", 2, 3, 4, 5)
+TAG = Tag("job", "plan", 2, 3, 4, 5, 6)
 
 
 @pytest.mark.parametrize(
-    "other", [{"job": "j"}, {"plan": "p"}, {"epoch": 1}, {"stripe": 0}, {"chunk": 0}, {"point": 0}]
+    "other",
+    [{"job": "j"}, {"plan": "p"}, {"epoch": 1}, {"stripe": 0}, {"tile": 0}, {"point": 0}, {"task": 0}],
 )
 def test_a_reply_with_any_other_tag_is_left_out(other):
-    pieces = Pieces(4)
-    assert next(iter(other)) in pieces.offer(TAG, [seal(msgspec.structs.replace(TAG, **other), b"data")])
-    assert not pieces.by_point
+    assert next(iter(other)) in flaw(TAG, [seal(msgspec.structs.replace(TAG, **other), b"data")], 4)
 
 
 def test_a_point_is_taken_once():
-    pieces = Pieces(4)
-    assert "duplicate" in pieces.offer(TAG, [seal(TAG, b"data")] * 2)
-    assert pieces.offer(TAG, [seal(TAG, b"data")]) is None
-    assert "duplicate" in pieces.offer(TAG, [seal(TAG, b"more")])
-    assert pieces.by_point == {5: b"data"}
+    assert "duplicate" in flaw(TAG, [seal(TAG, b"data")] * 2, 4)
+    assert flaw(TAG, [seal(TAG, b"data")], 4) is None
 
 
 def test_a_short_or_damaged_reply_is_left_out():
-    pieces = Pieces(4)
-    assert "3 bytes" in pieces.offer(TAG, [seal(TAG, b"dat")])
-    assert "checksum" in pieces.offer(TAG, [Piece(TAG, seal(TAG, b"data").checksum, memoryview(b"date"))])
-    assert not pieces.by_point
+    assert "3 bytes" in flaw(TAG, [seal(TAG, b"dat")], 4)
+    damaged = Piece(TAG, seal(TAG, b"data").checksum, memoryview(b"date"))
+    assert "checksum" in flaw(TAG, [damaged], 4)
+    assert "checksum" in flaw(TAG, [damaged], None)

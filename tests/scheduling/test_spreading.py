@@ -1,45 +1,47 @@
-import msgspec
-import pytest
+from collections import Counter
 
 from kinmul.genotypes.chunks import digest
-from kinmul.scheduling import planner
-from kinmul.scheduling.messages import Address
-from kinmul.scheduling.plan import Request
-from kinmul.scheduling.spreading import Trees
-from tests.scheduling.examples import cohort, pool
+from kinmul.protocol.tasks import Address
+from kinmul.scheduling.spreading import Homes, Routes
 
-ROSTER = [Address(f"worker-{n}", "", n) for n in range(310)]
+POOL = [Address(f"worker-{n}", "", n) for n in range(110)]
+HOMES = Homes(POOL)
 
 
-def routes(side, index, teams=1, **code):
-    plan = planner.plan(Request(a=cohort(90_000), b=cohort(90_000, name="b"), **code), pool(300))
-    plan = msgspec.structs.replace(plan, grain=(128, 128), teams=teams)
-    return [Trees(plan, ROSTER, each.name).route(digest(b"chunk"), side, index) for each in ROSTER]
+def digests(count, cohort=0):
+    return [digest(f"{cohort}/{n}".encode()) for n in range(count)]
 
 
-def test_of_those_who_all_need_a_chunk_one_starts_at_the_store_and_none_feeds_many():
-    found = routes(0, 5, p=16, q=16, workers=300)
-    parents = [route[0][1] for route in found if route]
-    assert len(parents) == len(ROSTER) - 1
-    assert max(map(parents.count, parents)) <= 13
-    assert sum(len(route) < 3 for route in found) == 3
+def test_only_the_first_home_starts_at_the_store_and_any_other_reader_has_several_sources():
+    for chunk in digests(20):
+        first, second = HOMES.of(chunk, 2)
+        routes = {each: Routes(HOMES, each.name, 1000).to(chunk) for each in POOL}
+        assert (routes.pop(first), routes.pop(second)) == ((), (first,))
+        assert all(set(route[:2]) == {first, second} for route in routes.values())
 
 
-@pytest.mark.parametrize(
-    ("code", "owners"),
-    [
-        ({"p": 1, "q": 13, "workers": 16}, {5}),
-        ({"p": 1, "q": 13, "workers": 16, "teams": 3}, {15, 16, 17}),
-        ({"p": 16, "q": 16, "workers": 300}, set(range(80, 96))),
-    ],
-)
-def test_a_raw_block_is_asked_only_of_those_who_multiply_it(code, owners):
-    found = routes(1, 5, basis="lagrange", **code)
-    assert {peer.port for route in found for _, peer in route} == owners
-    assert sum(not route for route in found) == 1
+def test_a_worker_that_leaves_moves_only_its_own_chunks():
+    fewer = Homes(POOL[1:])
+    for chunk in digests(500):
+        assert fewer.of(chunk, 2) == tuple(each for each in HOMES.of(chunk, 3) if each != POOL[0])[:2]
 
 
-def test_a_team_shares_its_rows_within_itself():
-    found = routes(0, 5, p=1, q=13, workers=16, teams=3)[:48]
-    assert all(peer.port % 3 == seat % 3 for seat, route in enumerate(found) for _, peer in route)
-    assert sum(not route for route in found) == 3
+def test_no_two_workers_ask_each_other_even_if_they_disagree_about_the_pool():
+    views = {
+        each: Homes([other for other in POOL[:9] if other.port != (each.port + 1) % 9]) for each in POOL[:10]
+    }
+    for chunk in digests(50):
+        rank = Homes(POOL[:10]).of(chunk, 10).index
+        for each, homes in views.items():
+            asked = *homes.above(each.name, chunk), *Routes(homes, each.name, 3).to(chunk)
+            assert all(rank(peer) < rank(each) for peer in asked)
+
+
+def test_no_link_serves_much_more_of_a_small_cohort_than_each_reader_takes():
+    def busiest(cohort):
+        chunks = digests(16, cohort)
+        readers = [Routes(HOMES, each.name, 16, chunks) for each in POOL]
+        served = Counter(route[0] for reader in readers for chunk in chunks if (route := reader.to(chunk)))
+        return max(served.values())
+
+    assert sum(map(busiest, range(10))) / 10 < 3 * 16

@@ -1,8 +1,9 @@
-"""Real store nodes with nothing else around them, and ways to hurt them."""
+"""Real store nodes with nothing around them but the ledger that several need, and ways to hurt them."""
 
 import asyncio
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -14,14 +15,15 @@ from typing import Self
 
 import psutil
 from blake3 import blake3
+from obstore.store import S3Store
 
 from kinmul.config import Config, Node
-from kinmul.launch import configure
-from kinmul.launch.children import alive
+from kinmul.ops import configure
+from kinmul.ops.children import alive
 from kinmul.store import keys
-from kinmul.store.client import Store
-from kinmul.store.gateway import Gateway
-from tests.cluster import local_configuration, signal_all, tree, wait_until
+from kinmul.store.client import Store, connect
+from tests import logs
+from tests.cluster import free_segments, local_configuration, signal_all, tree, wait_until
 
 DEADLINE_S = 90
 
@@ -32,35 +34,62 @@ class Stores:
         self.config = config
         self.names = [node.name for node in config.nodes_of("store")]
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._watching = contextlib.ExitStack()
 
     @classmethod
     def of(cls, root: Path, count: int, *settings: str) -> Self:
-        config = local_configuration({"store": count})
-        return cls(root, configure.with_settings(config, ["store.intakes=2", *settings]))
+        config = local_configuration({"store": count, "ledger": count > 1})
+        return cls(root, configure.with_settings(config, settings))
 
     def __enter__(self) -> Self:
+        self._watching.enter_context(logs.watched(self.root))
         try:
-            self.start(*self.names)
+            self.start(*(node.name for node in self.config.nodes))
         except BaseException:
             self.__exit__()
             raise
         return self
 
     def __exit__(self, *_: object) -> None:
+        self._watching.close()
         self.kill(*self.processes)
+        free_segments()
 
     def node(self, name: str) -> Node:
         return next(node for node in self.config.nodes if node.name == name)
 
-    def gateway(self, name: str) -> Gateway:
-        """Straight to one node, even if it is catching up or full."""
-        return Gateway(self.config, self.node(name), "keeper")
+    def url(self, name: str) -> str:
+        return self.config.store_urls[self.names.index(name)]
+
+    def bucket(self, name: str) -> S3Store:
+        """Single attempts at one node."""
+        return connect(self.config, self.url(name))
+
+    def leader(self) -> str:
+        """The node of the leading master, as the running nodes last logged it."""
+
+        def agreed() -> str | None:
+            running = (name for name in self.names if name in self.processes)
+            last = {re.findall(r"following the master on ([\w-]+)", self.output(n))[-1] for n in running}
+            return last.pop() if len(last) == 1 else None
+
+        return wait_until(agreed, "the nodes to agree on a leader")
+
+    def followers(self) -> list[str]:
+        return sorted(set(self.names) - {self.leader()})
+
+    def part(self, name: str, command: str) -> list[psutil.Process]:
+        found = []
+        for process in self.family(name):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                found += [process] if command in process.cmdline() else []
+        return found
 
     def spawn(self, name: str) -> subprocess.Popen[bytes]:
         (self.root / name / "ready").unlink(missing_ok=True)
         file = self.root / "cluster.toml"
         configure.save(self.config, file)
-        command = ["node", "store", "--config", file, "--dir", self.root / name, "--name", name]
+        command = ["node", self.node(name).role, "--config", file, "--dir", self.root / name, "--name", name]
         with (self.root / f"{name}.out").open("wb") as output:
             self.processes[name] = subprocess.Popen(
                 [Path(sys.executable).with_name("kinmul"), *command], stdout=output, stderr=output
@@ -103,6 +132,7 @@ class Stores:
             signal_all(self.family(name), signal.SIGCONT)
 
     def empty(self, name: str) -> None:
+        logs.save(self.root / name)
         shutil.rmtree(self.root / name)
 
     def rot(self, name: str, data: bytes) -> bool:
@@ -115,8 +145,13 @@ class Stores:
                 total += path.stat().st_blocks * 512
         return total
 
-    async def holdings(self, name: str) -> set[str]:
-        return {key async for page in self.gateway(name).pages("") for key in page if keys.is_replicated(key)}
+    def holdings(self, name: str, objects: dict[str, bytes]) -> set[str]:
+        """Those of these random objects whose bytes are on this node's disk."""
+        content = b""
+        for path in (self.root / name / "data" / "volumes").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                content += path.read_bytes()
+        return {key for key, data in objects.items() if data[:64] in content}
 
 
 def flip_on_disk(directory: Path, data: bytes) -> bool:
@@ -134,7 +169,7 @@ def flip_on_disk(directory: Path, data: bytes) -> bool:
 
 def chunk(job: str, size: int = 50_000) -> tuple[str, bytes]:
     data = os.urandom(size)
-    return keys.table_chunk(job, blake3(data).hexdigest()), data
+    return keys.table_tile(job, blake3(data).hexdigest()), data
 
 
 async def fill(store: Store, job: str, count: int, size: int = 50_000) -> dict[str, bytes]:

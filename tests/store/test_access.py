@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
+import json
 import socket
 import ssl
-import struct
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,17 +13,27 @@ import httpx
 import msgspec
 import psutil
 import pytest
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
 
 from kinmul.config import PORTS
 from kinmul.errors import Unavailable
-from kinmul.launch import certificates
+from kinmul.net import certificates
+from kinmul.ops import credentials
 from kinmul.store import keys
 from kinmul.store.client import Store
-from kinmul.store.gateway import INTAKE_PORT
 from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
 KEY, SECRET = chunk("private", 2000)
+METHODS = ("GET", "PUT", "POST", "DELETE")
+VERSIONING = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+OWN_KEY = {  # with which nobody else could read the object
+    "x-amz-server-side-encryption-customer-algorithm": "AES256",
+    "x-amz-server-side-encryption-customer-key": "A" * 43 + "=",
+    "x-amz-server-side-encryption-customer-key-md5": "cLyPS3KoaSFGi/joRB3OUQ==",
+}
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 
 
@@ -48,71 +59,87 @@ def listening(stores: Stores) -> list[tuple[str, int]]:
     return sorted({tuple(one.laddr) for one in sockets if one.status == psutil.CONN_LISTEN})
 
 
-def file_id(stores: Stores) -> str:
-    """The volume server's name for the secret, read off the disk: knowing it must not help."""
-    for path in (stores.root / NAME).rglob("kinmul_*.dat"):
-        content = path.read_bytes()
-        if (at := content.find(SECRET)) >= 0:
-            cookie, number = struct.unpack_from(">IQ", content, at - 20)
-            return f"{path.stem.split('_')[1]},{number:02x}{cookie:08x}"
-    raise LookupError("the secret is in no volume")
-
-
 def test_only_its_own_ports_are_open_and_only_on_loopback(stores: Stores) -> None:
     node = stores.node(NAME)
     assert listening(stores) == [(node.host, node.port + offset) for offset in range(PORTS["store"])]
 
 
-async def test_no_port_gives_or_changes_anything_without_a_credential(
-    stores: Stores, http: httpx.Client
-) -> None:
-    fid = file_id(stores)
-    paths = [
-        "",
-        "kinmul",
-        "kinmul?list-type=2",
-        f"kinmul/{KEY}",
-        f"buckets/kinmul/{KEY}",
-        fid,
-        "ui/index.html",
-    ]
-    paths += [
-        "buckets/kinmul/tables/private/",
-        f"?proxyChunkId={fid}",
-        "dir/assign",
-        "status",
-        "debug/pprof/",
-    ]
-    paths += [
-        f"dir/lookup?fileId={fid}&read=yes",
-        "col/delete?collection=kinmul",
-        "submit",
-        ".tus/x",
-        "metrics",
-    ]
-    answers = []
-    for host, port in listening(stores):
-        scheme = (
-            "https" if stores.config.tls and port - stores.node(NAME).port in (0, INTAKE_PORT) else "http"
-        )
-        for path in paths:
-            for method in ("GET", "PUT", "POST", "DELETE"):
+def own_certificate(stores: Stores) -> str:
+    own = credentials.Credentials.within(stores.root / NAME / "run")
+    (stores.root / "own.pem").write_text(Path(own.certificate).read_text() + Path(own.key).read_text())
+    return "own.pem"
+
+
+def inner_context(stores: Stores, pem: str | None) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if pem:
+        context.load_cert_chain(stores.root / pem)
+    return context
+
+
+@pytest.fixture
+def stranger(stores: Stores) -> str:
+    """With TLS, this is the certificate that the cluster's other nodes hold."""
+    other = stores.config.tls or certificates.new_authority("stranger", [])
+    (stores.root / "other.pem").write_text(other.certificate + other.key)
+    return "other.pem"
+
+
+async def test_no_port_gives_or_changes_anything_without_a_credential(stores: Stores, stranger: str) -> None:
+    paths = ["", "kinmul", "kinmul?list-type=2", f"kinmul/{KEY}", f"buckets/kinmul/{KEY}", "ui/index.html"]
+    paths += ["dir/assign", "dir/status", "col/delete?collection=kinmul", "submit", "metrics", "debug/pprof/"]
+    paths += ["status", ".tus/x"]
+
+    def answered(scheme: str, pem: str | None) -> set[tuple[int, str]]:
+        found = set()
+        with httpx.Client(verify=inner_context(stores, pem)) as http:
+            for (host, port), path, method in itertools.product(listening(stores), paths, METHODS):
                 with contextlib.suppress(httpx.TransportError):
-                    answers.append(http.request(method, f"{scheme}://{host}:{port}/{path}", content=b"x"))
-    assert any(a.status_code == 401 and a.request.url.path == f"/{fid}" for a in answers)
-    telling = (SECRET, KEY[-64:].encode(), b'"fid"', b"eyJ", b"goroutine")  # every JWT starts with eyJ
-    for answer in answers:
-        told = (answer.content + repr(answer.headers).encode()).replace(
-            answer.request.url.path[-64:].encode(), b""
-        )
-        assert answer.is_error or not any(sign in told for sign in telling), answer.request
-        assert SECRET not in answer.content, answer.request
+                    answer = http.request(method, f"{scheme}://{host}:{port}/{path}")
+                    assert SECRET not in answer.content
+                    if not answer.is_error and answer.content:
+                        found.add((port - stores.node(NAME).port, path))
+        return found
+
+    assert answered("http", None) | answered("https", None) | answered("https", stranger) == set()
     assert await Store(stores.config).get(KEY) == SECRET
     assert await Store(stores.config).keys("tables/") == [KEY]
+    with httpx.Client(verify=inner_context(stores, own_certificate(stores))) as http:
+        assert http.get(f"https://127.0.0.1:{stores.node(NAME).port + 4}/status").json()["Volumes"]
+
+
+def test_the_s3_key_administers_nothing(stores: Stores, http: httpx.Client) -> None:
+    """Workers hold it. With it nobody opens the bucket, keeps deleted objects or expires others."""
+    secrets = stores.config.secrets
+    signer = S3SigV4Auth(Credentials(secrets.store_access_key, secrets.store_secret_key), "s3", "us-east-1")
+
+    def status(method: str, path: str, body: str = "", **headers: str) -> int:
+        request = AWSRequest(method, f"{stores.url(NAME)}/{path}", data=body.encode(), headers=headers)
+        signer.add_auth(request)
+        return http.request(method, request.url, content=body, headers=dict(request.headers)).status_code
+
+    assert status("GET", f"kinmul/{KEY}") == 200
+    public = {"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "arn:aws:s3:::kinmul/*"}
+    attempts = {
+        "policy": status(
+            "PUT", "kinmul?policy", json.dumps({"Version": "2012-10-17", "Statement": [public]})
+        ),
+        "acl": status("PUT", "kinmul?acl", **{"x-amz-acl": "public-read"}),
+        "object acl": status("PUT", f"kinmul/{KEY}?acl", **{"x-amz-acl": "public-read"}),
+        "versioning": status("PUT", "kinmul?versioning", VERSIONING),
+        "lifecycle": status("PUT", "kinmul?lifecycle", "<LifecycleConfiguration/>"),
+        "another bucket": status("PUT", "other"),
+        "deleting the bucket": status("DELETE", "kinmul"),
+    }
+    assert attempts == dict.fromkeys(attempts, 403)
+    status("PUT", "kinmul/tables/public", "x", **{"x-amz-acl": "public-read"})
+    assert http.get(f"{stores.url(NAME)}/kinmul/tables/public").status_code == 403
+    assert status("DELETE", "kinmul/tables/public") == 204
 
 
 @pytest.mark.parametrize("offset", [1, 3, 5, 7])
-def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: int) -> None:
+def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: int, stranger: str) -> None:
     def greeted(context: ssl.SSLContext | None) -> bool:
         """gRPC opens with a SETTINGS frame."""
         node = stores.node(NAME)
@@ -126,17 +153,12 @@ def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: in
         return False
 
     def tls(pem: str | None) -> ssl.SSLContext:
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context = inner_context(stores, pem)
         context.set_alpn_protocols(["h2"])
-        if pem:
-            context.load_cert_chain(stores.root / pem)
         return context
 
-    other = stores.config.tls or certificates.new_authority("stranger", [])
-    (stores.root / "other.pem").write_text(other.certificate + other.key)
-    assert greeted(tls(f"{NAME}/run/inner.pem"))
-    assert [greeted(None), greeted(tls(None)), greeted(tls("other.pem"))] == [False] * 3
+    assert greeted(tls(own_certificate(stores)))
+    assert [greeted(None), greeted(tls(None)), greeted(tls(stranger))] == [False] * 3
 
 
 async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
@@ -144,13 +166,11 @@ async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
 ) -> None:
     store, staged = Store(stores.config), keys.staged("mine", 0)
     [[url]] = store.upload_urls([(staged, 4)], 60)
-    source, intake = f"/kinmul/{KEY}", httpx.URL(url).netloc.decode()
-    gateway = httpx.URL(stores.gateway(NAME).url).netloc.decode()
+    source = f"/kinmul/{KEY}"
     tricks = [
         http.put(url, content=b"x"),
         http.put(url, content=bytes(30_000_000)),
         http.put(url, content=iter([b"of no stated length"])),
-        http.put(url.replace(intake, gateway), headers={"Host": intake}, content=b"four"),
         http.put(url.replace(staged, KEY), content=b"four"),
         http.put(url.replace(staged, f"{staged}/..%2F..%2F..%2F{KEY}"), content=b"four"),
         http.put(url.replace(staged, keys.staged("mine", 1)), content=b"four"),
@@ -158,6 +178,7 @@ async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
         http.put(url, headers={"x-amz-rename-source": source}, content=b"four"),
         http.put(f"{url}&x-amz-copy-source={source}", content=b"four"),
         http.put(url, headers={"x-amz-acl": "public-read"}, content=b"four"),
+        http.put(url, headers=OWN_KEY, content=b"four"),
         http.put(f"{url}&acl", content=b"four"),
         http.get(url),
         http.delete(url),
@@ -175,7 +196,7 @@ async def test_a_signed_get_reads_its_key_until_it_expires(stores: Stores, http:
     [[url]], [[brief]] = await store.download_urls([KEY], 60), await store.download_urls([KEY], 1)
     assert url.startswith("https:" if stores.config.tls else "http:")
     assert http.get(url).content == SECRET
-    assert http.get(url.replace(KEY, keys.STATUS)).status_code == 403
+    assert http.get(url.replace(KEY, f"{keys.PROBES}{NAME}")).status_code == 403
     assert http.put(url, content=b"x").status_code == 403
     async with asyncio.timeout(30):
         while http.get(brief).status_code != 403:

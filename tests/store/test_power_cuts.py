@@ -17,7 +17,7 @@ NAME = "store-0"
 
 
 async def confirmed_until_a_power_cut(stores: Stores, image: Image, job: str) -> dict[str, bytes]:
-    """Cuts the power under eight writers, and starts the node again."""
+    """Cuts the power under eight writers, and starts the nodes again."""
     store, confirmed = Store(stores.config), {}
 
     async def write() -> None:
@@ -31,11 +31,11 @@ async def confirmed_until_a_power_cut(stores: Stores, image: Image, job: str) ->
         while len(confirmed) < 100:
             await asyncio.sleep(0.001)
     image.cut_power()
-    stores.kill(NAME)
+    stores.kill(*(names := list(stores.processes)))
     for writer in writers:
         writer.cancel()
     image.remount()
-    stores.start(NAME)
+    stores.start(*names)
     return confirmed
 
 
@@ -51,11 +51,20 @@ async def test_confirmed_objects_survive_power_cuts(tmp_path: Path, kind: str) -
             assert set(await store.keys("tables/")) >= objects.keys()
 
 
+async def test_confirmed_objects_survive_a_power_cut_of_all_replicas_and_the_ledger(tmp_path: Path) -> None:
+    with mounted(tmp_path, "ext4", 2048 * MIB) as image, Stores.of(image.point, 3) as stores:
+        objects = await confirmed_until_a_power_cut(stores, image, "cut")
+        assert await unreadable(Store(stores.config), objects) == []
+        stores.kill(stores.followers()[0])
+        assert await unreadable(Store(stores.config), objects) == []
+
+
 async def test_without_synchronous_folders_the_same_cut_loses_objects(tmp_path: Path) -> None:
     with mounted(tmp_path, "ext4", 2048 * MIB) as image, Stores.of(image.point, 1) as stores:
         subprocess.run(["chattr", "-R", "-S", image.point / NAME / "data"], check=True)
         objects = await confirmed_until_a_power_cut(stores, image, "cut")
-        assert await unreadable(Store(stores.config), objects)
+        last = dict(list(objects.items())[-8:])  # each lost object takes half a minute to be given up
+        assert await unreadable(Store(stores.config), last)
 
 
 def test_a_store_in_memory_says_that_it_is_not_durable(tmp_path: Path) -> None:
@@ -67,6 +76,6 @@ def test_a_store_in_memory_says_that_it_is_not_durable(tmp_path: Path) -> None:
         with Stores.of(memory, 1) as stores:
             assert "store-0 is not durable" in durability.problems(stores.config)[0]
             assert "is not durable" in stores.output(NAME)
-        assert "is down" in durability.problems(stores.config)[0]
+        assert "cannot be written" in durability.problems(stores.config)[0]
     finally:
         shutil.rmtree(memory)

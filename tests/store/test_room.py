@@ -1,7 +1,9 @@
 import asyncio
 import contextlib
+import shutil
 import subprocess
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 import httpx
@@ -10,10 +12,13 @@ import pytest
 
 from kinmul.config import MIB
 from kinmul.errors import Refused
+from kinmul.ledger import Ledger
+from kinmul.ledger.connect import short_connection
 from kinmul.store import durability, keys
 from kinmul.store.client import Store
+from tests.cluster import wait_until
 from tests.store.images import mounted
-from tests.store.rig import Stores, chunk, fill, unreadable, until
+from tests.store.rig import Stores, fill, unreadable, until
 
 NAME = "store-0"
 
@@ -53,24 +58,12 @@ async def test_a_store_at_its_capacity_refuses_until_something_is_deleted(tmp_pa
         await check_that_fullness_loses_nothing_and_passes(stores)
 
 
-async def test_many_writers_at_once_pass_the_capacity_by_less_than_an_object_an_intake(
-    tmp_path: Path,
-) -> None:
-    with Stores.of(tmp_path, 1, f"store.capacity_bytes={20 * MIB}") as stores:
-        store, objects = Store(stores.config), dict(chunk("rush", 2 * MIB) for _ in range(100))
-        outcomes = await asyncio.gather(*map(store.put, objects, objects.values()), return_exceptions=True)
-        assert {type(outcome) for outcome in outcomes} == {type(None), Refused}
-        assert 8 <= outcomes.count(None) <= 11
-        assert stores.bytes_on_disk(NAME) < 24 * MIB
-
-
-async def test_replicas_refuse_only_when_two_copies_no_longer_fit(tmp_path: Path) -> None:
-    """They may find a little room again by themselves, by dropping the surplus of hedged writes."""
+async def test_replicas_refuse_once_one_of_them_is_full(tmp_path: Path) -> None:
     with Stores.of(tmp_path, 3, f"store.capacity_bytes={100 * MIB}") as stores:
         store = Store(stores.config)
         kept, spare = await fill_to_the_brim(store)
         assert 60 < len(kept | spare) < 180  # 300 MiB hold 150 twice
-        copies = Counter([key for name in stores.names for key in await stores.holdings(name)])
+        copies = Counter([key for name in stores.names for key in stores.holdings(name, kept | spare)])
         assert min(copies[key] for key in kept | spare) >= 2
         stores.kill(*stores.names)
         stores.start(*stores.names)
@@ -117,6 +110,59 @@ async def test_a_disk_filled_by_someone_else_loses_nothing(tmp_path: Path) -> No
         assert await unreadable(store, objects) == []
 
 
+@pytest.mark.parametrize("nodes", [1, 3])
+async def test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in(
+    tmp_path: Path, nodes: int
+) -> None:
+    """The writes under way when a store closes can take all of its reserve. Here another file does."""
+    with on_disks(Stores.of(tmp_path, nodes), nodes * [480 * MIB]) as stores:
+        store, kept = Store(stores.config), {}
+
+        async def write_until_refused(job: str) -> None:
+            with pytest.raises(Refused):
+                while True:
+                    written = await fill(store, job, 1, 4 * MIB)
+                    kept.update(written if job == "kept" else {})
+
+        await asyncio.gather(*map(write_until_refused, ["kept"] + 15 * ["spare"]))
+        fullest = min(
+            (tmp_path / name for name in stores.names), key=lambda node: shutil.disk_usage(node).free
+        )
+        subprocess.run(["fallocate", "-l", str(shutil.disk_usage(fullest).free), fullest / "hog"])
+        await store.delete_prefix("tables/spare/")
+        await until(lambda: takes_a_write(store))
+        assert await unreadable(store, kept) == []
+
+
+async def test_the_ledger_hears_how_much_unequal_disks_can_hold_in_two_copies(tmp_path: Path) -> None:
+    with on_disks(Stores.of(tmp_path, 3), [640 * MIB, 400 * MIB, 640 * MIB]) as stores:
+        ledger, store = Ledger(stores.config), Store(stores.config)
+        await ledger.migrate()
+        ledger.close()
+
+        def measured() -> tuple[int, int] | None:
+            with short_connection(stores.config) as connection:
+                return connection.execute("SELECT capacity_bytes, free_bytes FROM store_room").fetchone()
+
+        capacity, free = wait_until(measured, "a measurement")
+        # The smallest disk's free space, less the reserve and the ballast, on three nodes and in two copies.
+        expected = (shutil.disk_usage(tmp_path / "store-1").free - (144 + 40) * MIB) * 3 // 2
+        assert 0.9 * expected < free <= capacity < 1.05 * expected
+        await fill_to_the_brim(store)
+        wait_until(lambda: measured()[1] == 0, "a full store to have no room")
+        assert 0.8 * capacity < measured()[0] < 1.2 * capacity
+
+
+@contextlib.contextmanager
+def on_disks(stores: Stores, sizes: list[int]) -> Iterator[Stores]:
+    with contextlib.ExitStack() as stack:
+        for name, size in zip(stores.names, sizes, strict=True):
+            (disk := stores.root / f"disk-of-{name}").mkdir()
+            (folder := stack.enter_context(mounted(disk, "ext4", size)).point / name).mkdir()
+            (stores.root / name).symlink_to(folder)
+        yield stack.enter_context(stores)
+
+
 async def test_deleted_objects_give_their_space_back(tmp_path: Path) -> None:
     with Stores.of(tmp_path, 1) as stores:
         store = Store(stores.config)
@@ -132,7 +178,7 @@ async def test_deleted_objects_give_their_space_back(tmp_path: Path) -> None:
 
 
 async def test_a_compaction_does_not_outlive_a_killed_supervisor(tmp_path: Path) -> None:
-    with Stores.of(tmp_path, 1, "store.capacity_bytes=1") as stores:
+    with Stores.of(tmp_path, 1, "policy.erase_within_s=1") as stores:
         async with asyncio.timeout(90):
             while not any(map(is_compaction, family := stores.family(NAME))):
                 await asyncio.sleep(0.01)

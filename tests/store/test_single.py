@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import os
 import random
 from collections.abc import Iterator
+from pathlib import Path
 
 import httpx
 import msgspec
@@ -13,7 +15,6 @@ from kinmul.config import External
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.store import durability, keys
 from kinmul.store.client import Missing, Store
-from kinmul.store.gateway import access_key
 from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
@@ -47,13 +48,18 @@ async def test_an_absent_object_is_missing_and_a_wrong_one_corrupt(store: Store)
         await store.get_checked(key, str(keys.digest_of(key)))
 
 
-async def test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour(store: Store) -> None:
+async def test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour(
+    stores: Stores, store: Store
+) -> None:
+    async def folders() -> list[str]:
+        return list((await stores.bucket(NAME).list_with_delimiter_async("tables/"))["common_prefixes"])
+
     doomed, neighbour = await fill(store, "job", 1100, 10), await fill(store, "job2", 3)
     assert await store.keys("tables/job/") == sorted(doomed)
-    assert {"tables/job/", "tables/job2/"} <= set(await store.prefixes("tables/"))
+    assert {"tables/job", "tables/job2"} <= set(await folders())
     await store.delete_prefix("tables/job/")
     assert await store.keys("tables/job/") == []
-    assert "tables/job/" not in await store.prefixes("tables/")
+    assert "tables/job" not in await folders()
     assert await unreadable(store, neighbour) == []
 
 
@@ -66,14 +72,14 @@ async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
     assert answer.headers["Access-Control-Allow-Origin"] in ("*", "http://page.invalid")
 
 
-async def test_a_writer_that_dies_midway_spoils_no_confirmed_object(store: Store) -> None:
+async def test_a_writer_that_dies_midway_spoils_no_confirmed_object(stores: Stores, store: Store) -> None:
     objects = await fill(store, "rewritten", 150, 200_000)
-    pick = random.Random(0)
+    pick, bucket = random.Random(0), stores.bucket(NAME)
 
     async def die_writing(key: str) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(pick.uniform(0, 0.02)):
-                await store.put(key, objects[key])
+                await bucket.put_async(key, objects[key], use_multipart=False)
 
     for key in objects:
         await asyncio.gather(die_writing(key), die_writing(key))
@@ -121,11 +127,8 @@ async def test_calls_wait_out_a_kill_and_a_restart(stores: Stores, store: Store)
 
 
 async def test_an_operators_own_s3_serves_in_place_of_the_nodes(stores: Stores) -> None:
-    external = External(store_endpoint=stores.gateway(NAME).url)
-    secrets = msgspec.structs.replace(
-        stores.config.secrets, store_access_key=access_key(stores.config, "keeper")
-    )
-    config = msgspec.structs.replace(stores.config, nodes=(), external=external, secrets=secrets)
+    external = External(store_endpoint=stores.url(NAME))
+    config = msgspec.structs.replace(stores.config, nodes=(), external=external)
     store = Store(config)
     assert await unreadable(store, await fill(store, "external", 3)) == []
     [[url]] = store.upload_urls([(keys.staged("external", 0), 1)], 60)
@@ -136,19 +139,37 @@ async def test_an_operators_own_s3_serves_in_place_of_the_nodes(stores: Stores) 
     assert await store.keys("tables/external/") == []
     assert await asyncio.to_thread(durability.problems, config) == []
     [problem] = await asyncio.to_thread(durability.problems, msgspec.structs.replace(config, bucket="other"))
-    assert "'other' cannot be written" in problem
+    assert "'other' at" in problem and "cannot be written" in problem
 
 
 async def test_objects_of_a_vanished_volume_are_corrupt_until_put_again(stores: Stores, store: Store) -> None:
     objects = await fill(store, "vanished", 20)
     stores.kill(NAME)
-    for path in (stores.root / NAME).rglob("kinmul_*"):
+    for path in (stores.root / NAME).rglob("*kinmul_*"):
         path.unlink()
     stores.start(NAME)
     failures = await asyncio.gather(*map(store.get, objects), return_exceptions=True)
     assert all(isinstance(failure, Corrupt) for failure in failures), failures
     await asyncio.gather(*map(store.put, objects, objects.values()))
     assert await unreadable(store, objects) == []
+
+
+async def test_a_restart_does_not_go_through_the_objects(stores: Stores, store: Store) -> None:
+    await fill(store, "many", 3000, 10)
+    stores.kill(NAME)
+    stores.start(NAME)
+
+    def bytes_read() -> int:
+        return sum(process.io_counters().read_chars for process in stores.part(NAME, "filer"))
+
+    assert bytes_read() < os.path.getsize(stores.root / NAME / "data" / "names.sqlite") / 2
+
+
+def test_a_folder_of_the_earlier_store_is_refused_with_the_way_forward(tmp_path: Path) -> None:
+    stores = Stores.of(tmp_path, 1)
+    (tmp_path / NAME / "data" / "names").mkdir(parents=True)
+    assert stores.spawn(NAME).wait(60) != 0
+    assert "`kinmul backup` with that version" in stores.output(NAME)
 
 
 def test_an_emptied_node_without_a_replica_refuses_to_start(stores: Stores) -> None:

@@ -11,9 +11,23 @@ A, B = matrices.cohort(1300, 2000, 1), matrices.cohort(2100, 2000, 2)
 
 @pytest.fixture(scope="module")
 def drilled():
-    """One worker for each drill, and three sound ones."""
-    with running(workers=len(DRILLS) + 3) as cluster:
+    """As many workers as the default code has points, so that every job uses them all."""
+    with running(workers=6) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module", params=[each for each in DRILLS if each != "misreduce"])  # see tests/reducers
+def culprit(drilled, request):
+    worker = drilled.workers[DRILLS.index(request.param) % len(drilled.workers)]
+    restart(drilled, worker, {"KINMUL_DRILL": request.param})
+    yield worker
+    release(drilled, worker)
+    restart(drilled, worker, {})
+
+
+def release(cluster, worker):
+    cluster.connect().release_worker(worker.name)
+    cluster.wait_for_state("live")
 
 
 def restart(cluster, worker, env):
@@ -24,7 +38,7 @@ def restart(cluster, worker, env):
 
 
 def pairs():
-    """The same cohorts seat workers alike, so the culprit might never get to decode or check their chunks."""
+    """The same cohorts place workers alike, so the culprit might never get to decode or check their tiles."""
     yield A, B
     for seed in range(30):
         yield matrices.cohort(4200, 50, seed), matrices.cohort(12_500, 50, 100 + seed)
@@ -34,7 +48,7 @@ def test_damaged_cache_files_cost_only_a_fetch(drilled):
     client = drilled.connect()
     a, b = client.upload(A), client.upload(B)
     client.submit(a, b, p=2, q=3, workers=len(drilled.workers)).result(timeout=200)
-    damaged = [path for worker in drilled.workers[:3] for path in (worker.dir / "cache").iterdir()]
+    damaged = [path for worker in drilled.workers[:3] for path in worker.cache.iterdir()]
     assert damaged
     for path in damaged:
         path.write_bytes(bytes(path.stat().st_size))
@@ -45,21 +59,25 @@ def test_damaged_cache_files_cost_only_a_fetch(drilled):
     assert not job.report()["quarantined"]
 
 
-@pytest.mark.parametrize("drill", DRILLS)
-def test_the_culprit_is_quarantined_and_the_table_is_exact(drilled, drill):
-    culprit = drilled.workers[DRILLS.index(drill)]
-    restart(drilled, culprit, {"KINMUL_DRILL": drill})
-    client = drilled.connect()
-    before = {name for name, state in drilled.states().items() if state == "quarantined"}
-    sound = len(drilled.workers) - len(before)
-    # With no spare the culprit's replies are needed. It may be some jobs before it has to decode or check.
+def catch(cluster, culprit, **code):
+    """Runs jobs until one names somebody, and returns its plan."""
+    release(cluster, culprit)
+    client = cluster.connect()
     for a, b in pairs():
-        job = client.submit(client.upload(a), client.upload(b), p=1, q=sound, workers=sound, reuse=False)
+        job = client.submit(client.upload(a), client.upload(b), reuse=False, **code)
         assert (job.result(timeout=200)[:] == matrices.product(a, b)).all()
         if named := job.report()["quarantined"]:
             break
     assert named == [culprit.name]
-    wait_until(lambda: drilled.states()[culprit.name] == "quarantined", "the pool to show it")
-    assert {name for name, state in drilled.states().items() if state == "quarantined"} == before | {
-        culprit.name
-    }
+    cluster.wait_for_state("quarantined", culprit)
+    assert [name for name, state in cluster.states().items() if state == "quarantined"] == [culprit.name]
+    return job.info.plan
+
+
+def test_the_culprit_is_quarantined_and_the_table_is_exact(drilled, culprit):
+    plan = catch(drilled, culprit)
+    assert (plan.basis, plan.p, plan.q, plan.workers) == ("grid", 2, 2, 6)
+
+
+def test_so_it_is_when_every_machine_has_a_part_in_every_tile_of_a_textbook_code(drilled, culprit):
+    assert catch(drilled, culprit, p=2, q=3, workers=6, basis="lagrange").basis == "lagrange"

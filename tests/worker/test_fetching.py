@@ -1,37 +1,233 @@
-"""No parent in a chunk's tree can hold up its children."""
+"""Chunks travel compressed from their homes, and no home can hold up its readers."""
 
 import asyncio
 import contextlib
+from collections import Counter
 
 import pytest
 
-from kinmul.genotypes.chunks import digest
-from kinmul.mesh import lanes
-from kinmul.scheduling.messages import Address
-from kinmul.worker import requests
+from kinmul.errors import Unavailable
+from kinmul.genotypes import chunks
+from kinmul.net import http
+from kinmul.planning.plan import CohortFacts
+from kinmul.protocol.tasks import Address
+from kinmul.scheduling.spreading import Homes
+from kinmul.worker import inputs, peers
+from kinmul.worker.cache import DiskCache
 from kinmul.worker.fetching import Fetcher
+from kinmul.worker.turns import Effort
+from tests import matrices
+from tests.cluster import running, wait_until
 
 CHUNK = b"genotypes" * 1000
 
 
-async def never(_):
+async def sound(*_):
+    return chunks.compress(CHUNK)
+
+
+async def never(*_):
     await asyncio.Event().wait()
 
 
-async def always_coming(_):
+async def always_coming(*_):
     await asyncio.sleep(0.1)
-    return requests.COMING
 
 
-@pytest.mark.parametrize("parent", [never, always_coming, lambda _: requests.FAILED, lambda _: CHUNK[::-1]])
-async def test_the_next_on_the_route_is_asked(parent):
+async def failing(*_):
+    raise Unavailable("it has no source")
+
+
+async def wrong(*_):
+    return chunks.compress(CHUNK[::-1])
+
+
+@pytest.fixture
+async def stack():
     async with contextlib.AsyncExitStack() as stack:
-        route = []
-        for place, handler in ((7, parent), (0, lambda _: CHUNK)):
-            server = await stack.enter_async_context(
-                await lanes.serve(("127.0.0.1", 0), b"key", None, handler)
-            )
-            route.append((place, Address(f"peer-{place}", *server.sockets[0].getsockname())))
-        ours = lanes.Lanes(b"key", None)
-        stack.callback(ours.close)
-        assert await Fetcher("child", ours, store=None).fetch("cohort", digest(CHUNK), tuple(route)) == CHUNK
+        yield stack
+
+
+async def serve(stack, name, holder):
+    server = http.HttpServer("key", None, peers.routes(holder, None, None))
+    stack.push_async_callback(server.close)
+    return Address(name, "127.0.0.1", await server.start("127.0.0.1", 0))
+
+
+def connect(stack):
+    client = http.HttpClient("key", None)
+    stack.push_async_callback(client.close)
+    return peers.Peers(client)
+
+
+class SilentStore:
+    """On a busy machine a backup request may get this far. The chunk must still come from a peer."""
+
+    def __init__(self, route):
+        self.unasked = set(map(peers.endpoint, route))
+        self.asked_early = False
+
+    async def get_chunk(self, *_):
+        self.asked_early |= bool(self.unasked)
+        await asyncio.Event().wait()
+
+
+async def fetch(stack, *holders, times=1, others=None):
+    route = tuple([await serve(stack, f"peer-{n}", holder) for n, holder in enumerate(holders)])
+    others, store = others or connect(stack), SilentStore(route)
+    ask_peer, fetcher = others.chunk, Fetcher(others, store)
+
+    async def note_and_ask(attempt, *request):
+        store.unasked.discard(attempt.endpoint)
+        return await ask_peer(attempt, *request)
+
+    others.chunk = note_and_ask
+    found = {(await fetcher.fetch("cohort", chunks.digest(CHUNK), route)).packed for _ in range(times)}
+    assert not store.asked_early, "the store was asked before a peer on the route"
+    return found
+
+
+@pytest.mark.parametrize("home", [never, always_coming, failing, wrong])
+async def test_the_next_on_the_route_is_asked(stack, home):
+    assert await fetch(stack, home, sound) == {CHUNK}
+
+
+async def test_a_home_that_says_the_chunk_is_coming_is_waited_for(stack):
+    asked = []
+
+    async def home(*request):
+        asked.append(request)
+        await asyncio.sleep(request[2])
+        return CHUNK if len(asked) > 15 else None
+
+    others = connect(stack)
+    others.chunks.hedge_delay_s = 8  # or a stall of this machine would look like one of the home
+    assert await fetch(stack, home, sound, others=others) == {CHUNK}
+    assert [wait_s for *_, wait_s in asked] == [0] + 15 * [peers.COMING_S]
+
+
+async def test_a_frozen_home_is_found_out_once(stack):
+    asked = []
+
+    async def frozen(*request):
+        asked.append(request)
+        await never()
+
+    others = connect(stack)
+    others.chunks.hedge_delay_s = 2  # only a backup that is prompt shows whose fault the delay was
+    assert await fetch(stack, frozen, sound, times=2, others=others) == {CHUNK}
+    assert len(asked) == 1
+
+
+class Store:
+    """It holds one cohort, uncompressed as kinmul 0.1 stored it."""
+
+    def __init__(self, count):
+        self.parts = [bytes([n]) * 4096 for n in range(count)]
+        index = chunks.write_index(4096 * count, 4, [*map(chunks.digest, self.parts)])
+        self.objects = {chunks.digest(data): data for data in (*self.parts, index)}
+        self.cohort = CohortFacts(
+            id="cohort", digest=chunks.digest(index), samples=4096 * count, markers=4, max_square_norm=0
+        )
+        self.reads = []
+
+    async def get_chunk(self, _, digest):
+        self.reads.append(digest)
+        return chunks.expand(self.objects[digest], digest)
+
+
+async def pool_of(stack, folder, store, size):
+    pool, addresses = [], []
+    for name in (f"worker-{n}" for n in range(size)):
+        others = connect(stack)
+        others.chunks = peers.Policy("peer", min_delay_s=60)  # backups would blur the counts
+        pool.append(inputs.Inputs(name, DiskCache(folder / name, 1 << 20), 1 << 20, others, store))
+        addresses.append(await serve(stack, name, pool[-1].answer))
+    for each in pool:
+        each.homes = Homes(addresses)
+    return pool
+
+
+async def read_all(worker, store):
+    source, numbers = await worker.open(store.cohort), range(len(store.parts))
+    await worker.prefetch(source, numbers, Effort(0))
+    return [part.tobytes() for part in (await worker.load(source, numbers, Effort(0))).values()]
+
+
+async def test_the_store_sends_one_copy_whoever_reads_and_whenever(stack, tmp_path):
+    store = Store(12)
+    pool = await pool_of(stack, tmp_path, store, 8)
+    for readers in (pool[:4], pool[4:]):
+        assert await asyncio.gather(*(read_all(each, store) for each in readers)) == 4 * [store.parts]
+    assert Counter(store.reads) == Counter(list(store.objects))
+
+
+@pytest.mark.parametrize("trouble", ["is not yet known", "is too busy"])
+async def test_a_new_chunk_reaches_a_home_that_missed_the_first_offer(stack, tmp_path, monkeypatch, trouble):
+    store, offer, looked = Store(1), peers.Peers.offer, asyncio.Event()
+    first, _ = await pool_of(stack, tmp_path, store, 2)
+    digest, everyone = chunks.digest(store.parts[0]), first.homes
+
+    async def offer_and_say_so(*arguments):
+        heard = await offer(*arguments)
+        looked.set()
+        return heard
+
+    with monkeypatch.context() as patch:
+        if trouble == "is too busy":
+            patch.setattr(http, "MAX_SERVING", 0)
+            patch.setattr(peers.Peers, "offer", offer_and_say_so)
+        else:
+            first.homes = Homes(everyone.pool[:1])
+            patch.setattr(first.homes, "of", lambda *_: looked.set() or everyone.pool[:1])
+        await first.adopt("cohort", digest, store.parts[0], 1)
+        await looked.wait()
+    first.homes = everyone
+    async with asyncio.timeout(40):
+        while not (tmp_path / "worker-1" / f"{digest}.stored").exists():
+            await asyncio.sleep(0.05)
+
+
+async def test_a_chunk_that_is_kept_packed_is_compressed_once(stack, tmp_path, monkeypatch):
+    [worker], compress, calls = await pool_of(stack, tmp_path, None, 1), chunks.compress, []
+    monkeypatch.setattr(chunks, "compress", lambda data: calls.append(data) or compress(data))
+    await worker.keep(chunks.digest(CHUNK), CHUNK)
+    assert [await worker.answer("cohort", chunks.digest(CHUNK), 0) for _ in range(3)] == 3 * [compress(CHUNK)]
+    assert len(calls) == 1
+
+
+async def test_chunks_come_in_the_order_in_which_tasks_need_them(stack, tmp_path, monkeypatch):
+    monkeypatch.setattr(inputs, "TRANSFERS", 1)
+    store = Store(12)
+    [worker] = await pool_of(stack, tmp_path, store, 1)
+    source, wants = (
+        await worker.open(store.cohort),
+        [(2, [0]), (2, [1, 2, 3]), (2, [4, 5, 6]), (1, [7, 8, 9])],
+    )
+    await asyncio.gather(*(worker.prefetch(source, numbers, Effort(rank)) for rank, numbers in wants))
+    order = [source.digests.index(digest) for digest in store.reads[1:]]
+    assert [sorted(order[at : at + 3]) for at in (1, 4, 7)] == [[7, 8, 9], [1, 2, 3], [4, 5, 6]]
+
+
+def test_a_new_cohort_is_multiplied_without_the_store_and_without_one_of_its_homes():
+    a = matrices.cohort(600, 60_000, 1)
+    with running(workers=6) as cluster:
+        client = cluster.connect()
+        cohort, objects = client.upload(a), chunks.chunk_count(*a.shape) + 1
+
+        def held_twice():
+            copies = Counter(path.name for each in cluster.workers for path in each.cache.glob("*.stored"))
+            return len(copies) == objects and min(copies.values()) >= 2
+
+        wait_until(held_twice, "every chunk to reach its second home")
+        struck = [cluster.role("store")[0], max(cluster.workers, key=lambda w: len([*w.cache.iterdir()]))]
+        for node in struck:
+            node.freeze()
+        job = client.submit(cohort, p=2, q=2, workers=5)
+        wait_until(
+            lambda: len({p.name for w in cluster.workers for p in w.cache.glob("?" * 64)}) == objects,
+            "every chunk",
+        )
+        for node in struck:
+            node.thaw()
+        assert (job.result(100)[:] == matrices.product(a, a)).all()

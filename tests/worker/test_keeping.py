@@ -3,9 +3,9 @@
 import asyncio
 
 from kinmul.genotypes.chunks import digest
-from kinmul.scheduling.replies import Tag, seal
+from kinmul.protocol.replies import Tag, seal
 from kinmul.worker.cache import DiskCache
-from kinmul.worker.held import Held, Reply
+from kinmul.worker.held import Held, Result
 from kinmul.worker.turns import Gate
 
 
@@ -27,11 +27,18 @@ def test_a_damaged_cache_file_is_a_miss(tmp_path):
     assert cache.read(digest(b"chunk")) is None
 
 
-def test_the_least_urgent_replies_make_way():
-    held, tags = Held(250), [Tag(job, "", 1, 0, 0, 0) for job in "abc"]
-    for tag, rank in zip(tags, (1, 9, 5), strict=True):
-        held.add((tag.job, 1, 0, 0), Reply(rank, {0: seal(tag, bytes(100))}))
-    assert [held.piece(tag) is not None for tag in tags] == [True, False, True]
+async def kept(held, stripes):
+    """Adds a reply of 100 bytes for each (job, rank, stripe), and says which of them can then be had."""
+    tags = [Tag(job, "", 1, stripe, 0, 0, task) for task, (job, _, stripe) in enumerate(stripes)]
+    for tag, (_, rank, _) in zip(tags, stripes, strict=True):
+        held.add((tag.job, 1, tag.task), Result(rank, tag.stripe, {0: seal(tag, bytes(100))}))
+    answers = [await held.wait_for(tag) for tag in tags]
+    assert None not in answers, "who asks for a dropped reply must be told that it is gone"
+    return list(map(bool, answers))
+
+
+async def test_the_least_urgent_replies_make_way():
+    assert await kept(Held(250), [("a", 1, 0), ("b", 9, 0), ("c", 5, 0)]) == [True, False, True]
 
 
 async def test_the_lowest_rank_goes_first_and_the_cancelled_leave_no_gap():
@@ -50,11 +57,8 @@ async def test_the_lowest_rank_goes_first_and_the_cancelled_leave_no_gap():
     assert order == [5, 3, 9, 0]
 
 
-def test_a_stripe_never_makes_way_for_its_own_replies_nor_the_most_urgent_for_any():
-    held, keys = Held(150), [("a", 1, 0, 0), ("a", 1, 0, 1), ("a", 1, 1, 0), ("a", 1, 2, 0)]
-    for key in keys:
-        held.add(key, Reply(1, {0: seal(Tag("a", "", 1, 0, 0, 0), bytes(100))}))
-    assert [key in held for key in keys] == [True, True, False, True]
+async def test_a_stripe_never_makes_way_for_its_own_replies_nor_the_most_urgent_for_any():
+    assert await kept(Held(150), [("a", 1, stripe) for stripe in (0, 0, 1, 2)]) == [True, True, False, True]
 
 
 async def test_a_large_task_waits_for_its_places_and_holds_up_nobody_once_cancelled():

@@ -12,7 +12,7 @@ from kinmul.config import MIB
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests import matrices
-from tests.cluster import running, wait_until
+from tests.cluster import running, thread_heaps, wait_until
 from tests.store.images import mounted
 
 MEMORY = 256 * MIB
@@ -65,7 +65,12 @@ def test_a_worker_keeps_to_its_memory_on_work_several_times_larger(
         job.delete()
     assert max(kilobytes(actor, "VmHWM") for actor in actors) - idle < MEMORY // 1024
     for worker in cluster.workers:
-        assert sum(path.stat().st_size for path in (worker.dir / "cache").iterdir()) <= 100 * MIB
+        assert sum(path.stat().st_size for path in worker.cache.iterdir()) <= 100 * MIB
+
+
+def test_all_of_a_workers_threads_share_one_heap(cluster, idle):
+    assert [worker.actor().num_threads() > 8 for worker in cluster.workers] == 4 * [True]
+    assert [thread_heaps(worker.actor()) for worker in cluster.workers] == 4 * [0]
 
 
 def test_a_researcher_cannot_fill_a_workers_memory_through_an_upload_url(cluster, idle):
@@ -83,16 +88,17 @@ def test_a_researcher_cannot_fill_a_workers_memory_through_an_upload_url(cluster
     assert max(kilobytes(worker.actor(), "VmHWM") for worker in cluster.workers) - idle < MEMORY // 1024
 
 
-def test_two_workers_can_hold_all_four_points_of_large_replies(cluster):
-    client, store = cluster.connect(), cluster.role("store")[0]
+@pytest.mark.parametrize("basis", ["grid", "lagrange"])
+def test_two_workers_can_hold_all_four_points_of_large_replies(cluster, basis):
+    client = cluster.connect()
     a, b = matrices.cohort(8500, 100, 1), matrices.cohort(8500, 100, 2)
+    cluster.wait_for_state("live")
     cohorts = client.upload(a), client.upload(b)
-    store.freeze()
-    job = client.submit(*cohorts, p=2, q=2, workers=4)
-    wait_until(lambda: job.report()["workers"], "a crew")
-    for worker in cluster.workers[:2]:
-        worker.freeze()
-    store.thaw()
+    with cluster.holding():
+        job = client.submit(*cohorts, p=2, q=2, workers=4, basis=basis, reuse=False)
+        wait_until(lambda: job.report()["workers"], "the job to start")
+        for worker in cluster.workers[:2]:
+            worker.freeze()
     try:
         assert (job.result(timeout=100)[:] == matrices.product(a, b)).all()
     finally:
@@ -100,7 +106,7 @@ def test_two_workers_can_hold_all_four_points_of_large_replies(cluster):
             worker.thaw()
 
 
-def test_a_worker_whose_disk_is_full_still_does_its_part(cluster, tmp_path):
+def test_a_worker_whose_disk_is_full_holds_up_no_job_and_gives_up_its_cache_for_tiles(cluster, tmp_path):
     worker, client = cluster.workers[0], cluster.connect()
     a, b = matrices.cohort(3000, 20_000, 4), matrices.cohort(500, 20_000, 5)
     with mounted(tmp_path, "ext4", 32 * MIB) as image:
@@ -109,27 +115,19 @@ def test_a_worker_whose_disk_is_full_still_does_its_part(cluster, tmp_path):
         worker.restart()
         try:
             cluster.wait_for_state("live")
-            subprocess.run(["fallocate", "-l", "1G", image.point / "hog"], capture_output=True)
-            job = client.submit(client.upload(a), client.upload(b), p=2, q=2, workers=4)
-            assert (job.result(timeout=200)[:] == matrices.product(a, b)).all()
-            assert any(span.worker == worker.name and span.outcome == "done" for span in job.timeline())
+            cohorts = client.upload(a), client.upload(b)
+
+            def does_its_part(*, full):
+                wait_until(lambda: not any(image.point.glob("worker/*/tiles/*")), "earlier tiles to go")
+                if full:
+                    subprocess.run(["fallocate", "-l", "1G", image.point / "hog"], capture_output=True)
+                job = client.submit(*cohorts, p=2, q=2, workers=4, reuse=False)
+                assert (job.result(timeout=200)[:] == matrices.product(a, b)).all()
+                return any(span.worker == worker.name and span.outcome == "done" for span in job.timeline())
+
+            assert does_its_part(full=False) and does_its_part(full=True)
+            for path in image.point.glob("worker/*/cache/*"):
+                path.unlink()
+            does_its_part(full=True)  # it can keep no tile now, so the others do its work
         finally:
             worker.kill()
-
-
-def test_a_job_that_fills_the_store_fails_with_the_reason_and_gives_its_space_back():
-    a, small = matrices.cohort(16_000, 300, 1), matrices.cohort(40, 30, 2)
-    with running(workers=3, settings={"store.capacity_bytes": 40_000_000}) as cluster:
-        client = cluster.connect()
-        before = kinmul.multiply(small, client=client)
-        with pytest.raises(kinmul.JobFailed, match="no room"):
-            client.submit(client.upload(a), client.upload(a[::-1])).result(timeout=200)
-        assert (before[:] == matrices.product(small, small)).all()
-
-        def works_again():
-            try:
-                return kinmul.multiply(small, client=client, reuse=False)
-            except kinmul.KinmulError:
-                return None
-
-        assert (wait_until(works_again, "room")[:] == before[:]).all()

@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 
 import kinmul
+from kinmul.genotypes import chunks
 from kinmul.genotypes.sources import open_source
-from kinmul.ledger.visit import visit
+from kinmul.ledger.connect import short_connection
 from tests import matrices
 from tests.client.support import MISSING, write_bed
 from tests.cluster import running, wait_until
@@ -47,22 +48,24 @@ def test_a_worker_whose_copy_of_an_input_rots_cannot_approve_its_own_reply():
         cohorts = client.upload(a), client.upload(b)
         job = client.submit(*cohorts, p=1, q=2, workers=2)
         job.wait(100)
-        checker = next(span.worker for span in job.timeline() if span.kind == "check")
-        block = job.report()["workers"].index(checker)
-        assert flip_in_memory(cluster[checker].actor().pid, first_row(b[30 * block :]))
+        culprit = next(span.worker for span in job.timeline() if span.kind == "multiply")
+        block = job.report()["workers"].index(culprit)
+        assert flip_in_memory(cluster[culprit].actor().pid, first_row(b[job.info.plan.grain[1] * block :]))
         for _ in range(5):
             # One that seems slow, as it may after that search, would be left out or given the other block.
             wait_until(lambda: "slow" not in [each.state for each in client.workers()], "nobody to be slow")
-            job = client.submit(*cohorts, p=1, q=2, workers=2, reuse=False)
+            with cluster.holding("check"):  # a check would find the rot, and might mend it before the product
+                job = client.submit(*cohorts, p=1, q=2, workers=2, reuse=False)
+                wait_until(lambda job=job: len(job.timeline()) >= 2, "both products")
             assert (job.result(timeout=100)[:] == matrices.product(a, b)).all()
-        assert [name for name, state in cluster.states().items() if state == "quarantined"] == [checker]
+        assert [name for name, state in cluster.states().items() if state == "quarantined"] == [culprit]
 
 
 def test_a_wrong_count_of_missing_calls_fails_the_job(cluster, tmp_path):
     calls = np.where(np.eye(30, 50), MISSING, matrices.cohort(30, 50, 3)).astype(np.int8)
     client = cluster.connect()
     cohort = client.upload(write_bed(tmp_path / "holes.bed", calls), missing="pairwise")
-    with visit(cluster.config) as ledger:  # as if the worker that confirmed it had miscounted
+    with short_connection(cluster.config) as ledger:  # as if the worker that confirmed it had miscounted
         change = """UPDATE cohorts SET facts = (facts::jsonb || '{"missing": 0}')::json WHERE id = %s"""
         ledger.execute(change, [cohort.id])
     for job in (client.kinship(cohort, missing="pairwise"), client.submit(cohort)):
@@ -76,7 +79,8 @@ def test_an_input_that_rots_in_the_store_fails_the_job_with_the_reason(cluster):
     for worker in cluster.workers:
         worker.wipe()
     cluster.wait_for_state("down")
-    assert flip_on_disk(cluster.role("store")[0].dir, first_row(a))
+    stored = chunks.compress(open_source(a).packed(0, len(a)).tobytes())
+    assert flip_on_disk(cluster.role("store")[0].dir, stored[:1000])
     for worker in cluster.workers:
         worker.restart()
     cluster.wait_for_state("live")

@@ -6,14 +6,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from kinmul import kernel
 from kinmul.config import Node
 from kinmul.genotypes import chunks, packing
-from kinmul.launch import configure
-from kinmul.scheduling import planner
-from kinmul.scheduling.messages import Address, Brief
-from kinmul.scheduling.plan import Cohort, Request
-from kinmul.worker import chores, service
+from kinmul.ops import configure
+from kinmul.planning import planner
+from kinmul.planning.plan import CohortFacts, Request
+from kinmul.protocol.tasks import Address, JobSpec
+from kinmul.worker import service, sketching
 from kinmul.worker.context import JobContext
 from kinmul.worker.turns import Effort
 from tests import matrices
@@ -29,25 +28,26 @@ async def context(tmp_path, monkeypatch):
     monkeypatch.setattr(service, "Heap", lambda _: None)  # it would retune this process's allocator
     node = Node(name="checker", role="worker", host="127.0.0.1", port=1)
     store = msgspec.structs.replace(node, name="store", role="store")
-    equipment = service._equip(configure.fresh([node, store]), node, tmp_path, slots=2)
+    site = service.Site(node.name, "machine", "start", node.host, node.port, tmp_path, cores=2)
+    equipment = service._equip(configure.fresh([node, store]), site)
     packed = packing.pack(A).tobytes()
     index = chunks.write_index(len(A), MARKERS, [chunks.digest(packed)])
     for data in (packed, index):
         await equipment.inputs.keep(chunks.digest(data), data)
-    a = Cohort(id="a", digest=chunks.digest(index), samples=len(A), markers=MARKERS, max_square_norm=800)
+    a = CohortFacts(id="a", digest=chunks.digest(index), samples=len(A), markers=MARKERS, max_square_norm=800)
     plan = planner.plan(Request(a=a, b=a, p=1, q=2, workers=3), pool(3, 1))
-    plan = msgspec.structs.replace(plan, grain=(BAND, BAND // 2), symmetric=True)
+    plan = msgspec.structs.replace(plan, block_shape=(BAND, BAND), symmetric=True)
     roster = tuple(Address(name, node.host, node.port) for name in (node.name, "second", "third"))
-    return JobContext("job", 1, Brief(plan, roster), equipment)
+    return JobContext("job", 1, JobSpec(plan, roster), equipment)
 
 
 async def passes(context, row, column, error=0):
-    return await chores.freivalds(context, row * BANDS + column, [TABLE[row, :, column] + error], Effort(0))
+    return await sketching.passes(context, row * BANDS + column, [TABLE[row, :, column] + error], Effort(0))
 
 
 async def test_checks_that_come_together_sketch_a_band_once_for_both_sides(context, monkeypatch):
-    made, sketch = [], kernel.sketch
-    monkeypatch.setattr(kernel, "sketch", lambda *arguments: made.append(1) or sketch(*arguments))
+    made, sketch = [], sketching.sketch
+    monkeypatch.setattr(sketching, "sketch", lambda *arguments: made.append(1) or sketch(*arguments))
     assert all(await asyncio.gather(*(passes(context, *at) for at in [(0, 1), (0, 2), (1, 2)])))
     assert len(made) == BANDS
 

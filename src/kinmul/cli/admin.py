@@ -4,15 +4,19 @@ from typing import Annotated
 
 import typer
 
-from kinmul import wire
 from kinmul.cli import options
 from kinmul.cli.display import confirm, print_json, print_rows, remark
 from kinmul.client import facts
 from kinmul.client.connection import connect
+from kinmul.errors import Refused
+from kinmul.protocol import models
 
 Name = Annotated[str, typer.Argument(metavar="NAME")]
 
-user = typer.Typer(help="Add and list users, and revoke their tokens.", no_args_is_help=True)
+Days = Annotated[float | None, typer.Option(help="How long each of their tokens lasts; 0 is for ever.")]
+Renewable = Annotated[bool | None, typer.Option(help="Whether they may renew their token before it expires.")]
+
+user = typer.Typer(help="Manage users and their tokens, or renew your own.", no_args_is_help=True)
 workers = typer.Typer(help="List the workers; drain, release or forget one.")
 
 
@@ -20,24 +24,39 @@ workers = typer.Typer(help="List the workers; drain, release or forget one.")
 def add(
     name: Name,
     admin: Annotated[bool, typer.Option("--admin", help="Let them manage users and workers.")] = False,
+    days: Days = None,
+    renewable: Renewable = None,
     json: options.Json = False,
 ) -> None:
     """Add a user, and print their token."""
-    _show_token(name, connect().add_user(name, admin=admin), json)
+    secret = connect().add_user(name, admin=admin, days=days, renewable=renewable is not False)
+    _show_token(_issued(name, secret), json)
 
 
 @user.command()
-def token(name: Name, json: options.Json = False) -> None:
+def token(name: Name, days: Days = None, renewable: Renewable = None, json: options.Json = False) -> None:
     """Print a new token for a user. The old one stops working."""
-    _show_token(name, connect().replace_token(name), json)
+    secret = connect().replace_token(name, days=days, renewable=renewable)
+    _show_token(_issued(name, secret), json)
 
 
-def _show_token(name: str, secret: str, json: bool) -> None:
-    remark(f"This is {name}'s KINMUL_TOKEN. It cannot be shown again.")
+@user.command()
+def renew(json: options.Json = False) -> None:
+    """Print a new token for yourself. The old one works until you first use the new one."""
+    _show_token(connect().renew_token(), json)
+
+
+def _issued(name: str, secret: str) -> models.Token:
+    return models.Token(name=name, token=secret, expires_at=connect(token=secret).me().expires_at)
+
+
+def _show_token(issued: models.Token, json: bool) -> None:
+    expiry = f" It expires at {facts.moment(issued.expires_at)}." if issued.expires_at else ""
+    remark(f"This is {issued.name}'s KINMUL_TOKEN. It cannot be shown again.{expiry}")
     if json:
-        print_json(wire.Token(name=name, token=secret))
+        print_json(issued)
     else:
-        print(secret)
+        print(issued.token)
 
 
 @user.command("list")
@@ -50,10 +69,54 @@ def list_users(json: options.Json = False) -> None:
         print_rows([("USER", "ROLE", "TOKEN", "STORED", "QUOTA"), *map(_user_row, users)])
 
 
-def _user_row(user: wire.UserInfo) -> tuple:
-    role, token = "administrator" if user.admin else "researcher", "revoked" if user.revoked else "valid"
+def _user_row(user: models.UserInfo) -> tuple[object, ...]:
+    role = "administrator" if user.admin else "researcher"
     quota = facts.size(user.quota_bytes) if user.quota_bytes else None
-    return user.name, role, token, facts.size(user.stored_bytes), quota
+    return user.name, role, _token_state(user), facts.size(user.stored_bytes), quota
+
+
+def _token_state(user: models.UserInfo) -> str:
+    if user.revoked:
+        return "erased" if user.erased else "revoked"
+    if user.expires_at:
+        return f"{'expired at' if user.expired else 'valid until'} {facts.moment(user.expires_at)}"
+    return "valid"
+
+
+@user.command()
+def data(name: Name, json: options.Json = False) -> None:
+    """List a user's cohorts and jobs, without access to their contents."""
+    items = connect().user_data(name)
+    if json:
+        print_json(items)
+    else:
+        print_rows([("ID", "KIND", "NAME", "SIZE", "SHARED", "CREATED"), *map(_item_row, items)])
+
+
+def _item_row(item: models.StoredItem) -> tuple[object, ...]:
+    size, created = facts.size(item.size_bytes), facts.moment(item.created_at)
+    return item.id, item.kind, item.name, size, "yes" if item.shared else "no", created
+
+
+@user.command()
+def erase(
+    name: Name,
+    yes: Annotated[bool, typer.Option("--yes", help="Erase it. This cannot be undone.")] = False,
+    json: options.Json = False,
+) -> None:
+    """Delete all data of a user who has left. Revoke their token first."""
+    client = connect()
+    items = client.user_data(name)
+    cohorts, size = sum(item.kind == "cohort" for item in items), sum(item.size_bytes for item in items)
+    summary = f"{name}'s {cohorts:,} cohorts and {len(items) - cohorts:,} jobs ({facts.size(size)})"
+    if not yes:
+        raise Refused("bad-input", f"this would delete {summary} for good; pass --yes to do it")
+    client.erase_user(name)
+    confirm(
+        f"Erasing {summary}. `kinmul user data {name}` lists what is left.",
+        {"name": name, "erased": True},
+        json,
+    )
 
 
 @user.command()
@@ -75,7 +138,7 @@ def list_workers(context: typer.Context, json: options.Json = False) -> None:
         print_rows([heading, *map(_worker_row, pool)])
 
 
-def _worker_row(worker: wire.WorkerInfo) -> tuple:
+def _worker_row(worker: models.WorkerInfo) -> tuple[object, ...]:
     power = f"{worker.cores:.3g}", f"{worker.rate / 1e9:,.0f}", worker.kernel
     backlog = facts.duration(worker.backlog_s)
     return worker.name, worker.machine, worker.state, *power, backlog, worker.note or ""
@@ -97,6 +160,6 @@ def release(name: Name, json: options.Json = False) -> None:
 
 @workers.command()
 def forget(name: Name, json: options.Json = False) -> None:
-    """Take a worker that is gone for good off the list."""
+    """Remove a worker that will not come back from the list."""
     connect().forget_worker(name)
     confirm(f"Forgot {name}.", {"name": name, "forgotten": True}, json)

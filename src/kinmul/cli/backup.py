@@ -1,4 +1,4 @@
-"""`kinmul backup` and `kinmul restore`. Each imports the server's packages only when it runs."""
+"""`kinmul backup`, `restore` and `archive`. Each imports the server's packages only when it runs."""
 
 import asyncio
 from pathlib import Path
@@ -10,9 +10,12 @@ from kinmul.cli import display
 from kinmul.cli.nodes import ConfigFile
 from kinmul.cli.options import Json
 from kinmul.config import load
+from kinmul.errors import Unavailable
 
 if TYPE_CHECKING:
-    from kinmul.backup.transfer import Report
+    from kinmul.ops.backup.transfer import TransferReport
+
+ARCHIVE_STALLED_S = 60
 
 Folder = Annotated[Path, typer.Argument(help="The folder of backups.")]
 
@@ -20,34 +23,44 @@ Folder = Annotated[Path, typer.Argument(help="The folder of backups.")]
 def backup(
     folder: Folder,
     config_file: ConfigFile,
-    keep: Annotated[int | None, typer.Option(min=1, help="Then delete all but so many snapshots.")] = None,
-    verify: Annotated[bool, typer.Option("--verify", help="Recheck and mend what is there already.")] = False,
+    keep: Annotated[
+        int | None, typer.Option(min=1, help="Afterwards, keep only this many of this ledger's snapshots.")
+    ] = None,
+    verify: Annotated[
+        bool, typer.Option("--verify", help="Recheck and repair the objects that were copied earlier.")
+    ] = False,
     json: Json = False,
 ) -> None:
     """Add a snapshot of a running cluster to a folder, copying only what is new."""
-    from kinmul.backup import transfer
-    from kinmul.backup.archive import Archive
+    from kinmul.ops.backup import transfer
+    from kinmul.ops.backup.archive import Archive
 
     config, archive = load(config_file), Archive(folder)
     with archive.locked(writing=True), display.bar("backing up") as progress:
         report = asyncio.run(transfer.back_up(config, archive, verify=verify, progress=progress))
-        if keep and not report.lost:
-            archive.prune(config.cluster_id, keep)
+        others = transfer.prune(config, archive, keep) if keep and not report.lost else []
+    if others:
+        display.remark(
+            f"kept {len(others):,} snapshots that this ledger did not write, such as {others[-1]}; restore "
+            f"one if this cluster was rebuilt, or delete them from {folder / 'snapshots'} once you are sure"
+        )
     _conclude("wrote", report, json)
 
 
 def restore(
     folder: Folder,
     config_file: ConfigFile,
-    snapshot: Annotated[str | None, typer.Option(help="Default: the newest.")] = None,
+    snapshot: Annotated[
+        str | None, typer.Option(help="The snapshot to restore. Default: the latest, if that is unambiguous.")
+    ] = None,
     despite_damage: Annotated[
         bool, typer.Option("--despite-damage", help="Go on without objects that fail their hashes.")
     ] = False,
     json: Json = False,
 ) -> None:
     """Fill a fresh, running cluster from a snapshot."""
-    from kinmul.backup import transfer
-    from kinmul.backup.archive import Archive
+    from kinmul.ops.backup import transfer
+    from kinmul.ops.backup.archive import Archive
 
     config, archive = load(config_file), Archive(folder)
     with archive.locked(writing=False), display.bar("restoring") as progress:
@@ -56,14 +69,33 @@ def restore(
     _conclude("restored", report, json)
 
 
-def _conclude(verb: str, report: "Report", json: bool) -> None:
+def archive(config_file: ConfigFile) -> None:
+    """Wait until every table that is done is in the store, as before an upgrade or a shutdown."""
+    from kinmul.ops.draining import drain_archive
+
+    with display.bar("archiving") as progress:
+        left = drain_archive(load(config_file), ARCHIVE_STALLED_S, progress)
+    if left:
+        raise Unavailable(
+            f"{left:,} tiles are not archived, and none was in the last {ARCHIVE_STALLED_S} s; see whether "
+            "the coordinators, the workers and the store are up, and whether the store has room"
+        )
+    display.remark("every table that was done is archived")
+
+
+def _conclude(verb: str, report: "TransferReport", json: bool) -> None:
     text = (
         f"{verb} snapshot {report.snapshot}: {report.objects:,} objects, of which {report.copied:,} were "
         f"copied ({report.copied_bytes / 1e6:,.1f} MB)"
     )
+    if report.unarchived:
+        text += (
+            f"\n{report.unarchived:,} tiles could not be archived first, so the snapshot lacks them. It has "
+            "their cohorts, and a restored cluster would compute them again"
+        )
     if report.lost:
         text += (
-            f"\n{len(report.lost):,} objects are LOST, such as {report.lost[0]}. A table's chunk is computed "
+            f"\n{len(report.lost):,} objects are LOST, such as {report.lost[0]}. A table's tile is computed "
             "again when it is read; a cohort must be uploaded again"
         )
     display.confirm(text, report, json)

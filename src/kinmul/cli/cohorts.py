@@ -1,23 +1,20 @@
-"""Commands that send cohorts and look after them."""
+"""Commands that upload, list, share and delete cohorts."""
 
-from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import typer
 
-from kinmul.cli import options
-from kinmul.cli.display import bar, confirm, print_json, print_rows, remark, spinner
+from kinmul.cli import access, options
+from kinmul.cli.display import Terminal, bar, confirm, print_json, print_rows, remark
 from kinmul.client import facts
-from kinmul.client.cohort import Cohort
-from kinmul.client.connection import Client, connect
-from kinmul.client.inputs import open_inputs
-from kinmul.errors import Refused
-from kinmul.genotypes.files import is_path
-from kinmul.genotypes.sources import Source, describe, open_source
+from kinmul.client.connection import connect
+from kinmul.genotypes.patterns import in_pattern_order
+from kinmul.genotypes.reading import Reading
+from kinmul.genotypes.sources import read_source
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
 
-cohorts = typer.Typer(help="List, share and delete cohorts.")
+cohorts = typer.Typer(help="List, filter, share and delete cohorts.")
 
 
 def upload(
@@ -27,52 +24,40 @@ def upload(
     missing: options.Missing = "refuse",
     keep: options.Keep = None,
     extract: options.Extract = None,
+    maf: options.Maf = None,
+    geno: options.Geno = None,
+    hard_calls: options.HardCalls = False,
     drop_unusable: options.DropUnusable = False,
+    allow_marker_loss: options.AllowMarkerLoss = False,
+    allow_duplicate_ids: options.AllowDuplicateIds = False,
+    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
     autosomes: options.Autosomes = False,
     json: options.Json = False,
 ) -> None:
-    """Send a cohort, and print its ID. Run it again after an interruption, and it carries on."""
-    client = connect()
+    """Upload a cohort and print its ID. After an interruption, run it again to resume."""
+    reading = Reading(
+        missing=missing,
+        autosomes=autosomes,
+        keep=keep,
+        extract=extract,
+        maf=maf,
+        geno=geno,
+        hard_calls=hard_calls,
+        drop_unusable=drop_unusable,
+        allow_marker_loss=allow_marker_loss,
+        allow_duplicate_ids=allow_duplicate_ids,
+        allow_duplicate_markers=allow_duplicate_markers,
+    )
+    client, terminal = connect(), Terminal()
     client.me()
-    with spinner("reading"):
-        source = open_source(
-            files,
-            missing=missing,
-            keep=keep,
-            extract=extract,
-            drop_unusable=drop_unusable,
-            autosomes=autosomes,
-        )
-    cohort = send(client, source, name, shared)
+    with terminal.reading():
+        source = read_source(in_pattern_order(files), reading)
+    with terminal.uploading(source) as progress:
+        cohort = client.upload(source, name, shared, progress=progress)
     if json:
         print_json(cohort.info)
     else:
         print(cohort.id)
-
-
-def cohorts_of(client: Client, a: str, b: str | None, **reading: Any) -> list[Cohort]:
-    """The one or two cohorts that a command names. Files go through `open_inputs`, and are uploaded."""
-    client.me()  # a wrong address or token should show before the files are read
-    named = [word if is_path(word) else _stored(client, word) for word in (a, b) if word is not None]
-    with spinner("reading"):
-        sides = open_inputs(*named, **reading)
-    return [side if isinstance(side, Cohort) else send(client, side) for side in sides]
-
-
-def _stored(client: Client, word: str) -> Cohort:
-    try:
-        return client.cohort(word)
-    except Refused as refusal:
-        if refusal.reason != "not-found":
-            raise
-        raise Refused("not-found", f"{word!r} is no file, and none of `kinmul cohorts`") from None
-
-
-def send(client: Client, source: Source, name: str | None = None, shared: bool = False) -> Cohort:
-    if source.report:
-        remark(f"Markers and samples of {source.name}: {describe(source.report)}.")
-    with bar(f"upload {Path(source.name).name}") as progress:
-        return client.upload(source, name, shared, progress=progress)
 
 
 @cohorts.callback(invoke_without_command=True)
@@ -83,7 +68,7 @@ def _alone(context: typer.Context, json: options.Json = False) -> None:
 
 @cohorts.command("list")
 def list_cohorts(json: options.Json = False) -> None:
-    """Your own cohorts, and the shared ones."""
+    """List your own cohorts and the shared ones."""
     found = [cohort.info for cohort in connect().cohorts()]
     if json:
         print_json(found)
@@ -93,22 +78,48 @@ def list_cohorts(json: options.Json = False) -> None:
         remark("There are no cohorts yet; see `kinmul upload --help`.")
 
 
+@cohorts.command("filter")
+def filter_cohort(
+    which: Which,
+    name: Annotated[str | None, typer.Option(help="What to call the new cohort.")] = None,
+    keep: options.Keep = None,
+    extract: options.Extract = None,
+    maf: options.Maf = None,
+    geno: options.Geno = None,
+    autosomes: options.Autosomes = False,
+    allow_marker_loss: options.AllowMarkerLoss = False,
+    json: options.Json = False,
+) -> None:
+    """Store some of a cohort's samples and markers as a new cohort, and print its ID."""
+    parent = connect().cohort(which)
+    with bar(f"filter {which}") as progress:
+        cohort = parent.filter(
+            name,
+            progress=progress,
+            keep=keep,
+            extract=extract,
+            maf=maf,
+            geno=geno,
+            autosomes=autosomes,
+            allow_marker_loss=allow_marker_loss,
+        )
+    remark(f"Kept {cohort.shape[0]:,} samples and {cohort.shape[1]:,} markers.")
+    if json:
+        print_json(cohort.info)
+    else:
+        print(cohort.id)
+
+
 @cohorts.command()
 def share(which: Which, json: options.Json = False) -> None:
-    """Let every user of the service use a cohort."""
-    _share(which, True, json)
+    """Let every user of the service use a cohort. `kinmul share` names users and groups instead."""
+    access.share(which, everyone=True, json=json)
 
 
 @cohorts.command()
 def unshare(which: Which, json: options.Json = False) -> None:
     """Make a cohort private again."""
-    _share(which, False, json)
-
-
-def _share(which: str, shared: bool, json: bool) -> None:
-    cohort = connect().cohort(which)
-    cohort.share(shared)
-    confirm(f"Cohort {cohort.id} is {'shared' if shared else 'private'}.", cohort.info, json)
+    access.unshare(which, json=json)
 
 
 @cohorts.command()

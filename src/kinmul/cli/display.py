@@ -3,15 +3,19 @@
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
 
 import rich.progress
 import typer
 from pydantic_core import to_json
 from rich.console import Console
 
-from kinmul import wire
+from kinmul.client.deriving import StoredSource
 from kinmul.client.job import Job
+from kinmul.client.requests import Monitor
 from kinmul.client.transfer import Progress
+from kinmul.genotypes.sources import Source, describe
+from kinmul.protocol import models
 
 INTERRUPTED = 130
 
@@ -27,7 +31,7 @@ def print_json(answer: object) -> None:
 
 
 def confirm(text: str, answer: object, json: bool) -> None:
-    """The end of a command that has no data to give."""
+    """Ends a command that prints no data: a message on stderr, and with --json the answer on stdout."""
     remark(text)
     if json:
         print_json(answer)
@@ -47,33 +51,54 @@ def print_rows(rows: Iterable[Sequence[object]]) -> None:
 
 @contextmanager
 def bar(doing: str) -> Iterator[Progress]:
-    """A bar that counts chunks."""
+    """Shows a progress bar, and yields the function that advances it."""
     with _bars() as bars:
         task = bars.add_task(doing, total=None, note="")
-        yield lambda done, total: bars.update(
-            task, completed=done, total=total, note=f"{done}/{total} chunks"
-        )
+        yield lambda done, total: bars.update(task, completed=done, total=total, note=f"{done}/{total}")
 
 
-def spinner(doing: str) -> AbstractContextManager:
+def spinner(doing: str) -> AbstractContextManager[object]:
     return _console.status(doing)
 
 
-def follow(job: Job) -> None:
+class Terminal(Monitor):
+    def reading(self) -> AbstractContextManager[object]:
+        return spinner("reading")
+
+    def uploading(self, *sources: Source) -> AbstractContextManager[Progress]:
+        for source in sources:
+            if source.report:
+                remark(f"Markers and samples of {source.name}: {describe(source.report)}.")
+        doing = ("filter" if isinstance(source, StoredSource) else "upload" for source in sources)
+        return bar(
+            " and ".join(f"{verb} {Path(each.name).name}" for verb, each in zip(doing, sources, strict=True))
+        )
+
+    def note(self, text: str) -> None:
+        remark(f"Note: {text}")
+
+
+def follow(job: Job, *, archived: bool = False) -> None:
     """Shows the job until it is done. Ctrl-C leaves it running."""
     try:
         with _bars() as bars:
             task = bars.add_task(f"job {job.id}", total=None, note="")
 
-            def show(info: wire.JobInfo) -> None:
+            def show(info: models.JobInfo) -> None:
                 done, note = info.stripes_done, f"{info.stripes_done}/{info.stripes} stripes"
                 if info.state != "running":
                     note = "reused" if info.reused else info.state
+                if info.state == "done" and archived:
+                    note += f", {info.tiles.archived}/{info.tiles.total} tiles archived"
+                if info.seconds_left:
+                    note += f", about {max(1, round(info.seconds_left))} s left"
                 if info.waiting_for:
                     note += f", waiting for {info.waiting_for}"
+                elif info.slow_because:
+                    note += f"; slow because {info.slow_because}"
                 bars.update(task, completed=done, total=info.stripes, note=note)
 
-            job.wait(watch=show)
+            job.wait(archived=archived, watch=show)
     except KeyboardInterrupt:
         remark(
             f"Detached; job {job.id} carries on. See `kinmul status {job.id}`, "
@@ -94,5 +119,5 @@ def _bars() -> rich.progress.Progress:
 
 
 def _printable(text: str) -> str:
-    """Names come from other users, and must not steer the terminal."""
+    """Removes control characters, since names that other users chose could hold terminal escapes."""
     return "".join(letter if letter.isprintable() else " " for letter in text)

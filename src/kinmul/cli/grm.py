@@ -1,4 +1,4 @@
-"""From genotype files to a genomic relationship matrix."""
+"""`kinmul grm` computes a genomic relationship matrix."""
 
 from pathlib import Path
 from typing import Annotated
@@ -6,59 +6,96 @@ from typing import Annotated
 import typer
 
 from kinmul.cli import options
-from kinmul.cli.cohorts import send
-from kinmul.cli.display import bar, confirm, follow, spinner
+from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.jobs import show_dry_run
-from kinmul.client import grm as gcta
+from kinmul.client import grm as matrices
 from kinmul.client.connection import connect
+from kinmul.client.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.job import Job
-from kinmul.genotypes.relationship import Centring, centre, count_alleles
-from kinmul.genotypes.sources import open_source
+from kinmul.client.requests import Computing, request_grm
+from kinmul.genotypes.patterns import in_pattern_order
+from kinmul.genotypes.reading import Reading
+from kinmul.reducers.grm import Method
 
-_FILES = typer.Argument(help="A genotype file, or one for each chromosome.")
-_OUT = typer.Option("--out", "-o", metavar="PREFIX", help="For PREFIX.grm.bin, .grm.N.bin and .grm.id.")
-_SPARSE = typer.Option(metavar="CUTOFF", help="Write .grm.sp: the diagonal, and entries of at least this.")
+_FILES = typer.Argument(help="A genotype file, one for each chromosome, or a stored cohort.")
+_OUT = typer.Option("--out", "-o", metavar="PREFIX", help="Write PREFIX.grm.bin, .grm.N.bin and .grm.id.")
+_SPARSE = typer.Option(metavar="CUTOFF", help="Write .grm.sp: the diagonal and the entries from CUTOFF up.")
+_METHOD = typer.Option(
+    help="gcta standardises each marker, as GCTA and plink2 do. vanraden is VanRaden's first."
+)
+_FORMAT = typer.Option(help="gemma writes the whole square as text to PREFIX.grm.txt, for gemma -k.")
 
 
 def grm(
     files: Annotated[list[str], _FILES],
     out: Annotated[Path | None, _OUT] = None,
+    method: Annotated[Method, _METHOD] = "gcta",
     sparse: Annotated[float | None, _SPARSE] = None,
+    format: Annotated[Format, _FORMAT] = "gcta",
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
+    missing: options.Missing = "refuse",
     keep: options.Keep = None,
     extract: options.Extract = None,
+    maf: options.Maf = None,
+    geno: options.Geno = None,
+    hard_calls: options.HardCalls = False,
     drop_unusable: options.DropUnusable = False,
+    allow_marker_loss: options.AllowMarkerLoss = False,
+    allow_duplicate_ids: options.AllowDuplicateIds = False,
+    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
     all_chromosomes: options.AllChromosomes = False,
+    p: options.P = None,
+    q: options.Q = None,
+    workers: options.Workers = None,
+    scheme: options.Scheme = "polynomial",
     json: options.Json = False,
 ) -> None:
-    """VanRaden's first relationship matrix, with the cohort's own allele frequencies, as GCTA's files."""
+    """Compute the genomic relationship matrix, and write it as GCTA or GEMMA takes it."""
     if out:
-        gcta.files(out, sparse=sparse is not None)
+        matrices.files(out, sparse=sparse is not None, format=format)
     elif not dry_run:
-        raise typer.BadParameter("say where the matrix goes", param_hint="--out")
-    client = connect()
-    client.me()
-    with spinner("reading"):
-        source = open_source(
-            files, keep=keep, extract=extract, drop_unusable=drop_unusable, autosomes=not all_chromosomes
-        )
-        counts = count_alleles(source)
-    cohort = send(client, source)
+        raise typer.BadParameter("give the prefix of the files to write", param_hint="--out")
+    reading = Reading(
+        missing=missing,
+        keep=keep,
+        extract=extract,
+        maf=maf,
+        geno=geno,
+        hard_calls=hard_calls,
+        drop_unusable=drop_unusable,
+        allow_marker_loss=allow_marker_loss,
+        allow_duplicate_ids=allow_duplicate_ids,
+        allow_duplicate_markers=allow_duplicate_markers,
+    )
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    request = request_grm(
+        connect(),
+        in_pattern_order(files),
+        reading,
+        computing,
+        Terminal(),
+        method=method,
+        cutoff=sparse,
+        all_chromosomes=all_chromosomes,
+    )
     if out and not dry_run:
-        job = client.submit(cohort, reuse=reuse)
-        with spinner(f"centring, while job {job.id} runs"):
-            centring = centre(source, counts)
-        _download(job, centring, out, sparse, json)
+        download_matrix(request.submit(), out, format, json)
     else:
-        show_dry_run(client.dry_run(cohort, reuse=reuse), json)
+        show_dry_run(request.dry_run(), json)
 
 
-def _download(job: Job, centring: Centring, prefix: Path, cutoff: float | None, json: bool) -> None:
+def download_matrix(
+    job: Job[RelationshipMatrix | SparseRelationshipMatrix], prefix: Path, format: Format, json: bool
+) -> None:
     follow(job)
-    paths = gcta.files(prefix, sparse=cutoff is not None)
+    matrix = job.result()
+    paths = matrices.files(prefix, sparse=isinstance(matrix, SparseRelationshipMatrix), format=format)
     with bar(f"fetch {paths[0].name}") as progress:
-        gcta.save(job.result(), centring, prefix, cutoff=cutoff, progress=progress)
-    statement = gcta.statement(job.info.shape[0], job.info.markers)
+        if isinstance(matrix, RelationshipMatrix):
+            matrix.save(prefix, format=format, progress=progress)
+        else:
+            matrix.save(prefix, progress=progress)
+    statement = matrices.statement(matrix)
     answer = {**job.info.model_dump(), "out": paths, "matrix": statement}
     confirm(f"Wrote {', '.join(map(str, paths))}.\n{statement}", answer, json)

@@ -1,22 +1,25 @@
-"""Commands that submit jobs and look after them."""
+"""Commands that submit, show, cancel and delete jobs."""
 
 from typing import Annotated
 
 import typer
 
-from kinmul import wire
 from kinmul.cli import options
-from kinmul.cli.cohorts import cohorts_of
-from kinmul.cli.display import confirm, follow, print_facts, print_json, print_rows
+from kinmul.cli.arguments import a_and_b
+from kinmul.cli.display import Terminal, confirm, follow, print_facts, print_json, print_rows
 from kinmul.client import facts
 from kinmul.client.connection import connect
+from kinmul.client.requests import Computing, request_table
+from kinmul.errors import Refused
+from kinmul.genotypes.reading import Reading
+from kinmul.protocol import models
 
-Wait = Annotated[bool, typer.Option("--wait", help="Stay until the job ends, and fail if it does.")]
+Wait = Annotated[bool, typer.Option("--wait", help="Wait until the job ends, and exit 1 if it fails.")]
+Archived = Annotated[bool, typer.Option("--archived", help="Wait until its whole table is in the store.")]
 
 
 def submit(
-    a: options.First,
-    b: options.Second = None,
+    files: options.Cohorts,
     key: options.Key = None,
     reuse: options.Reuse = True,
     wait: Wait = False,
@@ -28,14 +31,15 @@ def submit(
     scheme: options.Scheme = "polynomial",
     json: options.Json = False,
 ) -> None:
-    """Have A·Bᵀ computed, and print the job's ID once it is durably accepted."""
-    client = connect()
-    cohorts = cohorts_of(client, a, b, missing=missing)
-    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse, "missing": missing}
+    """Submit the product A·Bᵀ, and print the job's ID once it is durably accepted."""
+    a, b = a_and_b(files, align=False)
+    reading = Reading(missing=missing)
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    request = request_table(connect(), a, b, reading, computing, Terminal())
     if dry_run:
-        show_dry_run(client.dry_run(*cohorts, **choices), json)
+        show_dry_run(request.dry_run(), json)
         return
-    job = client.submit(*cohorts, key=key, **choices)
+    job = request.submit(key)
     if not json:
         print(job.id, flush=True)
     if wait:
@@ -44,18 +48,20 @@ def submit(
         print_json(job.info)
 
 
-def show_dry_run(run: wire.DryRun, json: bool) -> None:
+def show_dry_run(run: models.DryRun, json: bool) -> None:
     if json:
         print_json(run)
     else:
         print_facts(facts.of_dry_run(run))
 
 
-def status(job_id: options.JobId, wait: Wait = False, json: options.Json = False) -> None:
+def status(
+    job_id: options.JobId, wait: Wait = False, archived: Archived = False, json: options.Json = False
+) -> None:
     """Show a job's plan, how far it has come, and what it waits for."""
     job = connect().job(job_id)
-    if wait:
-        follow(job)
+    if wait or archived:
+        follow(job, archived=archived)
     if json:
         print_json(job.info)
     else:
@@ -63,26 +69,46 @@ def status(job_id: options.JobId, wait: Wait = False, json: options.Json = False
 
 
 def jobs(
-    state: Annotated[wire.State | None, typer.Option(help="Only jobs in this state.")] = None,
-    limit: Annotated[int, typer.Option(help="At most so many.")] = 100,
+    state: Annotated[models.State | None, typer.Option(help="Only jobs in this state.")] = None,
+    limit: Annotated[int, typer.Option(help="List at most this many jobs.")] = 100,
     before: Annotated[str | None, typer.Option(help="Only jobs older than this one.")] = None,
-    everyone: Annotated[bool, typer.Option("--everyone", help="All users' (administrators only).")] = False,
+    everyone: Annotated[
+        bool, typer.Option("--everyone", help="List all users' jobs (administrators only).")
+    ] = False,
+    search: Annotated[
+        str | None, typer.Option(help="Only jobs whose cohorts have these words in their names.")
+    ] = None,
+    shared: Annotated[
+        bool, typer.Option("--shared", help="List the jobs that are shared with you or your groups.")
+    ] = False,
     json: options.Json = False,
 ) -> None:
     """List your jobs, newest first."""
-    found = [job.info for job in connect().jobs(state=state, limit=limit, before=before, everyone=everyone)]
+    if shared and (state or search or everyone):
+        raise Refused("bad-input", "--shared takes only --limit and --before")
+    if shared:
+        listed = connect().shared_jobs(limit=limit, before=before)
+    else:
+        listed = connect().jobs(state=state, limit=limit, before=before, everyone=everyone, search=search)
+    found = [job.info for job in listed]
     if json:
         print_json(found)
     else:
         print_rows(
-            [("JOB", "USER", "STATE", "KIND", "SAMPLES", "STRIPES", "ACCEPTED", "NOTE"), *map(_row, found)]
+            [
+                ("JOB", "USER", "STATE", "KIND", "COHORTS", "SAMPLES", "STRIPES", "ACCEPTED", "NOTE"),
+                *map(_row, found),
+            ]
         )
 
 
-def _row(job: wire.JobInfo) -> tuple:
+def _row(job: models.JobInfo) -> tuple[object, ...]:
     stripes, note = f"{job.stripes_done}/{job.stripes}", job.error or job.waiting_for or ""
+    if job.state == "done" and job.tiles.archived < job.tiles.total:
+        note = note or f"{facts.archived(job)} archived"
     accepted = facts.moment(job.accepted_at)
-    return job.id, job.user, job.state, job.reducer, facts.extent(job.shape), stripes, accepted, note
+    what = job.reducer, facts.cohorts_of(job), facts.extent(job.shape)
+    return job.id, job.user, job.state, *what, stripes, accepted, note
 
 
 def cancel(job_id: options.JobId, json: options.Json = False) -> None:

@@ -1,4 +1,4 @@
-"""From genotype files to related pairs."""
+"""`kinmul kinship` finds the related pairs of samples."""
 
 from pathlib import Path
 from typing import Annotated
@@ -6,35 +6,44 @@ from typing import Annotated
 import typer
 
 from kinmul.cli import options
-from kinmul.cli.cohorts import cohorts_of
-from kinmul.cli.display import bar, confirm, follow, remark
+from kinmul.cli.arguments import a_and_b
+from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.jobs import show_dry_run
-from kinmul.client import kinship as kin0
-from kinmul.client.cohort import Cohort
 from kinmul.client.connection import connect
 from kinmul.client.export import check_file
 from kinmul.client.job import Job
-from kinmul.genotypes.files import is_path
-from kinmul.genotypes.labels import is_autosome
+from kinmul.client.kinship import check_unrelated
+from kinmul.client.pairs import Pairs
+from kinmul.client.requests import Computing, request_kinship
+from kinmul.genotypes.reading import Reading
 
-_OUT = typer.Option("--out", "-o", help="pairs.kin0, with its provenance in pairs.kin0.json.")
+_OUT = typer.Option("--out", "-o", help="The .kin0 file to write. Its provenance goes to FILE.json.")
 _MIN = typer.Option(
     "--min", help="Keep only pairs of at least this kinship: 0.0442 reaches the third degree."
+)
+_UNRELATED = typer.Option(
+    help="Also write a set of samples in which no pair is above --min (by default 0.0442), for --keep."
 )
 
 
 def kinship(
-    a: options.First,
-    b: options.Second = None,
+    files: options.Cohorts,
     out: Annotated[Path | None, _OUT] = None,
     minimum: Annotated[float | None, _MIN] = None,
+    unrelated: Annotated[Path | None, _UNRELATED] = None,
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
     align: options.Align = False,
     missing: options.Missing = "refuse",
     keep: options.Keep = None,
     extract: options.Extract = None,
+    maf: options.Maf = None,
+    geno: options.Geno = None,
+    hard_calls: options.HardCalls = False,
     drop_unusable: options.DropUnusable = False,
+    allow_marker_loss: options.AllowMarkerLoss = False,
+    allow_duplicate_ids: options.AllowDuplicateIds = False,
+    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
     all_chromosomes: options.AllChromosomes = False,
     p: options.P = None,
     q: options.Q = None,
@@ -42,42 +51,49 @@ def kinship(
     scheme: options.Scheme = "polynomial",
     json: options.Json = False,
 ) -> None:
-    """KING-robust kinship and its counts, within A or between A and B."""
+    """Compute KING-robust kinship and its counts, within A or between A and B."""
     if out:
         check_file(out)
     elif not dry_run:
-        raise typer.BadParameter("say where the pairs go", param_hint="--out")
-    client = connect()
-    only_files = all(is_path(word) for word in (a, b) if word is not None)
-    reading: dict = {"align": align, "keep": keep, "extract": extract, "drop_unusable": drop_unusable}
-    cohorts = cohorts_of(
-        client, a, b, missing=missing, autosomes=only_files and not all_chromosomes, **reading
+        raise typer.BadParameter("give the .kin0 file to write", param_hint="--out")
+    a, b = a_and_b(files, align=align)
+    if unrelated:
+        check_unrelated(unrelated, one_cohort=b is None)
+        if unrelated == out:
+            raise typer.BadParameter("it names the same file as --out", param_hint="--unrelated")
+    reading = Reading(
+        missing=missing,
+        align=align,
+        keep=keep,
+        extract=extract,
+        maf=maf,
+        geno=geno,
+        hard_calls=hard_calls,
+        drop_unusable=drop_unusable,
+        allow_marker_loss=allow_marker_loss,
+        allow_duplicate_ids=allow_duplicate_ids,
+        allow_duplicate_markers=allow_duplicate_markers,
     )
-    if not (only_files or all_chromosomes):
-        _warn_of_sex_chromosomes(cohorts[0])
-    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse}
-    choices |= {"reducer": "kinship", "minimum": minimum, "missing": missing}
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    request = request_kinship(
+        connect(), a, b, reading, computing, Terminal(), minimum=minimum, all_chromosomes=all_chromosomes
+    )
     if out and not dry_run:
-        download_pairs(client.submit(*cohorts, **choices), out, json)
+        download_pairs(request.submit(), out, json, unrelated)
     else:
-        show_dry_run(client.dry_run(*cohorts, **choices), json)
+        show_dry_run(request.dry_run(), json)
 
 
-def download_pairs(job: Job, out: Path, json: bool) -> None:
+def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | None = None) -> None:
     check_file(out)
     follow(job)
     pairs = job.result()
     with bar(f"fetch {out.name}") as progress:
-        count = kin0.save(pairs, out, progress)
+        count = pairs.save(out, progress)
     answer = {**job.info.model_dump(), "out": out, "pairs": count}
-    confirm(
-        f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, exact and checked.", answer, json
-    )
-
-
-def _warn_of_sex_chromosomes(cohort: Cohort) -> None:
-    if count := sum(not is_autosome(name) for name in cohort.labels().markers.chromosomes or ()):
-        remark(
-            f"Warning: {count:,} markers on X, Y or MT are counted, which biases kinship. A stored cohort "
-            "cannot be changed; upload it with --autosomes."
-        )
+    told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, exact and checked."
+    if unrelated:
+        answer["unrelated"] = kept = pairs.save_unrelated(unrelated)
+        told += f"\nWrote {unrelated}: {kept:,} of {pairs.shape[0]:,} samples, "
+        told += f"with no pair above {pairs.cutoff():g}."
+    confirm(told, answer, json)

@@ -1,5 +1,6 @@
 """The `kinmul` command. Only the module of the command being run is imported, so that nodes stay small."""
 
+import io
 import json
 import os
 import sys
@@ -26,12 +27,17 @@ COMMANDS = {
     "cancel": ("jobs:cancel", "Step by step"),
     "delete": ("jobs:delete", "Step by step"),
     "cohorts": ("cohorts:cohorts", "Step by step"),
+    "share": ("access:share", "Sharing"),
+    "unshare": ("access:unshare", "Sharing"),
+    "groups": ("access:groups", "Sharing"),
+    "audit": ("access:audit", "Sharing"),
     "workers": ("admin:workers", "Running the service"),
     "user": ("admin:user", "Running the service"),
     "up": ("nodes:up", "Running the service"),
     "init": ("nodes:init", "Running the service"),
     "node": ("nodes:node", "Running the service"),
     "doctor": ("nodes:doctor", "Running the service"),
+    "archive": ("backup:archive", "Running the service"),
     "backup": ("backup:backup", "Running the service"),
     "restore": ("backup:restore", "Running the service"),
 }
@@ -76,6 +82,8 @@ def _explain(error: Exception) -> None:
 def main() -> None:
     # Every command brings its own threads, and BLAS's would spin for a second of CPU on being started.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):  # on Windows a pipe has no ᵀ, nor the letters of every name
+        sys.stdout.reconfigure(errors="backslashreplace")
     named = [word for word in sys.argv[1:2] if word in COMMANDS]
     try:
         _application(named or COMMANDS)()

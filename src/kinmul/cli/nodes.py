@@ -15,9 +15,10 @@ Settings = Annotated[
     list[str] | None,
     typer.Option("--set", metavar="SECTION.KEY=VALUE", help="A setting, such as policy.quota_bytes=1e12."),
 ]
+_DRIVERS = "Processes on each head that call the workers; one serves about 250."
 
 
-def _hosts(what: str) -> typer.models.OptionInfo:
+def _hosts(what: str) -> object:
     return typer.Option(metavar="HOST[:PORT]", help=f"{what} Repeat it, or separate several by commas.")
 
 
@@ -26,15 +27,30 @@ def _say(text: str) -> None:
 
 
 def up(
-    directory: Annotated[Path, typer.Option("--dir", help="Where all is stored. An old one is carried on.")],
-    workers: Annotated[int | None, typer.Option(min=0, help="Default: as before, or 4.")] = None,
+    directory: Annotated[
+        Path, typer.Option("--dir", help="The cluster's folder. An existing cluster there is resumed.")
+    ],
+    workers: Annotated[
+        int | None, typer.Option(min=0, help="How many workers. Default: as before, or 4.")
+    ] = None,
+    worker_nodes: Annotated[
+        int | None, typer.Option(min=1, help="The Ray nodes among which the workers are divided. Default: 4.")
+    ] = None,
+    ray: Annotated[
+        str | None, typer.Option(metavar="ADDRESS", help="Run the workers on this Ray cluster.")
+    ] = None,
     coordinators: Annotated[int | None, typer.Option(min=1, help="Default: 1, or 2 if replicated.")] = None,
-    replicated: Annotated[bool, typer.Option("--replicated", help="Outlive the loss of any node.")] = False,
-    tls: Annotated[bool, typer.Option("--tls", help="Encrypt, as between machines.")] = False,
+    drivers: Annotated[int | None, typer.Option(min=1, help=f"{_DRIVERS} Default: as before, or 1.")] = None,
+    replicated: Annotated[
+        bool, typer.Option("--replicated", help="Survive the loss of any one node.")
+    ] = False,
+    tls: Annotated[
+        bool, typer.Option("--tls", help="Use TLS, as a cluster of several machines does.")
+    ] = False,
     settings: Settings = None,
 ) -> None:
     """Run a whole cluster on this machine until Ctrl-C."""
-    from kinmul.launch import layout, node, up
+    from kinmul.ops import layout, node, up
 
     directory = directory.absolute()
     node.occupy(directory)
@@ -43,10 +59,12 @@ def up(
     config = layout.on_this_machine(
         directory / up.CONFIGURATION,
         workers=workers,
+        worker_nodes=worker_nodes,
         coordinators=coordinators,
+        drivers=drivers,
         replicated=replicated,
         tls=tls,
-        settings=settings or [],
+        settings=[*(settings or []), *([f"external.ray_address={json.dumps(ray)}"] if ray else [])],
     )
     up.run(config, directory, _say)
 
@@ -59,12 +77,15 @@ def init(
     store: Annotated[list[str] | None, _hosts("SeaweedFS; three keep two copies.")] = None,
     etcd: Annotated[list[str] | None, _hosts("Default: beside each replicated ledger.")] = None,
     host: Annotated[str | None, typer.Option(help="The machine for every role not placed otherwise.")] = None,
+    drivers: Annotated[int, typer.Option(min=1, help=_DRIVERS)] = 1,
     tls: Annotated[bool | None, typer.Option(help="Default: on, unless all is on loopback.")] = None,
-    api_name: Annotated[list[str] | None, typer.Option(help="Another name by which users call.")] = None,
+    api_name: Annotated[
+        list[str] | None, typer.Option(help="Another host name for the API's certificate.")
+    ] = None,
     settings: Settings = None,
 ) -> None:
     """Write the configuration and secrets of a cluster of several machines."""
-    from kinmul.launch import configure, layout
+    from kinmul.ops import configure, layout
 
     if out.exists():
         raise KinmulError(
@@ -78,12 +99,17 @@ def init(
         "etcd": etcd,
     }
     addresses = {role: ",".join(hosts).split(",") if hosts else [] for role, hosts in given.items()}
-    config = layout.on_machines(addresses, host, tls=tls, names=api_name or [], settings=settings or [])
-    configure.save(config, out)
-    _say(f"Copy {out} to every machine, keep it secret, and run")
+    config = layout.on_machines(
+        addresses, host, drivers=drivers, tls=tls, names=api_name or [], settings=settings or []
+    )
+    configure.save_with_pool(config, out)
+    pool = configure.pool_path(out)
+    _say(f"Both {out} and {pool} are secret. Give each machine only the file that it needs, and run")
     for one in config.nodes:
-        _say(f"  on {one.host}: kinmul node {one.role} --config {out} --dir DIR --name {one.name}")
-    _say(f"  on the others: kinmul node worker --config {out} --dir DIR")
+        file = pool if one.role == "head" else out
+        _say(f"  on {one.host}: kinmul node {one.role} --config {file} --dir DIR --name {one.name}")
+    if not config.external.ray_address:
+        _say(f"  on the others: kinmul node worker --config {pool} --dir DIR")
     _say(f"Users need KINMUL_URL={','.join(layout.urls(config))}; the first token is admin_token in {out}.")
     if config.tls:
         authority = out.with_suffix(".ca.pem")
@@ -96,16 +122,20 @@ def node(
     config_file: ConfigFile,
     directory: Annotated[Path, typer.Option("--dir", help="Where this node alone keeps its state.")],
     name: Annotated[str | None, typer.Option(help="Default: the role's node on this machine.")] = None,
-    host: Annotated[str | None, typer.Option(help="A worker's address. Default: towards the head.")] = None,
-    port: Annotated[int | None, typer.Option(help="A worker's first port of 10. Default: from 7500.")] = None,
+    host: Annotated[
+        str | None, typer.Option(help="A worker's address. Default: the one from which it reaches the head.")
+    ] = None,
+    port: Annotated[int | None, typer.Option(help="A worker's first port. Default: from 7500.")] = None,
+    workers: Annotated[int, typer.Option(min=1, help="How many workers share this machine.")] = 1,
     settings: Settings = None,
 ) -> None:
     """Run one node of a cluster in the foreground."""
-    from kinmul.launch import configure, node
+    from kinmul.ops import configure, node
 
     config = configure.with_settings(load(config_file), settings or [])
     directory = directory.absolute()
-    node.run(config, node.identify(config, role, directory, name=name, host=host, port=port), directory)
+    this = node.identify(config, role, directory, name=name, host=host, port=port, workers=workers)
+    node.run(config, this, directory)
 
 
 def doctor(
@@ -113,15 +143,13 @@ def doctor(
     directory: Annotated[Path | None, typer.Option("--dir", help="Also check a worker's room here.")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
-    """Check a cluster from this machine, and say how to mend what is wrong."""
-    from kinmul.launch import doctor
+    """Check a cluster from this machine, and say how to fix what is wrong."""
+    from kinmul.ops import doctor
 
     findings = doctor.examine(load(config_file), config_file, directory)
     if as_json:
-        print(json.dumps({finding.check: finding.problems for finding in findings}, indent=1))
+        print(json.dumps(findings, indent=1))
     else:
-        for finding in findings:
-            print(
-                f"{'BAD' if finding.problems else 'ok':4}{finding.check}", *finding.problems, sep="\n      "
-            )
-    raise typer.Exit(int(any(finding.problems for finding in findings)))
+        for check, problems in findings.items():
+            print(f"{'BAD' if problems else 'ok':4}{check}", *problems, sep="\n      ")
+    raise typer.Exit(int(any(findings.values())))

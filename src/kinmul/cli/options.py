@@ -5,25 +5,40 @@ from typing import Annotated, Literal
 
 from typer import Argument, Option
 
-_READING = "Reading files"
+_READING = "Choosing samples and markers"
+_ALLOWING = "Allowing what is usually a mistake"
 _CODE = "Choosing the code yourself"
 
 Json = Annotated[bool, Option("--json", help="Write the answer as JSON.")]
 JobId = Annotated[str, Argument(metavar="JOB", help="A job's ID.")]
-First = Annotated[
-    str, Argument(metavar="A", help="Genotype files (one, or 'chr*.bed'), or the name or ID of a cohort.")
+Cohorts = Annotated[
+    list[str],
+    Argument(
+        metavar="A [B]",
+        help="Each is a genotype file, a pattern such as chr*.bed, or the name or ID of a stored cohort. "
+        "Without B, A is paired with itself.",
+    ),
 ]
-Second = Annotated[str | None, Argument(metavar="B", help="Likewise. Without it, A with itself.")]
 DryRun = Annotated[bool, Option("--dry-run", help="Show the plan and its forecast, and compute nothing.")]
 Key = Annotated[str | None, Option(help="The same key gives the same job, so a script may be run again.")]
-Reuse = Annotated[bool, Option(help="Take a stored table of the same inputs, if there is one.")]
+Reuse = Annotated[bool, Option(help="Reuse a stored result of the same inputs, if there is one.")]
 
 Keep = Annotated[Path | None, Option(help="A file of the sample IDs to use.", rich_help_panel=_READING)]
 Extract = Annotated[Path | None, Option(help="A file of the marker names to use.", rich_help_panel=_READING)]
+Maf = Annotated[
+    float | None,
+    Option(help="Leave out markers whose minor allele frequency is below this.", rich_help_panel=_READING),
+]
+Geno = Annotated[
+    float | None,
+    Option(help="Leave out markers with more than this share of missing calls.", rich_help_panel=_READING),
+]
 Align = Annotated[
     bool,
     Option(
-        "--align", help="Match markers by position and alleles, and correct them.", rich_help_panel=_READING
+        "--align",
+        help="Match markers by position and alleles, and correct swapped alleles and strands.",
+        rich_help_panel=_READING,
     ),
 ]
 DropUnusable = Annotated[
@@ -31,6 +46,9 @@ DropUnusable = Annotated[
     Option(
         "--drop-unusable", help="Leave out multi-allelic and fractional markers.", rich_help_panel=_READING
     ),
+]
+HardCalls = Annotated[
+    bool, Option("--hard-calls", help="Use GT in files that also have dosages.", rich_help_panel=_READING)
 ]
 Autosomes = Annotated[bool, Option("--autosomes", help="Leave out X, Y and MT.", rich_help_panel=_READING)]
 AllChromosomes = Annotated[
@@ -41,9 +59,24 @@ Missing = Annotated[
     Option(help="With pairwise, count over the markers called in both samples.", rich_help_panel=_READING),
 ]
 
-P = Annotated[int | None, Option("--p", "-p", help="Blocks of A.", rich_help_panel=_CODE)]
-Q = Annotated[int | None, Option("--q", "-q", help="Blocks of B.", rich_help_panel=_CODE)]
-Workers = Annotated[int | None, Option(help="Workers, of which any pq suffice.", rich_help_panel=_CODE)]
+AllowMarkerLoss = Annotated[
+    bool,
+    Option("--allow-marker-loss", help="Go on although most markers are lost.", rich_help_panel=_ALLOWING),
+]
+AllowDuplicateIds = Annotated[
+    bool, Option("--allow-duplicate-ids", help="Accept samples with the same ID.", rich_help_panel=_ALLOWING)
+]
+AllowDuplicateMarkers = Annotated[
+    bool,
+    Option("--allow-duplicate-markers", help="Count repeated markers each time.", rich_help_panel=_ALLOWING),
+]
+
+P = Annotated[int | None, Option("--p", "-p", help="The number of blocks of A.", rich_help_panel=_CODE)]
+Q = Annotated[int | None, Option("--q", "-q", help="The number of blocks of B.", rich_help_panel=_CODE)]
+Workers = Annotated[
+    int | None, Option(help="The number of workers, of which any p·q suffice.", rich_help_panel=_CODE)
+]
 Scheme = Annotated[
-    Literal["polynomial", "uncoded"], Option(help="Uncoded is the yardstick.", rich_help_panel=_CODE)
+    Literal["polynomial", "uncoded", "replicated"],
+    Option(help="Uncoded and replicated are the baselines.", rich_help_panel=_CODE),
 ]

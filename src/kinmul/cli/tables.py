@@ -1,33 +1,50 @@
-"""Commands that end in a table on the researcher's disk."""
+"""Commands that compute, download and verify tables."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, cast
 
 import typer
 
 from kinmul.cli import options
-from kinmul.cli.cohorts import cohorts_of
-from kinmul.cli.display import bar, confirm, follow
+from kinmul.cli.arguments import a_and_b
+from kinmul.cli.display import Terminal, bar, confirm, follow
+from kinmul.cli.grm import download_matrix
 from kinmul.cli.jobs import show_dry_run
 from kinmul.cli.kinship import download_pairs
 from kinmul.client import export, facts
 from kinmul.client.connection import connect
+from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.job import Job
+from kinmul.client.pairs import Pairs
+from kinmul.client.requests import Computing, request_above, request_table
+from kinmul.client.sparse import SparseTable
+from kinmul.client.table import Table
+from kinmul.genotypes.reading import Reading
 
-_OUT = typer.Option("--out", "-o", help="table.zarr, or table.npy with its labels in table.npy.json.")
+_OUT = typer.Option("--out", "-o", help="The .zarr or .npy to write. The labels of a .npy go to FILE.json.")
+_ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
+_MIN = typer.Option(
+    "--min", help="The least value that belongs in a list of pairs, if it has no provenance to say so."
+)
 
 
 def multiply(
-    a: options.First,
-    b: options.Second = None,
+    files: options.Cohorts,
     out: Annotated[Path | None, _OUT] = None,
+    above: Annotated[float | None, _ABOVE] = None,
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
     missing: options.Missing = "refuse",
     align: options.Align = False,
     keep: options.Keep = None,
     extract: options.Extract = None,
+    maf: options.Maf = None,
+    geno: options.Geno = None,
+    hard_calls: options.HardCalls = False,
     drop_unusable: options.DropUnusable = False,
+    allow_marker_loss: options.AllowMarkerLoss = False,
+    allow_duplicate_ids: options.AllowDuplicateIds = False,
+    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
     autosomes: options.Autosomes = False,
     p: options.P = None,
     q: options.Q = None,
@@ -35,79 +52,116 @@ def multiply(
     scheme: options.Scheme = "polynomial",
     json: options.Json = False,
 ) -> None:
-    """Upload, submit, wait and fetch: the exact table A·Bᵀ, or A·Aᵀ."""
+    """Compute the exact table A·Bᵀ, or A·Aᵀ: upload, submit, wait and download."""
     if out:
-        export.check_destination(out)
+        (export.check_destination if above is None else export.check_file)(out)
     elif not dry_run:
-        raise typer.BadParameter("say where the table goes", param_hint="--out")
-    client = connect()
-    cohorts = cohorts_of(
-        client,
-        a,
-        b,
+        raise typer.BadParameter("give the .zarr or .npy file to write", param_hint="--out")
+    a, b = a_and_b(files, align=align)
+    reading = Reading(
         missing=missing,
         align=align,
+        autosomes=autosomes,
         keep=keep,
         extract=extract,
+        maf=maf,
+        geno=geno,
+        hard_calls=hard_calls,
         drop_unusable=drop_unusable,
-        autosomes=autosomes,
+        allow_marker_loss=allow_marker_loss,
+        allow_duplicate_ids=allow_duplicate_ids,
+        allow_duplicate_markers=allow_duplicate_markers,
     )
-    choices: dict = {"p": p, "q": q, "workers": workers, "scheme": scheme, "reuse": reuse, "missing": missing}
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    asked = connect(), a, b, reading, computing, Terminal()
+    request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
     if out and not dry_run:
-        _download(client.submit(*cohorts, **choices), out, json)
+        _download(request.submit(), out, json)
     else:
-        show_dry_run(client.dry_run(*cohorts, **choices), json)
+        show_dry_run(request.dry_run(), json)
 
 
 def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json = False) -> None:
-    """Wait for a job, and download its table, or its pairs as .kin0."""
+    """Wait for a job, and download its table, its pairs as .kin0, or its relationship matrix."""
     job = connect().job(job_id)
     if job.info.reducer == "kinship":
-        download_pairs(job, out, json)
+        download_pairs(cast(Job[Pairs], job), out, json)
+    elif job.info.reducer == "grm":
+        download_matrix(cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, "gcta", json)
     else:
-        export.check_destination(out)
-        _download(job, out, json)
+        (export.check_destination if job.info.reducer == "table" else export.check_file)(out)
+        _download(cast(Job[Table | SparseTable], job), out, json)
 
 
 def verify(
-    table: Annotated[Path, typer.Argument(help="A downloaded .zarr or .npy table.")],
-    a: Annotated[str, typer.Argument(metavar="A", help="The genotype files that it was made from.")],
-    b: options.Second = None,
+    table: Annotated[
+        Path,
+        typer.Argument(help="A downloaded .zarr or .npy table, --above list, .kin0, .grm.bin or .grm.sp."),
+    ],
+    files: Annotated[
+        list[str], typer.Argument(metavar="A [B]", help="The genotype files that it was made from.")
+    ],
+    minimum: Annotated[float | None, _MIN] = None,
     missing: options.Missing = "refuse",
     align: options.Align = False,
     keep: options.Keep = None,
     extract: options.Extract = None,
+    maf: options.Maf = None,
+    geno: options.Geno = None,
+    hard_calls: options.HardCalls = False,
     drop_unusable: options.DropUnusable = False,
+    allow_marker_loss: options.AllowMarkerLoss = False,
+    allow_duplicate_ids: options.AllowDuplicateIds = False,
+    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
     autosomes: options.Autosomes = False,
+    all_chromosomes: options.AllChromosomes = False,
     json: options.Json = False,
 ) -> None:
-    """Recheck a downloaded table against your own files. It needs no service."""
+    """Recheck a downloaded table, .kin0 file or relationship matrix against your own files.
+
+    It needs no service.
+    """
     from kinmul.client import verification  # Zarr takes a while to import
 
+    a, b = a_and_b(files, align=align)
     with bar(f"verify {table.name}") as progress:
         verified = verification.verify(
             table,
             a,
             b,
             progress=progress,
+            min=minimum,
+            all_chromosomes=all_chromosomes,
             missing=missing,
             align=align,
             keep=keep,
             extract=extract,
+            maf=maf,
+            geno=geno,
             drop_unusable=drop_unusable,
             autosomes=autosomes,
+            hard_calls=hard_calls,
+            allow_marker_loss=allow_marker_loss,
+            allow_duplicate_ids=allow_duplicate_ids,
+            allow_duplicate_markers=allow_duplicate_markers,
         )
     odds = f"a wrong table would pass with a probability under 2^{verified.error_bound_log2}"
     hashes = (
         "The files' hashes match its provenance" if verified.provenance_compared else "It has no provenance"
     )
-    confirm(f"{table} is the exact product: {odds}. {hashes}.", verified, json)
+    verdict = f"is the exact product: {odds}"
+    if verified.pairs is not None:
+        verdict = f"is right: its {verified.pairs:,} pairs were counted again, and none is left out"
+    if verified.tolerance is not None:
+        verdict = f"is right: every entry was computed again, and agrees within {verified.tolerance:g}"
+    confirm(f"{table} {verdict}. {hashes}.", verified, json)
 
 
-def _download(job: Job, out: Path, json: bool) -> None:
+def _download(job: Job[Table | SparseTable], out: Path, json: bool) -> None:
     follow(job)
     table = job.result()
     with bar(f"fetch {out.name}") as progress:
-        table.save(out, progress)
+        entries = table.save(out, progress)
     answer = {**job.info.model_dump(), "out": out}
-    confirm(f"Wrote {out}: {facts.extent(table.shape)}, exact and checked.", answer, json)
+    what = facts.extent(table.shape) if entries is None else f"{entries:,} entries"
+    confirm(f"Wrote {out}: {what}, exact and checked.", answer, json)

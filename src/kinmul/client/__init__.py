@@ -1,1 +1,1 @@
-"""What a researcher's program uses: connect, upload, jobs and tables."""
+"""The Python client: it connects, uploads cohorts, submits jobs and reads their results."""

@@ -1,28 +1,39 @@
-"""The researcher's way in."""
+"""`kinmul.connect` and the client that it returns."""
 
 import os
 import uuid
-from typing import Any, Literal, Self
-from urllib.parse import quote
+from contextlib import suppress
+from typing import Literal, Self, cast
 
-from kinmul import wire
 from kinmul.client.cohort import Cohort
-from kinmul.client.inputs import open_inputs
+from kinmul.client.deriving import StoredSource, counting_s, derive
 from kinmul.client.job import Job
-from kinmul.client.service import PATIENCE_S, RefusedOnRepeat, Service, ask
+from kinmul.client.pairs import Pairs
+from kinmul.client.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, fresh_key, path_of, validated
+from kinmul.client.sparse import SparseTable
 from kinmul.client.table import Table
 from kinmul.client.transfer import Progress
 from kinmul.client.upload import upload
+from kinmul.coding.code import Basis
 from kinmul.errors import Refused
-from kinmul.genotypes.sources import Missing, open_source
+from kinmul.genotypes.reading import Missing, Names, Reading
+from kinmul.genotypes.sources import Genotypes, read_source
+from kinmul.planning.plan import Scheme
+from kinmul.protocol import models
+from kinmul.reducers.above import least_above
+
+DAY_S = 86400
 
 Named = Cohort | str  # a cohort, its ID or its name
 
 
 class Client:
-    """Any number of threads may use it at once. Calls wait out a failure of the service, up to a limit."""
+    """A connection to the service, which any number of threads may use at once.
 
-    def __init__(self, service: Service) -> None:
+    While the service does not answer, a call is retried until the timeout given to `connect` has passed.
+    """
+
+    def __init__(self, service: ServiceConnection) -> None:
         self._service = service
 
     def __repr__(self) -> str:
@@ -35,26 +46,68 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Closes its connections. Jobs carry on."""
-        self._service.http.close()
+        """Closes the connections. Accepted jobs keep running."""
+        self._service.connections.close()
 
     def upload(
         self,
-        source: Any,
+        source: Genotypes,
         name: str | None = None,
         shared: bool = False,
         *,
         progress: Progress | None = None,
-        **reading: Any,
+        missing: Missing | None = None,
+        keep: Names | None = None,
+        extract: Names | None = None,
+        maf: float | None = None,
+        geno: float | None = None,
+        hard_calls: bool = False,
+        drop_unusable: bool = False,
+        autosomes: bool = False,
+        allow_marker_loss: bool = False,
+        allow_duplicate_ids: bool = False,
+        allow_duplicate_markers: bool = False,
     ) -> Cohort:
-        """Sends a path, or anything with .shape and row slices. After an interruption, call it again.
+        """Stores a cohort in the service. After an interruption, call it again and it resumes.
 
-        `reading` takes the options of `open_source`: `missing="pairwise"`, `keep`, `extract` and so on.
+        Args:
+            source: Samples by markers: a path, a pattern or a list of paths, a DataFrame or DataArray,
+                or anything with `.shape` and row slices.
+            name: What to call the cohort. If another of your cohorts has this name, it loses it.
+            shared: Lets every user of the service use the cohort.
+            progress: Is called with the number of input chunks sent, and their total.
+            missing: "pairwise" accepts missing calls, which are otherwise refused.
+            keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
+            extract: The markers to use: a list of names, or a file of them.
+            maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
+            geno: Leaves out the markers at which more than this share of the samples used have no call.
+            hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
+            drop_unusable: Leaves out multi-allelic, polyploid and fractional markers, which are otherwise
+                refused.
+            autosomes: Leaves out X, Y and MT.
+            allow_marker_loss: Goes on although most markers were unusable or not found.
+            allow_duplicate_ids: Accepts samples that have the same ID.
+            allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
         """
-        source = open_source(source, **reading)
-        return Cohort(
-            self._service, upload(self._service, source, name=name, shared=shared, progress=progress)
+        reading = Reading(
+            missing=missing or Reading.missing,
+            autosomes=autosomes,
+            keep=keep,
+            extract=extract,
+            maf=maf,
+            geno=geno,
+            hard_calls=hard_calls,
+            drop_unusable=drop_unusable,
+            allow_marker_loss=allow_marker_loss,
+            allow_duplicate_ids=allow_duplicate_ids,
+            allow_duplicate_markers=allow_duplicate_markers,
         )
+        source = read_source(source, reading)
+        if isinstance(source, StoredSource):
+            info = derive(self._service, source, name=name, shared=shared, progress=progress)
+        else:
+            info = upload(self._service, source, name=name, shared=shared, progress=progress)
+        return Cohort(self._service, info)
 
     def submit(
         self,
@@ -62,20 +115,74 @@ class Client:
         b: Named | None = None,
         *,
         key: str | None = None,
+        missing: Missing = "refuse",
         p: int | None = None,
         q: int | None = None,
         workers: int | None = None,
-        scheme: Literal["polynomial", "uncoded"] = "polynomial",
+        scheme: Scheme = "polynomial",
         reuse: bool = True,
-        **more: Any,
-    ) -> Job:
-        """A·Bᵀ, or A·Aᵀ. Returns once the job is durably accepted. The same `key` gives the same job.
+        split_both: bool = False,
+        basis: Basis | None = None,
+        prime_bits: int | None = None,
+    ) -> Job[Table]:
+        """Starts the product A·Bᵀ, and returns once the job is durably accepted.
 
-        `more` takes the other fields of `wire.Submission`.
+        Args:
+            a: A stored cohort, its ID or its name.
+            b: The second cohort. Without it, the table is A·Aᵀ.
+            key: The same key gives the same job, so a script that is run again starts no second one.
+            missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
+                missing calls is refused.
+            p: The number of blocks into which the code cuts A. By default the planner chooses.
+            q: The number of blocks into which the code cuts B.
+            workers: The number of workers, of which any p·q suffice.
+            scheme: "uncoded" and "replicated" are the baselines without a code.
+            reuse: False computes afresh although the same result is stored.
+            split_both: Allows only codes with p ≥ 2 and q ≥ 2.
+            basis: The code's polynomial basis, for experiments.
+            prime_bits: The size of the code's primes, for experiments.
         """
-        key = uuid.uuid4().hex if key is None else key  # so that the client's own retries are safe too
-        submission = _submission(a, b, key=key, p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, **more)
-        return Job(self._service, self._service.call(wire.JobInfo, "POST", "/jobs", submission))
+        request = _submission(
+            a,
+            b,
+            key=key,
+            missing=missing,
+            p=p,
+            q=q,
+            workers=workers,
+            scheme=scheme,
+            reuse=reuse,
+            split_both=split_both,
+            basis=basis,
+            prime_bits=prime_bits,
+        )
+        return cast(Job[Table], self.submit_request(request))
+
+    def above(
+        self,
+        a: Named,
+        b: Named | None = None,
+        *,
+        threshold: float,
+        key: str | None = None,
+        missing: Missing = "refuse",
+        reuse: bool = True,
+    ) -> Job[SparseTable]:
+        """Starts a job that keeps only the large entries of A·Bᵀ, so that the whole table is never stored.
+
+        Args:
+            a: A stored cohort, its ID or its name.
+            b: The second cohort. Without it, the table is A·Aᵀ.
+            threshold: Only entries greater than this are kept.
+            key: The same key gives the same job, so a script that is run again starts no second one.
+            missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
+                missing calls is refused.
+            reuse: False computes afresh although the same result is stored.
+        """
+        request = _submission(
+            a, b, reducer="above", minimum=least_above(threshold), key=key, missing=missing, reuse=reuse
+        )
+        return cast(Job[SparseTable], self.submit_request(request))
 
     def kinship(
         self,
@@ -83,132 +190,379 @@ class Client:
         b: Named | None = None,
         *,
         min: float | None = None,
+        all_chromosomes: bool = False,
+        key: str | None = None,
         missing: Missing = "refuse",
-        **options: Any,
-    ) -> Job:
-        """KING-robust kinship within A, or between A and B. Its result is the `Pairs` of at least `min`."""
-        return self.submit(a, b, reducer="kinship", minimum=min, missing=missing, **options)
+        p: int | None = None,
+        q: int | None = None,
+        workers: int | None = None,
+        scheme: Scheme = "polynomial",
+        reuse: bool = True,
+        split_both: bool = False,
+        basis: Basis | None = None,
+        prime_bits: int | None = None,
+    ) -> Job[Pairs]:
+        """Starts a job for KING-robust kinship, and returns once it is durably accepted.
 
-    def dry_run(self, a: Named, b: Named | None = None, **options: Any) -> wire.DryRun:
-        """What `submit` would do with the same arguments, and how long it would take."""
-        return self._service.call(wire.DryRun, "POST", "/plans", _submission(a, b, **options))
+        Args:
+            a: A stored cohort, its ID or its name.
+            b: The second cohort. With it, the pairs are those between A and B, and otherwise those within A.
+            min: Keeps only the pairs of at least this kinship. 0.0442 reaches the third degree.
+            all_chromosomes: Accepts cohorts with markers on X, Y or MT, and counts those markers.
+            key: The same key gives the same job, so a script that is run again starts no second one.
+            missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
+                missing calls is refused.
+            p: The number of blocks into which the code cuts A. By default the planner chooses.
+            q: The number of blocks into which the code cuts B.
+            workers: The number of workers, of which any p·q suffice.
+            scheme: "uncoded" and "replicated" are the baselines without a code.
+            reuse: False computes afresh although the same result is stored.
+            split_both: Allows only codes with p ≥ 2 and q ≥ 2.
+            basis: The code's polynomial basis, for experiments.
+            prime_bits: The size of the code's primes, for experiments.
+        """
+        request = _submission(
+            a,
+            b,
+            reducer="kinship",
+            minimum=min,
+            all_chromosomes=all_chromosomes,
+            key=key,
+            missing=missing,
+            p=p,
+            q=q,
+            workers=workers,
+            scheme=scheme,
+            reuse=reuse,
+            split_both=split_both,
+            basis=basis,
+            prime_bits=prime_bits,
+        )
+        return cast(Job[Pairs], self.submit_request(request))
+
+    def dry_run(
+        self,
+        a: Named,
+        b: Named | None = None,
+        *,
+        reducer: Literal["table", "kinship"] = "table",
+        min: float | None = None,
+        all_chromosomes: bool = False,
+        key: str | None = None,
+        missing: Missing = "refuse",
+        p: int | None = None,
+        q: int | None = None,
+        workers: int | None = None,
+        scheme: Scheme = "polynomial",
+        reuse: bool = True,
+        split_both: bool = False,
+        basis: Basis | None = None,
+        prime_bits: int | None = None,
+    ) -> models.DryRun:
+        """The plan and the expected cost of a job, without starting it.
+
+        Args:
+            a: A stored cohort, its ID or its name.
+            b: The second cohort. Without it, A is paired with itself.
+            reducer: "table" plans what `submit` would do, and "kinship" what `kinship` would do.
+            min: For kinship, keeps only the pairs of at least this kinship.
+            all_chromosomes: For kinship, accepts cohorts with markers on X, Y or MT.
+            key: Has no effect. It is accepted so that the arguments of `submit` can be passed unchanged.
+            missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
+                missing calls is refused.
+            p: The number of blocks into which the code cuts A. By default the planner chooses.
+            q: The number of blocks into which the code cuts B.
+            workers: The number of workers, of which any p·q suffice.
+            scheme: "uncoded" and "replicated" are the baselines without a code.
+            reuse: False computes afresh although the same result is stored.
+            split_both: Allows only codes with p ≥ 2 and q ≥ 2.
+            basis: The code's polynomial basis, for experiments.
+            prime_bits: The size of the code's primes, for experiments.
+        """
+        request = _submission(
+            a,
+            b,
+            reducer=reducer,
+            minimum=min,
+            all_chromosomes=all_chromosomes,
+            key=key,
+            missing=missing,
+            p=p,
+            q=q,
+            workers=workers,
+            scheme=scheme,
+            reuse=reuse,
+            split_both=split_both,
+            basis=basis,
+            prime_bits=prime_bits,
+        )
+        return self.dry_run_request(request)
+
+    def submit_request(self, submission: models.Submission) -> Job:
+        """Sends a job request in the form that the HTTP API takes. Most callers want `submit`."""
+        if submission.key is None:  # with a key, the client's own retries cannot start a second job
+            submission = submission.model_copy(update={"key": uuid.uuid4().hex})
+        return Job(
+            self._service,
+            self._service.call(
+                models.JobInfo, "POST", "/jobs", submission, work_s=self._planning_s(submission)
+            ),
+        )
+
+    def dry_run_request(self, submission: models.Submission) -> models.DryRun:
+        """The dry run of a job request in the form that the HTTP API takes. Most callers want `dry_run`."""
+        return self._service.call(
+            models.DryRun, "POST", "/plans", submission, work_s=self._planning_s(submission)
+        )
+
+    def _planning_s(self, submission: models.Submission) -> float:
+        """Before it plans a relationship matrix, the service counts all of the cohort's genotypes."""
+        if submission.reducer == "grm":
+            with suppress(Refused):  # the submission may still be the retry of a job that was accepted
+                return counting_s(self.cohort(submission.a).info)
+        return 0
 
     def job(self, job_id: str) -> Job:
-        return Job(self._service, self._service.call(wire.JobInfo, "GET", _path("jobs", job_id)))
+        """Finds one of your jobs, or a shared one, by its ID, from any process and at any later time."""
+        return Job(self._service, self._service.call(models.JobInfo, "GET", path_of("jobs", job_id)))
 
     def jobs(
         self,
         *,
-        state: wire.State | None = None,
+        state: models.State | None = None,
         limit: int | None = None,
         before: str | None = None,
         everyone: bool = False,
+        search: str | None = None,
     ) -> list[Job]:
-        """Newest first, and older than the job `before`. Only administrators see everyone's."""
-        query = {"state": state, "limit": limit, "before": before, "everyone": everyone or None}
-        found = self._service.call(list[wire.JobInfo], "GET", "/jobs", query=query)
+        """Lists your jobs, newest first.
+
+        Args:
+            state: Lists only the jobs in this state.
+            limit: The most jobs to list, up to 1000. The default is 100.
+            before: A job's ID. Only older jobs are listed, so pass the last ID of one page to get the next.
+            everyone: Lists the jobs of all users. Only administrators may.
+            search: Words in the names of the job's cohorts or their files, a cohort's ID, or a key. Only the
+                newest 50,000 jobs before `before` are searched.
+        """
+        query = {
+            "state": state,
+            "limit": limit,
+            "before": before,
+            "everyone": everyone or None,
+            "search": search,
+        }
+        found = self._service.call(list[models.JobInfo], "GET", "/jobs", query=query)
+        return [Job(self._service, info) for info in found]
+
+    def shared_jobs(self, *, limit: int | None = None, before: str | None = None) -> list[Job]:
+        """Lists the jobs that are shared with you or your groups, newest first.
+
+        Args:
+            limit: The most jobs to list, up to 1000. The default is 100.
+            before: A job's ID. Only older jobs are listed.
+        """
+        query = {"limit": limit, "before": before}
+        found = self._service.call(list[models.JobInfo], "GET", "/shared-jobs", query=query)
         return [Job(self._service, info) for info in found]
 
     def cohort(self, id_or_name: str) -> Cohort:
-        return Cohort(self._service, self._service.call(wire.CohortInfo, "GET", _path("cohorts", id_or_name)))
+        """Finds one of your cohorts, or a shared one, by its ID or its name."""
+        return Cohort(
+            self._service, self._service.call(models.CohortInfo, "GET", path_of("cohorts", id_or_name))
+        )
 
     def cohorts(self) -> list[Cohort]:
-        """Your own, and those shared with everyone."""
-        found = self._service.call(list[wire.CohortInfo], "GET", "/cohorts")
+        """Lists your own cohorts and the shared ones."""
+        found = self._service.call(list[models.CohortInfo], "GET", "/cohorts")
         return [Cohort(self._service, info) for info in found]
 
-    def me(self) -> wire.UserInfo:
-        return self._service.call(wire.UserInfo, "GET", "/me")
+    def me(self) -> models.UserInfo:
+        """The user whose token this client has, with their stored bytes and their quota."""
+        return self._service.call(models.UserInfo, "GET", "/me")
 
-    def workers(self) -> list[wire.WorkerInfo]:
-        return self._service.call(list[wire.WorkerInfo], "GET", "/workers")
+    def renew_token(self) -> models.Token:
+        """Returns a new token with a full lifetime. The old one works until you first use the new one."""
+        return self._service.call(models.Token, "POST", "/me/token")
+
+    def groups(self, *, everyone: bool = False) -> list[models.GroupInfo]:
+        """Lists the groups that you are in.
+
+        Args:
+            everyone: Lists all groups. Only administrators may.
+        """
+        return self._service.call(
+            list[models.GroupInfo], "GET", "/groups", query={"everyone": everyone or None}
+        )
+
+    def add_to_group(self, group: str, user: str) -> str:
+        """Adds a user to a group of yours, which is made if need be, and returns the group's full name.
+
+        If ann makes the group "lab", its full name is "ann:lab". Any member may share with it by that name.
+        """
+        group = self._full_name(group)
+        self._service.change("PUT", _member_path(group, user))
+        return group
+
+    def remove_from_group(self, group: str, user: str) -> None:
+        """Removes a user from a group of yours, or yourself from somebody else's."""
+        self._service.change("DELETE", _member_path(self._full_name(group), user))
+
+    def delete_group(self, group: str) -> None:
+        """Deletes a group of yours, and ends all that was shared with it."""
+        self._service.change("DELETE", path_of("groups", self._full_name(group)))
+
+    def _full_name(self, group: str) -> str:
+        return group if ":" in group else f"{self.me().name}:{group}"
+
+    def audit_log(
+        self,
+        subject: str | None = None,
+        *,
+        actor: str | None = None,
+        limit: int | None = None,
+        before: int | None = None,
+        everyone: bool = False,
+    ) -> list[models.AuditEntry]:
+        """Lists what was done with your cohorts, results, groups and token, newest first.
+
+        Args:
+            subject: Lists only the entries about this cohort's or job's ID, this group or this user.
+            actor: Lists only what this user did.
+            limit: The most entries to list, up to 1000. The default is 100.
+            before: An entry's ID. Only older ones are listed, so pass the last of one page to get the next.
+            everyone: Lists the entries about everybody's data. Only administrators may.
+        """
+        query = {
+            "subject": subject,
+            "actor": actor,
+            "limit": limit,
+            "before": before,
+            "everyone": everyone or None,
+        }
+        return self._service.call(list[models.AuditEntry], "GET", "/audit", query=query)
+
+    def workers(self) -> list[models.WorkerInfo]:
+        """Lists every registered worker with its state."""
+        return self._service.call(list[models.WorkerInfo], "GET", "/workers")
 
     # The rest is for administrators.
 
-    def users(self) -> list[wire.UserInfo]:
-        return self._service.call(list[wire.UserInfo], "GET", "/users")
+    def users(self) -> list[models.UserInfo]:
+        """Lists all users."""
+        return self._service.call(list[models.UserInfo], "GET", "/users")
 
-    def add_user(self, name: str, *, admin: bool = False) -> str:
-        """Returns the new token, which the service does not keep."""
-        user = ask(wire.NewUser, name=name, admin=admin)
+    def add_user(
+        self, name: str, *, admin: bool = False, days: float | None = None, renewable: bool = True
+    ) -> str:
+        """Adds a user and returns their token, which cannot be shown again.
+
+        Args:
+            name: Up to 64 letters, digits and the signs `._@-`.
+            admin: Lets the user manage users and workers.
+            days: How long each of the user's tokens lasts, or 0 for ever. The default is the service's.
+            renewable: False keeps the user from renewing the token, so that their access ends with it.
+        """
+        lifetime_s = days and days * DAY_S
+        user = validated(models.NewUser, name=name, admin=admin, lifetime_s=lifetime_s, renewable=renewable)
         existed = any(other.name == name for other in self.users())
         try:
-            return self._service.call(wire.Token, "POST", "/users", user).token
+            return self._service.call(models.Token, "POST", "/users", user).token
         except RefusedOnRepeat as refusal:
             if existed or refusal.reason != "bad-input":
                 raise
             return self.replace_token(name)  # the first try made the user, but its answer was lost
 
-    def replace_token(self, name: str) -> str:
-        path = _path("users", name) + "/token"
+    def replace_token(self, name: str, *, days: float | None = None, renewable: bool | None = None) -> str:
+        """Returns a new token for a user. The old one stops working.
+
+        Args:
+            days: How long the token lasts, or 0 for ever. By default it lasts as long as their last one did.
+            renewable: Whether the user may renew it. By default that stays as it was.
+        """
+        terms = validated(models.TokenTerms, lifetime_s=days and days * DAY_S, renewable=renewable)
+        path = path_of("users", name) + "/token"
         try:
-            return self._service.call(wire.Token, "POST", path, query=_fresh_key()).token
+            return self._service.call(models.Token, "POST", path, terms, query=fresh_key()).token
         except RefusedOnRepeat:  # another try of this very call may have made a token that nobody saw
-            return self._service.call(wire.Token, "POST", path, query=_fresh_key()).token
+            return self._service.call(models.Token, "POST", path, terms, query=fresh_key()).token
 
     def revoke_user(self, name: str) -> None:
-        """The token stops working. The user's cohorts and tables stay."""
-        self._service.call(type(None), "DELETE", _path("users", name) + "/token", query=_fresh_key())
+        """Stops a user's token from working. Their cohorts and tables stay."""
+        self._service.change("DELETE", path_of("users", name) + "/token")
+
+    def user_data(self, name: str) -> list[models.StoredItem]:
+        """Lists all of a user's cohorts and jobs, newest first. It gives no access to their contents."""
+        items: list[models.StoredItem] = []
+        path, query = path_of("users", name) + "/data", dict[str, object](limit=1000)
+        while page := self._service.call(list[models.StoredItem], "GET", path, query=query):
+            items += page
+            query["before"] = page[-1].id
+        return items
+
+    def erase_user(self, name: str) -> None:
+        """Deletes for good the cohorts, jobs, shares and groups of a user whose token no longer works.
+
+        Others lose their access at once, but keep the results that they have computed from those cohorts.
+        A long history is deleted in the background, and `user_data` lists what is left.
+        """
+        self._service.call(type(None), "DELETE", path_of("users", name) + "/data")
 
     def drain_worker(self, name: str) -> None:
-        self._service.call(type(None), "POST", _path("workers", name) + "/drain", query=_fresh_key())
+        """Gives a worker no new work until it is released."""
+        self._service.change("POST", path_of("workers", name) + "/drain")
 
     def release_worker(self, name: str) -> None:
-        """Ends its quarantine or draining."""
-        self._service.call(type(None), "POST", _path("workers", name) + "/release", query=_fresh_key())
+        """Ends a worker's quarantine or draining."""
+        self._service.change("POST", path_of("workers", name) + "/release")
 
     def forget_worker(self, name: str) -> None:
-        self._service.call(type(None), "DELETE", _path("workers", name), query=_fresh_key())
+        """Takes a worker off the list. One that is still running registers again."""
+        self._service.change("DELETE", path_of("workers", name))
 
 
 def connect(
     url: str | None = None,
     token: str | None = None,
     *,
-    ca: str | os.PathLike | None = None,
+    ca: str | os.PathLike[str] | None = None,
+    timeout: float | None = None,
     patience: float | None = None,
 ) -> Client:
-    """Each argument defaults to its variable: KINMUL_URL, KINMUL_TOKEN, KINMUL_CA, KINMUL_PATIENCE.
+    """Returns a client of the service. Nothing is sent until its first call.
 
-    `url` may list several coordinators with commas between. `ca` is the PEM file of the cluster's authority.
-    `patience` is the seconds for which a call is tried before it raises `Unavailable`.
+    Args:
+        url: A coordinator's address, or several with commas between. The default is $KINMUL_URL.
+        token: Your token. The default is $KINMUL_TOKEN.
+        ca: The PEM file of the cluster's certificate authority. The default is $KINMUL_CA.
+        timeout: The seconds for which a call is retried before it raises `Unavailable`. The default is
+            $KINMUL_TIMEOUT, or 75.
+        patience: The former name of `timeout`. It still works, and so does $KINMUL_PATIENCE.
     """
     setting = os.environ.get
+    seconds = timeout or patience or setting("KINMUL_TIMEOUT") or setting("KINMUL_PATIENCE") or TIMEOUT_S
+    try:
+        timeout_s = float(seconds)
+    except ValueError:
+        raise Refused("bad-input", f"set KINMUL_TIMEOUT to a number of seconds, not {seconds!r}") from None
     return Client(
-        Service(
+        ServiceConnection(
             setting("KINMUL_URL", "") if url is None else url,
             (setting("KINMUL_TOKEN", "") if token is None else token).strip(),
             ca=ca or setting("KINMUL_CA"),
-            patience_s=patience or float(setting("KINMUL_PATIENCE") or PATIENCE_S),
+            timeout_s=timeout_s,
         )
     )
 
 
-def multiply(a: Any, b: Any = None, *, client: Client | None = None, **options: Any) -> Table:
-    """A·Bᵀ, or A·Aᵀ, of arrays, paths or cohorts.
-
-    `options` are those of `Client.submit`, those of `Client.upload` for reading files, and `align=True`.
-    """
-    client = client or connect()
-    choices = {name: value for name, value in options.items() if name in wire.Submission.model_fields}
-    reading = {name: value for name, value in options.items() if name not in choices or name == "missing"}
-    sides = open_inputs(a, b, **reading)
-    cohorts = [side if isinstance(side, Cohort) else client.upload(side) for side in sides]
-    return client.submit(*cohorts, **choices).result()
+def _member_path(group: str, user: str) -> str:
+    return path_of("groups", group) + path_of("members", user)
 
 
-def _submission(a: Named, b: Named | None, **fields: Any) -> wire.Submission:
+def _submission(a: Named, b: Named | None, **fields: object) -> models.Submission:
     names = [side.id if isinstance(side, Cohort) else side for side in (a, b)]
     if not all(isinstance(name, str | None) for name in names):
-        raise Refused("bad-input", "a job takes cohorts; upload the data first, or call kinmul.multiply")
-    return ask(wire.Submission, a=names[0], b=names[1], **fields)
-
-
-def _fresh_key() -> dict[str, str]:
-    return {"key": uuid.uuid4().hex}
-
-
-def _path(kind: str, name: str) -> str:
-    if name in ("", ".", "..") or "/" in name:  # these would name another route
-        raise Refused("not-found", f"{name!r} is none of the {kind}")
-    return f"/{kind}/{quote(name, safe='')}"
+        raise Refused(
+            "bad-input", "a job takes stored cohorts; upload the data first, or call kinmul.multiply"
+        )
+    return validated(models.Submission, a=names[0], b=names[1], **fields)

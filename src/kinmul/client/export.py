@@ -1,23 +1,29 @@
-"""Tables as files that need no service: .npy with a sidecar, or a plain Zarr v3 array."""
+"""Saves a table as a .npy file with a JSON file beside it, or as a plain Zarr v3 array."""
 
+import gzip
+import io
 import json
 import os
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO, TextIO
 
 import numpy as np
 
 from kinmul import disks
-from kinmul.client.table import Bands, Entries, Table
+from kinmul.client.table import Entries, Table
+from kinmul.client.tiled import Bands
 from kinmul.client.transfer import Progress, in_parallel
 from kinmul.errors import Refused
-from kinmul.genotypes.tables import compress_chunk, expand_chunk
+from kinmul.reducers.storage import compress_tile, expand_tile
 
 ZARR_METADATA = "zarr.json"
+SYNCERS = 8
+GZIP_LEVEL = 1
 
 
 def save(table: Table, path: Path, progress: Progress | None) -> None:
@@ -26,51 +32,70 @@ def save(table: Table, path: Path, progress: Progress | None) -> None:
 
 
 def check_destination(path: Path) -> None:
-    """Cheap, so that a bad name is refused before the job and not after it."""
+    """Refuses a path to which a table cannot be saved. Call it before the job, so that no work is wasted."""
     if path.suffix not in (".npy", ".zarr"):
         raise Refused("bad-input", f"{path}: a table is saved as .npy or as .zarr")
     _check_folder(path)
     if path.exists() and not (path.is_file() if path.suffix == ".npy" else _is_zarr_table(path)):
-        raise Refused("bad-input", f"{path} exists and is no table, so it is not replaced; name another")
+        raise Refused("bad-input", f"{path} exists and is not a table, so it is not replaced; choose another")
 
 
 def _is_zarr_table(path: Path) -> bool:
-    """Any other Zarr folder may hold a whole study, the very genotypes included."""
+    """Whether kinmul wrote it. Any other Zarr folder may hold a study's genotypes, and is never replaced."""
     with suppress(OSError, ValueError, LookupError, TypeError):
         return "computed_by" in json.loads((path / ZARR_METADATA).read_text())["attributes"]["provenance"]
     return False
 
 
 def check_file(path: Path) -> None:
-    """Likewise, for a result that is one file of any name."""
+    """Refuses a path to which a result of one file cannot be saved."""
     _check_folder(path)
+    if path.suffix in (".zst", ".bgz", ".bz2", ".xz", ".zip"):
+        raise Refused("bad-input", f"{path}: kinmul does not write {path.suffix} files; end the name in .gz")
     if path.exists() and not path.is_file():
         raise Refused(
-            "bad-input", f"{path} exists and is no ordinary file, so it is not replaced; name another"
+            "bad-input", f"{path} exists and is not an ordinary file, so it is not replaced; choose another"
         )
 
 
 def _check_folder(path: Path) -> None:
     if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
-        raise Refused("bad-input", f"{path}: {path.parent} is no folder that you can write to")
+        raise Refused("bad-input", f"{path}: {path.parent} is not a folder that you can write to")
 
 
 def sidecar(path: Path) -> Path:
-    """Where the provenance of a .kin0 or .npy file lies, with the latter's sample IDs."""
+    """The JSON file that holds the provenance of a .kin0 or .npy file, and the sample IDs of a .npy file."""
     return path.with_name(f"{path.name}.json")
 
 
 @contextmanager
 def whole(path: Path) -> Iterator[Path]:
-    """A path to write a file or folder to. It is synced and takes `path`'s place if the block ends well."""
+    """Yields a temporary path to write to. On success, what was written is synced and renamed to `path`."""
     with tempfile.TemporaryDirectory(prefix=f"{path.name}.partial-", dir=path.parent) as folder:
-        draft = Path(folder, "draft")
+        draft = Path(folder, f"draft{path.suffix}")
         yield draft
         list(in_parallel(disks.sync, [*draft.rglob("*"), draft]))
         if draft.is_dir() and path.is_dir():
             path.rename(Path(folder, "replaced"))
         draft.replace(path)
         disks.sync(path.parent)
+
+
+@contextmanager
+def whole_text(path: Path) -> Iterator[TextIO]:
+    """As `whole`, with `open_text`."""
+    with whole(path) as draft, open_text(draft) as file:
+        yield file
+
+
+@contextmanager
+def open_text(path: Path) -> Iterator[TextIO]:
+    """For writing. The text is compressed if the name ends in .gz."""
+    with ExitStack() as stack:
+        file: BinaryIO | gzip.GzipFile = stack.enter_context(path.open("wb"))
+        if path.suffix == ".gz":  # without a name and a time in it, so that equal results are equal files
+            file = stack.enter_context(gzip.GzipFile("", "wb", GZIP_LEVEL, file, mtime=0))
+        yield stack.enter_context(io.TextIOWrapper(file, encoding="utf-8", newline="\n"))
 
 
 def attributes(table: Table) -> dict[str, Any]:
@@ -85,7 +110,7 @@ def zarr_metadata(table: Table) -> dict[str, Any]:
         "node_type": "array",
         "shape": table.shape,
         "data_type": "int32",
-        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": table.chunk_shape}},
+        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": table.tile_shape}},
         "chunk_key_encoding": {"name": "default", "configuration": {"separator": "/"}},
         # Zarr reads an absent chunk as this value. No product of genotypes is negative, so a loss shows.
         "fill_value": -1,
@@ -99,15 +124,13 @@ def zarr_metadata(table: Table) -> dict[str, Any]:
 
 
 def zarr_chunk(table: Table, stored: bytes, transposed: bool) -> bytes:
-    return compress_chunk(expand_chunk(stored, table.manifest.chunk_shape).T) if transposed else stored
+    return compress_tile(expand_tile(stored, table.manifest.chunk_shape).T) if transposed else stored
 
 
 def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
     with whole(path) as draft, whole(sidecar(path)) as notes:
-        needed, free = (
-            table.shape[0] * table.shape[1] * table.dtype.itemsize,
-            shutil.disk_usage(path.parent).free,
-        )
+        needed = table.shape[0] * table.shape[1] * table.dtype.itemsize
+        free = shutil.disk_usage(path.parent).free
         if needed > free:
             raise Refused(
                 "no-room",
@@ -119,7 +142,7 @@ def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
                 os.posix_fallocate(file.fileno(), start, needed)
 
         def write(top: int, left: int, entries: Entries) -> None:
-            # A map for each block, so that the pages written do not add up in this process.
+            # Map each block separately, so that written pages do not stay in this process's memory.
             height, width = entries.shape
             band = np.memmap(draft, "<i4", "r+", start + 4 * top * table.shape[1], (height, table.shape[1]))
             band[:, left : left + width] = entries
@@ -134,10 +157,14 @@ def _save_zarr(table: Table, path: Path, progress: Progress | None) -> None:
     def arrange(number: int, stored: bytes) -> dict[Bands, bytes]:
         return {bands: zarr_chunk(table, stored, table.locate(bands)[1]) for bands in places[number]}
 
-    with whole(path) as draft:
-        # Written by this thread alone: after a failure, no other may add files while the draft is removed.
-        for arranged in table.each_chunk(list(places), arrange, progress):
+    def write(draft: Path) -> Iterator[Path]:
+        """On this thread alone: after a failure, no other may add files while the draft is removed."""
+        for arranged in table.each_tile(list(places), arrange, progress):
             for (row, column), data in arranged.items():
                 (draft / "c" / str(row)).mkdir(parents=True, exist_ok=True)
-                (draft / "c" / str(row) / str(column)).write_bytes(data)
+                (file := draft / "c" / str(row) / str(column)).write_bytes(data)
+                yield file
+
+    with whole(path) as draft, ThreadPoolExecutor(SYNCERS) as syncers:
+        list(syncers.map(disks.sync, write(draft)))  # the disk works while the link does, and not after it
         (draft / ZARR_METADATA).write_text(json.dumps(zarr_metadata(table), indent=1))

@@ -1,12 +1,13 @@
-"""Jobs, plans, cohorts and tables in words, for the terminal and for notebooks."""
+"""Describes jobs, plans, cohorts and tables for the terminal and for notebooks."""
 
 from collections.abc import Mapping
 from datetime import datetime
 from html import escape
 
+import numpy as np
 from numpy.typing import NDArray
 
-from kinmul import wire
+from kinmul.protocol import models
 
 
 def size(count: float) -> str:
@@ -31,45 +32,72 @@ def extent(shape: tuple[int, int]) -> str:
     return f"{shape[0]:,} x {shape[1]:,}"
 
 
-def of_plan(plan: wire.PlanInfo) -> dict[str, str]:
-    teams = f"{plan.teams} teams of " if plan.teams > 1 else ""
+def of_plan(plan: models.PlanInfo) -> dict[str, str]:
+    groups = f"{plan.teams} coding groups of " if plan.teams > 1 else ""
     primes = f", modulo {' and '.join(map(str, plan.primes))}" if plan.primes else ""
     return {
-        "code": f"{plan.scheme}, p = {plan.p}, q = {plan.q}, on {teams}{plan.workers} workers{primes}",
+        "code": f"{plan.scheme}, p = {plan.p}, q = {plan.q}, on {groups}{plan.workers} workers{primes}",
         "tolerates": f"the loss of any {plan.tolerates} of them",
     }
 
 
-def of_dry_run(run: wire.DryRun) -> dict[str, str]:
+def of_dry_run(run: models.DryRun) -> dict[str, str]:
+    expected = f"{duration(run.seconds)}, or {duration(run.cold_seconds)} if the workers lack the cohorts"
     return {
         "table": f"{extent(run.shape)} in {run.stripes:,} stripes, about {size(run.table_bytes)} stored",
         **of_plan(run.plan),
         "work": f"{run.multiply_adds:.2g} multiply-adds, {duration(run.cpu_s)} of CPU",
         "bytes moved": size(run.bytes_moved),
-        "expected time": "none: the table is stored already" if run.reused else duration(run.seconds),
+        "expected time": "none: the table is stored already" if run.reused else expected,
     }
 
 
-def of_job(job: wire.JobInfo) -> dict[str, str]:
+def archived(job: models.JobInfo) -> str:
+    return f"{job.tiles.archived:,} of {job.tiles.total:,} tiles"
+
+
+def _archive(job: models.JobInfo) -> str | None:
+    if job.state == "done" and job.tiles.archived < job.tiles.total:
+        return f"{archived(job)}; the others are on workers, so reading them needs a running pool"
+    return archived(job) if job.state in ("running", "done") else None
+
+
+def cohorts_of(job: models.JobInfo) -> str:
+    first = job.a_name or job.a
+    return first if job.a == job.b else f"{first} x {job.b_name or job.b}"
+
+
+def of_job(job: models.JobInfo) -> dict[str, str]:
     state = f"{job.state}{', being repaired' * job.repairing}{', reused' * job.reused}"
     facts = {
         "job": job.id,
+        "cohorts": cohorts_of(job),
         "state": state + (f", number {job.place} in the queue" if job.place else ""),
         "waiting for": job.waiting_for,
+        "time left": job.seconds_left and f"about {duration(job.seconds_left)}",
+        "slow because": job.slow_because,
         "error": job.error,
         job.reducer: f"{extent(job.shape)} samples over {job.markers:,} markers",
         **of_plan(job.plan),
         "stripes": f"{job.stripes_done:,} of {job.stripes:,}",
         "quarantined": ", ".join(job.quarantined),
         "accepted": moment(job.accepted_at),
+        "forecast": job.forecast_s and f"{duration(job.forecast_s)} on an idle pool",
         "took": job.ended_at and duration(max(0, (job.ended_at - job.accepted_at).total_seconds())),
-        "stored": job.table_bytes and size(job.table_bytes),
+        "size": job.table_bytes and size(job.table_bytes),
+        "archived": _archive(job),
+        "shared with": ", ".join(job.shared_with),
         "kept until": job.expires_at and moment(job.expires_at),
     }
     return {name: str(fact) for name, fact in facts.items() if fact}
 
 
-def of_cohort(cohort: wire.CohortInfo) -> dict[str, str]:
+def _sharing(cohort: models.CohortInfo) -> str:
+    recipients = ["everyone"] * cohort.shared + cohort.shared_with
+    return f"with {', '.join(recipients)}" if recipients else "-"
+
+
+def of_cohort(cohort: models.CohortInfo) -> dict[str, str]:
     return {
         "cohort": cohort.id,
         "name": cohort.name or "-",
@@ -78,20 +106,21 @@ def of_cohort(cohort: wire.CohortInfo) -> dict[str, str]:
         "missing calls": f"{cohort.missing:,}",
         "size": size(cohort.size_bytes),
         "owner": cohort.user,
-        "shared": "with everyone" if cohort.shared else "no",
+        "shared": _sharing(cohort),
+        "derived from": cohort.parent or "-",
         "uploaded": moment(cohort.created_at),
     }
 
 
-def of_result(manifest: wire.Manifest, shape: tuple[int, int]) -> dict[str, str]:
+def of_result(manifest: models.Manifest, shape: tuple[int, int]) -> dict[str, str]:
     facts = {
         manifest.reducer: f"{extent(shape)} samples over {manifest.markers:,} markers",
         "job": manifest.job,
     }
-    return facts if manifest.minimum is None else facts | {"pairs kept": f"from {manifest.minimum:g} up"}
+    return facts if manifest.minimum is None else facts | {"values kept": f"from {manifest.minimum:g} up"}
 
 
-def corner_html(entries: NDArray, rows: list[str] | None, columns: list[str] | None) -> str:
+def corner_html(entries: NDArray[np.int32], rows: list[str] | None, columns: list[str] | None) -> str:
     """A table's first entries, with their samples' IDs or else their numbers."""
 
     def heading(samples: list[str] | None, number: int) -> str:

@@ -1,15 +1,18 @@
-"""From a numpy-style index to the parts of chunks that it touches."""
+"""Finds the parts of tiles that a numpy-style index selects."""
 
+from collections.abc import Sequence
 from types import EllipsisType, NoneType
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 Positions = slice | NDArray[np.intp]
+AxisIndex = int | np.integer | slice | EllipsisType | Sequence[int] | NDArray[np.integer] | NDArray[np.bool_]
+TableIndex = AxisIndex | tuple[AxisIndex, ...]
+EntryIndex = tuple[int | np.integer, int | np.integer]
 
 
-def split_index(index: Any, shape: tuple[int, int]) -> tuple[NDArray[np.intp], NDArray[np.intp], bool]:
+def split_index(index: TableIndex, shape: tuple[int, int]) -> tuple[NDArray[np.intp], NDArray[np.intp], bool]:
     """Rows, columns, and whether they pair up one by one instead of spanning a grid."""
     parts = list(index) if isinstance(index, tuple) else [index]
     dots = next((at for at, part in enumerate(parts) if part is Ellipsis), len(parts))
@@ -22,17 +25,17 @@ def split_index(index: Any, shape: tuple[int, int]) -> tuple[NDArray[np.intp], N
 
 
 def by_band(numbers: NDArray[np.intp], step: int) -> dict[int, tuple[Positions, Positions]]:
-    """For each band of `step` numbers that is touched: where in `numbers`, and where in the band."""
+    """Groups `numbers` into bands of `step`. Gives their positions in `numbers`, and within each band."""
     order = np.argsort(numbers // step, kind="stable")
     bands, starts = np.unique(numbers[order] // step, return_index=True)
     groups = zip(bands.tolist(), np.split(order, starts)[1:], strict=True)
     return {band: (_compact(places), _compact(numbers[places] % step)) for band, places in groups}
 
 
-def _numbers(part: Any, size: int) -> NDArray[np.intp]:
+def _numbers(part: AxisIndex, size: int) -> NDArray[np.intp]:
     return np.asarray(np.arange(size)[part])  # numpy's own rules, and its own errors
 
 
 def _compact(positions: NDArray[np.intp]) -> Positions:
-    """A run as a slice, which numpy copies many times faster."""
+    """Turns consecutive positions into a slice, which numpy copies many times faster."""
     return slice(positions[0], positions[-1] + 1) if (np.diff(positions) == 1).all() else positions

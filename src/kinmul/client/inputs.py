@@ -1,29 +1,38 @@
 """Opens the one or two inputs of a product."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from dataclasses import replace
 
 from kinmul.client.cohort import Cohort
-from kinmul.errors import Refused
 from kinmul.genotypes.alignment import match
-from kinmul.genotypes.sources import Source, open_source
+from kinmul.genotypes.frequencies import filter_markers
+from kinmul.genotypes.reading import Reading
+from kinmul.genotypes.sources import Genotypes, Source, read_source
 
-_CHANGES = ("align", "keep", "extract", "autosomes")
+Input = Genotypes | Cohort
 
 
-def open_inputs(a: Any, b: Any = None, *, align: bool = False, **reading: Any) -> list[Cohort | Source]:
-    """Stored cohorts stay as they are. Two sources that do not match are refused before either is sent."""
-    sides = [a] if b is None or b is a else [a, b]
-    asked = [name for name in _CHANGES if {"align": align, **reading}.get(name)]
-    if asked and any(isinstance(side, Cohort) for side in sides):
-        raise Refused("bad-input", f"--{asked[0]} works on files, and a stored cohort cannot be changed")
+def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
+    """Filters and matches files and stored cohorts alike. Those that do not match are refused unsent."""
+    sides = [a] if b is None or _same(a, b) else [a, b]
+    each = replace(reading, align=reading.align and len(sides) == 2, geno=None, maf=None)
 
-    def open_side(side: Any) -> Cohort | Source:
-        return side if isinstance(side, Cohort) else open_source(side, **reading)
+    def open_side(side: Input) -> Source:
+        return read_source(side._open(reading.missing) if isinstance(side, Cohort) else side, each)
 
     # Opening reads most formats to their end, so the two are opened side by side.
     with ThreadPoolExecutor(1) as helper:
         second = helper.map(open_side, sides[1:])
         opened = [open_side(a), *second]
-    sources = [side for side in opened if isinstance(side, Source)]
-    return list(match(*sources, align=align)) if len(sources) == 2 else opened
+    if len(opened) == 2:
+        opened = list(match(*opened, align=each.align, allow_marker_loss=reading.allow_marker_loss))
+    return filter_markers(opened, reading)
+
+
+def _same(a: Input, b: Input) -> bool:
+    if isinstance(a, str | os.PathLike) and isinstance(b, str | os.PathLike):
+        return os.path.abspath(a) == os.path.abspath(b)
+    if isinstance(a, Cohort) and isinstance(b, Cohort):
+        return a.id == b.id
+    return a is b

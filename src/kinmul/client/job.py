@@ -4,102 +4,168 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Generic, cast
 
-from kinmul import wire
+from typing_extensions import TypeVar
+
 from kinmul.client import facts
+from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix, open_matrix
 from kinmul.client.pairs import Pairs
-from kinmul.client.service import Service
-from kinmul.client.stored import fetch_manifest
+from kinmul.client.records import JobReport
+from kinmul.client.service import ServiceConnection, path_of
+from kinmul.client.sparse import SparseTable
+from kinmul.client.stored import StoredResult, fetch_manifest
 from kinmul.client.table import Table
 from kinmul.errors import JobFailed, KinmulError, Unavailable
+from kinmul.protocol import models
+from kinmul.reducers.interface import Kind
 
-# A long poll is kept short: until it is over, a frozen coordinator cannot be told from a patient one.
+# A long poll is kept short: until it is over, a frozen coordinator looks just like a waiting one.
 POLL_S = 2.0
 WATCHED_POLL_S = 0.4
-LAST_LOOK_S = 1.0  # for an answer when the caller's timeout has all but run out
+LAST_LOOK_S = 1.0  # is allowed for an answer even if the caller's timeout has run out
+
+_READERS: dict[Kind, Callable[[ServiceConnection, models.Manifest], StoredResult]] = {
+    "table": Table,
+    "above": SparseTable,
+    "kinship": Pairs,
+    "grm": open_matrix,
+}
+
+ResultT = TypeVar(
+    "ResultT",
+    bound=StoredResult,
+    default=Table | SparseTable | Pairs | RelationshipMatrix | SparseRelationshipMatrix,
+    covariant=True,
+)
 
 
-class Job:
-    """It lives in the service: `client.job(id)` finds it again from any process."""
+class Job(Generic[ResultT]):
+    """A job that the service has accepted. `client.job(id)` finds it again from any process."""
 
-    def __init__(self, service: Service, info: wire.JobInfo) -> None:
+    def __init__(self, service: ServiceConnection, info: models.JobInfo) -> None:
         self._service = service
-        self.info = info  # as last heard
+        self.info = info  # the service's latest answer
 
     def __repr__(self) -> str:
         info = self.info
         return f"<kinmul.Job {info.id}: {info.state}, {info.stripes_done} of {info.stripes} stripes>"
 
     def _repr_html_(self) -> str:
-        with suppress(KinmulError):  # showing a job must not hang or fail: it is then shown as last heard
-            self._ask(patience_s=2 * LAST_LOOK_S)
+        with suppress(KinmulError):  # showing a job must not hang or fail: the latest answer is then shown
+            self._ask(timeout_s=2 * LAST_LOOK_S)
         bar = f'<progress value="{self.info.stripes_done}" max="{self.info.stripes}"></progress>'
         return bar + facts.html(facts.of_job(self.info))
 
     @property
     def id(self) -> str:
+        """The ID by which `client.job` and the command line find the job."""
         return self.info.id
 
     @property
-    def state(self) -> wire.State:
-        """queued, running, done, failed or cancelled, as it is now."""
+    def state(self) -> models.State:
+        """Asks the service whether the job is queued, running, done, failed or cancelled."""
         return self._ask().state
 
-    def report(self) -> dict[str, Any]:
-        """The plan, who computes it, how far it has come and what it waits for."""
-        return self._ask().model_dump(mode="json")
+    def report(self) -> JobReport:
+        """A dict of the job's plan, its workers, its progress and what it is waiting for."""
+        return cast(JobReport, self._ask().model_dump(mode="json"))
 
-    def timeline(self) -> list[wire.Span]:
-        return self._service.call(list[wire.Span], "GET", f"/jobs/{self.id}/timeline")
+    def timeline(self) -> list[models.Span]:
+        """Lists which worker ran which task, and when, under all of the job's owners."""
+        spans: list[models.Span] = []
+        while True:
+            path, query = f"/jobs/{self.id}/timeline", {"start": len(spans)}
+            spans += (page := self._service.call(list[models.Span], "GET", path, query=query, work_s=1))
+            if len(page) < models.TIMELINE_PAGE:
+                return spans
 
     def cancel(self) -> None:
-        self.info = self._service.call(wire.JobInfo, "POST", f"/jobs/{self.id}/cancel")
+        """Stops the job. One that has already ended stays as it is."""
+        self.info = self._service.call(models.JobInfo, "POST", f"/jobs/{self.id}/cancel")
 
     def delete(self) -> None:
-        """Deletes its table too."""
+        """Deletes the job and its result, and stops it first if it is running."""
         self._service.delete(f"/jobs/{self.id}")
 
+    def share_with(self, recipient: str) -> None:
+        """Lets a user, or a group that you are in ("ann:lab"), follow the job and read its result.
+
+        If it was computed from another user's cohort, the recipient must have been given that cohort too.
+        """
+        self._service.change("PUT", path_of(f"shares/{self.id}", recipient))
+        self._ask()
+
+    def stop_sharing_with(self, recipient: str) -> None:
+        """Takes a share back."""
+        self._service.change("DELETE", path_of(f"shares/{self.id}", recipient))
+        self._ask()
+
     def wait(
-        self, timeout: float | None = None, *, watch: Callable[[wire.JobInfo], None] | None = None
+        self,
+        timeout: float | None = None,
+        *,
+        archived: bool = False,
+        watch: Callable[[models.JobInfo], None] | None = None,
     ) -> None:
-        """Returns once the table is checked and stored. `watch` hears of the job a few times a second."""
+        """Returns once the result is checked and readable. Raises `JobFailed` if there will be none.
+
+        Args:
+            timeout: Seconds after which to raise `TimeoutError`. The job keeps running.
+            archived: Also wait until the whole result is in the store, where reading it needs no worker.
+            watch: Is called with the job's state a few times a second.
+        """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while True:
-            info = self._poll(WATCHED_POLL_S if watch else POLL_S, deadline)
+            info = self._poll(WATCHED_POLL_S if watch else POLL_S, deadline, archived)
             if watch:
                 watch(info)
             if info.state == "done" and not info.repairing:
-                return
+                if not archived or info.tiles.archived == info.tiles.total:
+                    return
+                if info.error:
+                    raise JobFailed(f"job {info.id} cannot be archived: {info.error}")
             if info.state in ("failed", "cancelled"):
                 ending = "was cancelled" if info.state == "cancelled" else f"failed: {info.error}"
                 raise JobFailed(f"job {info.id} {ending}")
             if time.monotonic() >= deadline:
                 raise TimeoutError(self._unfinished())
-            if info.state == "done":  # the service answers at once for a job that has ended
+            if info.repairing:  # the service answers early, since the other tiles can be read
                 time.sleep(WATCHED_POLL_S)
 
     def result(
-        self, timeout: float | None = None, *, watch: Callable[[wire.JobInfo], None] | None = None
-    ) -> Any:
-        """Waits for the `Table`, or for a kinship job's `Pairs`. After a timeout the job carries on."""
-        self.wait(timeout, watch=watch)
-        manifest = fetch_manifest(self._service, self.id)
-        return (Pairs if manifest.reducer == "kinship" else Table)(self._service, manifest)
+        self,
+        timeout: float | None = None,
+        *,
+        archived: bool = False,
+        watch: Callable[[models.JobInfo], None] | None = None,
+    ) -> ResultT:
+        """Waits for the job's table, pairs or matrix. Raises `JobFailed` if there will be none.
 
-    def _poll(self, wait_s: float, deadline: float) -> wire.JobInfo:
+        Args:
+            timeout: Seconds after which to raise `TimeoutError`. The job keeps running.
+            archived: Also wait until the whole result is in the store, where reading it needs no worker.
+            watch: Is called with the job's state a few times a second.
+        """
+        self.wait(timeout, archived=archived, watch=watch)
+        manifest = fetch_manifest(self._service, self.id)
+        return cast(ResultT, _READERS[manifest.reducer](self._service, manifest))
+
+    def _poll(self, wait_s: float, deadline: float, archived: bool) -> models.JobInfo:
         left_s = max(0.0, deadline - time.monotonic())
         try:
-            return self._ask(min(wait_s, left_s), left_s + LAST_LOOK_S)
+            return self._ask(min(wait_s, left_s), left_s + LAST_LOOK_S, archived=archived)
         except Unavailable as error:
             if time.monotonic() < deadline:
                 raise
-            raise TimeoutError(f"{self._unfinished()}, as last heard; {error}") from None
+            raise TimeoutError(f"{self._unfinished()} when the service last answered; {error}") from None
 
-    def _ask(self, wait_s: float = 0, patience_s: float = math.inf) -> wire.JobInfo:
-        query = {"wait": round(wait_s, 3) or None}
+    def _ask(
+        self, wait_s: float = 0, timeout_s: float = math.inf, *, archived: bool = False
+    ) -> models.JobInfo:
+        query = {"wait": round(wait_s, 3) or None, "archived": archived or None}
         self.info = self._service.call(
-            wire.JobInfo, "GET", f"/jobs/{self.id}", query=query, work_s=wait_s, patience_s=patience_s
+            models.JobInfo, "GET", f"/jobs/{self.id}", query=query, work_s=wait_s, timeout_s=timeout_s
         )
         return self.info
 
@@ -107,4 +173,6 @@ class Job:
         info = self.info
         state = "being repaired" if info.repairing else info.state
         waiting = f", waiting for {info.waiting_for}" if info.waiting_for else ""
+        if state == "done":
+            return f"job {info.id} is done, with {facts.archived(info)} archived{waiting}"
         return f"job {info.id} is still {state} with {info.stripes_done} of {info.stripes} stripes{waiting}"

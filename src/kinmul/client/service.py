@@ -4,29 +4,33 @@ import math
 import os
 import random
 import ssl
-from collections.abc import Mapping
+import uuid
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from functools import cache
 from typing import Any, TypeVar, cast
+from urllib.parse import quote, urlsplit
 
 import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
-from kinmul import wire
-from kinmul.client.failover import LATE_S, Failover, Gateways, TryAgain, address
 from kinmul.errors import Refused
+from kinmul.net.policy import Attempt, Busy, Policy, TryAgain, Unreachable
+from kinmul.protocol import models
 
 T = TypeVar("T")
-Asked = TypeVar("Asked", bound=wire.Asked)
+Asked = TypeVar("Asked", bound=models.RequestBody)
 
-PATIENCE_S = 75.0  # outlasts a failover of the ledger, or the restart of a lone coordinator
+TIMEOUT_S = 75.0  # outlasts a failover of the ledger, or the restart of a lone coordinator
 SILENCE_S = 30.0  # a connection that carries nothing for so long is given up
+MIN_HEDGE_DELAY_S = 0.4  # beyond a call's own work; a researcher may be a continent away
 
 
 class RefusedOnRepeat(Refused):
-    """Refused after an earlier try went unanswered, and so may itself have taken effect."""
+    """A retry was refused. The earlier try went unanswered, so it may have taken effect."""
 
 
-def ask(model: type[Asked], **fields: object) -> Asked:
+def validated(model: type[Asked], **fields: object) -> Asked:
     """A request's body, refused here as the service would refuse it."""
     try:
         return model(**fields)
@@ -37,10 +41,26 @@ def ask(model: type[Asked], **fields: object) -> Asked:
         raise Refused("bad-input", "; ".join(faults)) from None
 
 
-def exchange(http: httpx.Client, method: str, url: str, **options: Any) -> httpx.Response:
-    """One request. Any trouble that may pass becomes `TryAgain`."""
+def fresh_key() -> dict[str, str]:
+    return {"key": uuid.uuid4().hex}
+
+
+def path_of(kind: str, name: str) -> str:
+    if name in ("", ".", "..") or "/" in name:  # these would name another route
+        raise Refused("not-found", f"{name!r} is not the name or ID of any of the {kind.partition('/')[0]}")
+    return f"/{kind}/{quote(name, safe='')}"
+
+
+def address(url: str) -> str:
+    """Host and port. The rest of a signed URL is a secret, and stays out of messages."""
+    return urlsplit(url).netloc
+
+
+@contextmanager
+def translating(url: str) -> Iterator[None]:
+    """Turns any trouble that may pass into `TryAgain`."""
     try:
-        return http.request(method, url, **options)
+        yield
     except httpx.RequestError as error:
         if "CERTIFICATE_VERIFY_FAILED" in str(error):
             raise Refused(
@@ -48,33 +68,62 @@ def exchange(http: httpx.Client, method: str, url: str, **options: Any) -> httpx
                 f"the certificate of {address(url)} is not trusted ({error}); "
                 "set KINMUL_CA to the file that holds the cluster's authority",
             ) from None
-        raise TryAgain(str(error) or type(error).__name__) from error
+        kind = Unreachable if isinstance(error, httpx.ConnectError | httpx.ConnectTimeout) else TryAgain
+        raise kind(str(error) or type(error).__name__) from error
 
 
-class Service:
-    """The coordinators as one, and the connections that a client's threads share."""
+class Connections:
+    """What the threads of one process share."""
 
-    def __init__(self, url: str, token: str, *, ca: str | os.PathLike | None, patience_s: float) -> None:
+    def __init__(self, trust: ssl.SSLContext) -> None:
+        self.pid = os.getpid()
+        self.http = _http(trust)
+        # Calls are small, and many are long polls. So they get larger buckets, and hardly ever queue.
+        self.calls = Policy(
+            "coordinator", min_delay_s=MIN_HEDGE_DELAY_S, burst=10, cool_down_s=math.inf, in_flight=1024
+        )
+        self.chunks = Policy("endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30)
+        self._by_authority = {"": self.http}
+
+    def trusting(self, authority: str) -> httpx.Client:
+        """For signed URLs. A CA that the service names is trusted for these alone, never with the token."""
+        if authority not in self._by_authority:
+            trust = ssl.create_default_context()
+            trust.load_verify_locations(cadata=authority)
+            self._by_authority[authority] = _http(trust)
+        return self._by_authority[authority]
+
+    def close(self) -> None:
+        for http in self._by_authority.values():
+            http.close()
+
+
+class ServiceConnection:
+    """Calls whichever coordinator answers, over connections that a client's threads share."""
+
+    def __init__(self, url: str, token: str, *, ca: str | os.PathLike[str] | None, timeout_s: float) -> None:
         self.url = url
-        self.patience_s = patience_s
+        self.timeout_s = timeout_s
         self._trust = _trust(ca)
-        self._http, self._pid = self._connections(), os.getpid()
-        self.gateways = Gateways()
+        self._connections = Connections(self._trust)
         self._urls = _coordinators(url)
         self._token, self._ca = token, ca
-        self._failover = Failover("coordinator", grudge_s=math.inf)
         if not (token and token.isascii() and token.isprintable() and " " not in token):
             raise Refused("unauthorized", "no usable token; set KINMUL_TOKEN to the one that you were given")
 
-    def __reduce__(self) -> tuple:
+    def __reduce__(self) -> tuple[object, ...]:
         """Connections do not travel: a process that is sent a table (by Dask, say) makes its own."""
-        return _reconnect, (self.url, self._token, self._ca, self.patience_s)
+        return _reconnect, (self.url, self._token, self._ca, self.timeout_s)
+
+    @property
+    def connections(self) -> Connections:
+        if self._connections.pid != os.getpid():  # on its parent's sockets, a child would get others' answers
+            self._connections = Connections(self._trust)
+        return self._connections
 
     @property
     def http(self) -> httpx.Client:
-        if self._pid != os.getpid():  # a forked child on its parent's sockets would be given others' answers
-            self._http, self._pid = self._connections(), os.getpid()
-        return self._http
+        return self.connections.http
 
     def call(
         self,
@@ -85,10 +134,10 @@ class Service:
         *,
         query: Mapping[str, object] | None = None,
         work_s: float = 0,
-        patience_s: float = math.inf,
+        timeout_s: float = math.inf,
     ) -> T:
         """`work_s` is how long a healthy coordinator may take over this call."""
-        options = {
+        options: dict[str, Any] = {
             "content": body and body.model_dump_json(exclude_defaults=True),
             "params": {name: value for name, value in (query or {}).items() if value is not None},
             "headers": {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"},
@@ -96,15 +145,16 @@ class Service:
         }
         tries: list[str] = []
 
-        def attempt(url: str) -> T:
-            tries.append(url)
-            response = exchange(self.http, method, f"{url}/v1{path}", **options)
+        def send(attempt: Attempt) -> T:
+            tries.append(url := attempt.endpoint)
+            with translating(url):
+                response = self.http.request(method, f"{url}/v1{path}", **options)
             if not response.is_success:
                 raise _error(response, RefusedOnRepeat if len(tries) > 1 else Refused)
-            return _reader(cast(Any, answer)).validate_json(response.content or b"null")
+            return cast(T, _reader(cast(Any, answer)).validate_json(response.content or b"null"))
 
-        patience_s = min(patience_s, self.patience_s + 4 * work_s)
-        return self._failover.first_answer(self._urls, attempt, late_s=LATE_S + work_s, patience_s=patience_s)
+        timeout_s = min(timeout_s, self.timeout_s + 4 * work_s)
+        return self.connections.calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s)
 
     def delete(self, path: str) -> None:
         try:
@@ -113,9 +163,9 @@ class Service:
             if refusal.reason != "not-found" or self._exists(path):
                 raise
 
-    def _connections(self) -> httpx.Client:
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=4)
-        return httpx.Client(verify=self._trust, timeout=SILENCE_S, limits=limits)
+    def change(self, method: str, path: str) -> None:
+        """Sends a change with a key of its own, so that a try which arrives late undoes no later change."""
+        self.call(type(None), method, path, query=fresh_key())
 
     def _exists(self, path: str) -> bool:
         try:
@@ -128,12 +178,14 @@ class Service:
 
 
 @cache
-def _reconnect(url: str, token: str, ca: str | os.PathLike | None, patience_s: float) -> Service:
-    return Service(url, token, ca=ca, patience_s=patience_s)
+def _reconnect(
+    url: str, token: str, ca: str | os.PathLike[str] | None, timeout_s: float
+) -> ServiceConnection:
+    return ServiceConnection(url, token, ca=ca, timeout_s=timeout_s)
 
 
 @cache
-def _reader(answer: Any) -> TypeAdapter:
+def _reader(answer: Any) -> TypeAdapter[object]:
     return TypeAdapter(answer)
 
 
@@ -149,7 +201,12 @@ def _coordinators(url: str) -> list[str]:
     return urls
 
 
-def _trust(ca: str | os.PathLike | None) -> ssl.SSLContext:
+def _http(trust: ssl.SSLContext) -> httpx.Client:
+    limits = httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=4)
+    return httpx.Client(verify=trust, timeout=SILENCE_S, limits=limits)
+
+
+def _trust(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
     context = ssl.create_default_context()  # an operator's own S3 may have a public certificate
     if ca:
         try:
@@ -161,12 +218,12 @@ def _trust(ca: str | os.PathLike | None) -> ssl.SSLContext:
 
 def _error(response: httpx.Response, refusal: type[Refused]) -> Exception:
     try:
-        problem = wire.Problem.model_validate_json(response.content)
+        problem = models.Problem.model_validate_json(response.content)
     except ValidationError:
         status = f"HTTP {response.status_code} {response.reason_phrase}"
         if response.is_server_error or response.status_code in (408, 429):
             return TryAgain(status)
         return Refused("bad-input", f"{address(str(response.url))} answered {status}; is KINMUL_URL right?")
     if problem.reason == "unavailable":
-        return TryAgain(problem.message)
+        return (Busy if models.QUEUED_HEADER in response.headers else TryAgain)(problem.message)
     return refusal(problem.reason, problem.message)

@@ -1,126 +1,184 @@
-"""Sending a cohort: packed, hashed and sent a few chunks at a time, and carried on after an interruption."""
+"""Uploads a cohort: packs, compresses and sends a few chunks at a time, and resumes after an interruption."""
 
-import fcntl
 import os
+import threading
 import time
 import uuid
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
-from kinmul import wire
-from kinmul.client.service import Service, ask
+import filelock
+
+from kinmul.client.service import ServiceConnection, validated
 from kinmul.client.transfer import Progress, Transfer, in_parallel
 from kinmul.errors import KinmulError, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.genotypes.sources import Source
+from kinmul.protocol import models
 
 WORTH_RESUMING = 8  # chunks
 CONFIRMED_BYTES_S = 50e6  # a cautious guess, which only decides when another coordinator is asked as well
 LOOK_AGAIN_S = 10.0
+ANNOUNCERS = 3  # calls at once, so that one slow chunk does not keep the next from being confirmed
+ANNOUNCED = 256  # chunks in one call
 
 
 def upload(
-    service: Service, source: Source, *, name: str | None, shared: bool, progress: Progress | None
-) -> wire.CohortInfo:
+    service: ServiceConnection, source: Source, *, name: str | None, shared: bool, progress: Progress | None
+) -> models.CohortInfo:
     # Made first, so that a bad name is refused before any chunk is sent.
-    completion = ask(wire.Completion, digests=[], labels=_labels(source), name=name, shared=shared)
+    completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
     with _key(source, completion) as key:
         return _Upload(service, source, key).run(completion, progress)
 
 
+class _Arrivals:
+    """Tells the service of chunks as they arrive, so that it confirms them while the rest are being sent."""
+
+    def __init__(self, service: ServiceConnection, upload_id: str, earlier: str | None) -> None:
+        self._call = partial(service.call, type(None), "POST", f"/uploads/{upload_id}/arrived")
+        self._earlier = earlier
+        self._waiting: list[models.ArrivedChunk] = []
+        self._lock = threading.Lock()
+        self._threads = ThreadPoolExecutor(ANNOUNCERS, thread_name_prefix="kinmul-arrivals")
+
+    def add(self, number: int, digest: str) -> None:
+        with self._lock:
+            self._waiting.append(models.ArrivedChunk(chunk=number, digest=digest))
+        with suppress(RuntimeError):  # it is closed, since another chunk has failed
+            self._threads.submit(self._announce)
+
+    def close(self) -> None:
+        """The completion confirms whatever is left, so nothing here is waited for, and no failure matters."""
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    def _announce(self) -> None:
+        with self._lock:
+            batch, self._waiting = self._waiting[:ANNOUNCED], self._waiting[ANNOUNCED:]
+        if batch:
+            body = models.Arrived(chunks=batch, earlier=self._earlier)
+            self._call(
+                body, work_s=2 + len(batch) * chunks.CHUNK_BYTES / CONFIRMED_BYTES_S, timeout_s=LOOK_AGAIN_S
+            )
+
+
 class _Upload:
-    def __init__(self, service: Service, source: Source, key: str) -> None:
+    def __init__(self, service: ServiceConnection, source: Source, key: str) -> None:
         self._service, self._source = service, source
-        self._request = wire.NewUpload(key=key, samples=source.samples, markers=source.markers)
         self._spans = list(source.spans())
+        first = chunks.digest(self._packed(0))
+        self._request = models.NewUpload(
+            key=key, samples=source.samples, markers=source.markers, first_chunk=first
+        )
         self._digests = [""] * len(self._spans)
 
-    def run(self, completion: wire.Completion, progress: Progress | None) -> wire.CohortInfo:
-        """An interrupted run may have completed the upload, or do so meanwhile, with other genotypes."""
-        if not (upload := self._look()).cohort:
+    def run(self, completion: models.Completion, progress: Progress | None) -> models.CohortInfo:
+        """Starts afresh if an earlier, interrupted run has completed this upload with other genotypes."""
+        if not (upload := self._begin_or_resume()).cohort:
             cohort = self._finish(upload, completion, progress)
             if cohort.digest == chunks.cohort_digest(cohort.samples, cohort.markers, self._digests):
                 return cohort
         self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
-        return self._finish(self._look(), completion, progress)
+        return self._finish(self._begin_or_resume(), completion, progress)
 
     def _finish(
-        self, upload: wire.Upload, completion: wire.Completion, progress: Progress | None
-    ) -> wire.CohortInfo:
+        self, upload: models.Upload, completion: models.Completion, progress: Progress | None
+    ) -> models.CohortInfo:
         try:
-            self._send(upload, range(upload.chunks), set(upload.staged), progress)
+            self._send_all(upload, progress)
             return self._complete(upload, completion)
         except Refused:
-            with suppress(KinmulError):  # left alone, it would hold space and quota until it is collected
+            with suppress(KinmulError):  # otherwise it would take space and quota until it expires
                 self._service.delete(f"/cohorts/{upload.id}")
             raise
 
-    def _look(self) -> wire.Upload:
-        return self._service.call(wire.Upload, "POST", "/uploads", self._request)
+    def _begin_or_resume(self) -> models.Upload:
+        return self._service.call(models.Upload, "POST", "/uploads", self._request)
 
-    def _send(
-        self, upload: wire.Upload, numbers: Sequence[int], staged: set[int], progress: Progress | None = None
-    ) -> None:
-        """Chunks that are staged already are still hashed: the service compares them with this source's."""
-        transfer = Transfer(
-            self._service, f"/uploads/{upload.id}/urls", (n for n in numbers if n not in staged)
-        )
+    def _packed(self, number: int) -> memoryview:
+        return self._source.packed(*self._spans[number]).ravel().data
 
-        def send(number: int) -> str:
-            data = self._source.packed(*self._spans[number]).tobytes()
-            if number not in staged:
-                transfer.put(number, data)
-            return chunks.digest(data)
+    def _send_all(self, upload: models.Upload, progress: Progress | None) -> None:
+        """Chunks that are not sent are still hashed: the service compares its own with this source's."""
+        transfer = Transfer(self._service, f"/uploads/{upload.id}/urls")
+        staged, stored = set(upload.staged), set(upload.earlier.digests if upload.earlier else ())
+        with closing(
+            _Arrivals(self._service, upload.id, upload.earlier.id if upload.earlier else None)
+        ) as arrivals:
 
-        for number, digest in zip(numbers, in_parallel(send, numbers, progress), strict=True):
-            self._digests[number] = digest
+            def send(number: int) -> str:
+                digest = chunks.digest(packed := self._packed(number))
+                if number not in staged and digest not in stored:
+                    transfer.put(number, bytes(chunks.compress(packed, self._source.markers)))
+                if upload.chunks > 1:
+                    arrivals.add(number, digest)
+                return digest
 
-    def _complete(self, upload: wire.Upload, completion: wire.Completion) -> wire.CohortInfo:
-        """Staged chunks have one copy, so those that were lost with a node of the store are sent again."""
+            self._digests = list(in_parallel(send, range(upload.chunks), progress))
+
+    def _send_again(self, upload: models.Upload, numbers: Sequence[int]) -> None:
+        transfer = Transfer(self._service, f"/uploads/{upload.id}/urls")
+
+        def send(number: int) -> None:
+            self._digests[number] = chunks.digest(packed := self._packed(number))
+            transfer.put(number, bytes(chunks.compress(packed, self._source.markers)))
+
+        list(in_parallel(send, numbers))
+
+    def _complete(self, upload: models.Upload, completion: models.Completion) -> models.CohortInfo:
+        """Sends again what the store has lost meanwhile, or what went with the earlier cohort."""
         path, everything = f"/uploads/{upload.id}/complete", range(upload.chunks)
         work_s = 2 + self._source.samples * chunks.row_bytes(self._source.markers) / CONFIRMED_BYTES_S
-        deadline = time.monotonic() + self._service.patience_s + 4 * work_s
+        deadline = time.monotonic() + self._service.timeout_s + 4 * work_s
         # If all are there and some are wrong, an earlier run may have sent another version of the file.
         suspects = [some for some in (upload.staged, everything) if some]
+        earlier = upload.earlier and upload.earlier.id
         while True:
-            body = completion.model_copy(update={"digests": self._digests})
+            body = completion.model_copy(update={"digests": self._digests, "earlier": earlier})
             try:
                 return self._service.call(
-                    wire.CohortInfo, "POST", path, body, work_s=work_s, patience_s=LOOK_AGAIN_S + 4 * work_s
+                    models.CohortInfo, "POST", path, body, work_s=work_s, timeout_s=LOOK_AGAIN_S + 4 * work_s
                 )
             except (Refused, Unavailable) as error:
                 refusal = error.reason if isinstance(error, Refused) else None
                 if refusal not in (None, "bad-input") or time.monotonic() > deadline:
                     raise
-                if (seen := self._look()).cohort:
+                if (seen := self._begin_or_resume()).cohort:
                     return seen.cohort
                 again = set(everything).difference(seen.staged)
                 if refusal and not again:
                     if not suspects:
                         raise
                     again = set(suspects.pop(0))
-                self._send(upload, sorted(again), set())
+                self._send_again(upload, sorted(again))
+                earlier = None
 
 
-def _labels(source: Source) -> wire.Labels:
-    labels, markers = source.labels, wire.Markers()
+def labels_of(source: Source) -> models.Labels:
+    labels, markers = source.labels, models.Markers()
     if labels.markers:
         columns = map(list, zip(*labels.markers, strict=True))
         fields = ("names", "chromosomes", "positions", "counted", "other")
-        markers = ask(wire.Markers, **dict(zip(fields, columns, strict=True)))
-    return ask(
-        wire.Labels,
+        lists = dict(zip(fields, columns, strict=True))
+        if not labels.markers[0].counted:  # a DataFrame or DataArray, which may have only names
+            lists = {field: values for field, values in lists.items() if any(values)}
+        markers = validated(models.Markers, **lists)
+    return validated(
+        models.Labels,
         samples=labels.samples,
         families=labels.families,
         markers=markers,
         alignment=source.report or None,
         sources=list(source.files),
+        steps=[step._asdict() for step in source.steps],
     )
 
 
 @contextmanager
-def _key(source: Source, completion: wire.Completion) -> Iterator[str]:
+def _key(source: Source, completion: models.Completion) -> Iterator[str]:
     """The upload's key. It is kept in a file until the upload ends, for the next try with the same source.
 
     Tries share a key only if they agree on labels, name and sharing, since either's completion may count.
@@ -130,13 +188,14 @@ def _key(source: Source, completion: wire.Completion) -> Iterator[str]:
         yield key
         return
     described = f"{source.samples} {source.markers} {completion.model_dump_json()}"
-    likeness = chunks.digest(described.encode() + source.packed(0, 64).tobytes())
-    path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", likeness).expanduser()
+    fingerprint = chunks.digest(described.encode() + source.packed(0, 64).tobytes())
+    path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", fingerprint).expanduser()
+    lock = path.with_suffix(".lock")
     with ExitStack() as stack:
         try:
             path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
-            note = stack.enter_context(path.open("a"))
-            fcntl.flock(note, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            stack.enter_context(filelock.FileLock(lock, blocking=False))
+            path.touch()
             key = path.read_text() or key
             path.write_text(key)
             noted = True
@@ -145,3 +204,5 @@ def _key(source: Source, completion: wire.Completion) -> Iterator[str]:
         yield key
         if noted:
             path.unlink(missing_ok=True)
+            with suppress(OSError):  # Windows refuses while it is open, and removes it with the lock
+                lock.unlink()

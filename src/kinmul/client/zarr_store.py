@@ -4,24 +4,26 @@ import asyncio
 import json
 import re
 from collections.abc import AsyncIterator, Iterable
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 import zarr
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store
 from zarr.core.buffer import Buffer, BufferPrototype
 
 from kinmul.client.export import ZARR_METADATA, zarr_chunk, zarr_metadata
-from kinmul.client.table import Bands, Table
+from kinmul.client.table import DaskChunks, Table
+from kinmul.client.tiled import Bands
 
 if TYPE_CHECKING:
     import xarray
+    from zarr.types import AnyArray
 
 ARRAY = "table"
 _CHUNK_KEY = re.compile(rf"{ARRAY}/c/(\d+)/(\d+)")
 
 
 class TableStore(Store):
-    """A group with one array. A missing or spoilt chunk raises `Corrupt`, where Zarr would fill it in."""
+    """A group with one array. A missing or damaged tile raises `Corrupt`, where Zarr would fill it in."""
 
     supports_writes = supports_deletes = False
     supports_listing = True
@@ -79,24 +81,26 @@ class TableStore(Store):
         if not (match := _CHUNK_KEY.fullmatch(key)):
             return None
         row, column = int(match[1]), int(match[2])
-        (height, width), (rows, columns) = self._table.chunk_shape, self._table.shape
+        (height, width), (rows, columns) = self._table.tile_shape, self._table.shape
         return (row, column) if row * height < rows and column * width < columns else None
 
     def _chunk(self, bands: Bands) -> bytes:
         number, transposed = self._table.locate(bands)
-        return zarr_chunk(self._table, self._table.chunk(number), transposed)
+        return zarr_chunk(self._table, self._table.tile(number), transposed)
 
 
-def open_zarr(table: Table) -> zarr.Array:
+def open_zarr(table: Table) -> "AnyArray":
     return zarr.open_array(TableStore(table), path=ARRAY, mode="r", zarr_format=3)
 
 
-def open_xarray(table: Table, chunks: Any) -> "xarray.DataArray":
+def open_xarray(table: Table, chunks: DaskChunks) -> "xarray.DataArray":
     import xarray  # an extra
 
     group = xarray.open_zarr(TableStore(table), chunks=chunks, consolidated=False, zarr_format=3)
     samples = {"row": table.row_samples, "column": table.column_samples}
-    labelled = group[ARRAY].assign_coords({axis: ids for axis, ids in samples.items() if ids})
+    labelled: xarray.DataArray = group[ARRAY].assign_coords(
+        {axis: ids for axis, ids in samples.items() if ids}
+    )
     return labelled.assign_attrs(provenance=json.dumps(table.provenance))
 
 

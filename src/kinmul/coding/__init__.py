@@ -1,1 +1,1 @@
-"""Pure algebra: fields, codes, decoding and the check."""
+"""Pure algebra: fields, codes, encoding and decoding."""

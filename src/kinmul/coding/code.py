@@ -1,8 +1,12 @@
 """A code is two coefficient vectors for each point: uₙ over A's blocks and vₙ over B's.
 
 The reply at point n is (Σ uₙ[i]·Aᵢ)·(Σ vₙ[j]·Bⱼ)ᵀ = Σ uₙ[i]·vₙ[j]·Cᵢⱼ, one linear equation in the pq blocks
-of the table. Both bases here have Ã(x) = Σ Aᵢ·xⁱ and a B̃ of degree q − 1 in xᵖ. Their product is then a
-polynomial of degree pq − 1, which any pq distinct points determine.
+of the table.
+
+grid       Ã(x) and B̃(y) in two variables, from a table of small codes: see grid.py. This is the default.
+
+The other two bases take any p, q and number of points. They have Ã(x) = Σ Aᵢ·xⁱ and a B̃ of degree q − 1 in
+xᵖ. Their product is then a polynomial of degree pq − 1, which any pq distinct points determine.
 
 monomial   B̃(x) = Σ Bⱼ·xᵖʲ, at the points 0, 1, 2, …
 lagrange   B̃(x) = Σ Bⱼ·ℓⱼ(xᵖ), at cosets of the p-th roots of unity. On coset j < q, B̃ is Bⱼ itself, so the
@@ -20,9 +24,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul import kernel
-from kinmul.coding import field
+from kinmul.coding import field, grid
 
-Basis = Literal["monomial", "lagrange"]
+Basis = Literal["grid", "monomial", "lagrange"]
 
 
 def root_order(basis: Basis, p: int, q: int) -> int:
@@ -48,6 +52,13 @@ class Code:
                 raise ValueError(f"{prime} is not a prime above the number of points, {self.points}")
             if (prime - 1) % root_order(self.basis, self.p, self.q):
                 raise ValueError(f"there are no roots of unity of order {self.p} modulo {prime}")
+        if self.basis == "grid" and (spares := self.points - self.p * self.q):
+            known = len(grid.spare_weights(self.p, self.q))
+            if spares > known or not set(self.primes) <= set(grid.PRIMES):
+                raise ValueError(
+                    f"the {self.p} x {self.q} grid code is proven for {known} spares under the primes "
+                    f"{grid.PRIMES}, not for {spares} under {self.primes}"
+                )
 
     def vectors(self, point: int, prime: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """uₙ and vₙ modulo one of the primes."""
@@ -55,14 +66,18 @@ class Code:
 
     def blocks_mixed(self, point: int) -> tuple[int, int]:
         """How many blocks go into this point's share of A, and of B. One is a raw block, as it is."""
+        if self.basis == "grid" and point < self.p * self.q:
+            return 1, 1
         if self.basis == "lagrange" and point < self.p * self.q:
             return (1 if self.q == 1 else self.p), 1
         return self.p, self.q
 
     def is_small(self, point: int) -> bool:
         """Whether its weights are the same small integers under every prime, so one product serves all."""
-        return self.blocks_mixed(point) == (1, 1) or (
-            self.basis == "lagrange" and self.blocks_mixed(point) == (2, 1) and self.q > 1
+        return (
+            self.basis == "grid"
+            or self.blocks_mixed(point) == (1, 1)
+            or (self.basis == "lagrange" and self.blocks_mixed(point) == (2, 1) and self.q > 1)
         )
 
     def decoder(self, points: Sequence[int], prime: int) -> NDArray[np.int64]:
@@ -84,6 +99,9 @@ def _decoder(code: Code, points: tuple[int, ...], prime: int) -> NDArray[np.int6
 
 @lru_cache(maxsize=4096)
 def _vectors(basis: Basis, p: int, q: int, point: int, prime: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    if basis == "grid":
+        u, v = (tuple(weight % prime for weight in side) for side in grid.weights(p, q, point))
+        return u, v
     if basis == "lagrange" and q == 1:
         return _lagrange_weights(1, p, point, prime), (1,)
     if basis == "monomial":

@@ -1,1 +1,1 @@
-"""The shell that owns jobs."""
+"""A coordinator: it serves the API, accepts jobs, and runs each job's scheduler against the workers."""

@@ -1,155 +1,181 @@
-"""Having workers confirm an upload, a few chunks each, and a second worker when the first is late.
+"""Having each chunk of an upload confirmed: by its first home, or by the next if that worker is late.
 
-A client that has waited long asks another coordinator too. All coordinators therefore send a batch to the
+A client that has waited long asks another coordinator too. All coordinators therefore send a chunk to the
 same worker, which does it once: a store that is already too busy must not be given the same work again.
 """
 
 import asyncio
-import itertools
+import contextlib
 import time
-from collections import Counter
-from collections.abc import Collection
+from collections import OrderedDict, defaultdict
+from collections.abc import Sequence
 
 import msgspec
-import xxhash
 
 from kinmul.coordinator.pool import Pool
+from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
 from kinmul.genotypes import chunks
-from kinmul.mesh.links import Links
-from kinmul.scheduling.messages import Confirm, Confirmed
-from kinmul.scheduling.patience import Patience
-from kinmul.scheduling.plan import Cohort
+from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
+from kinmul.planning.plan import CohortFacts
+from kinmul.protocol.tasks import Adopt, Confirm, Confirmed
 from kinmul.store import keys
 from kinmul.store.client import Store
 
-BATCH = 2
-BATCHES_PER_STORE = 5  # at once, over all coordinators: more would only queue in the store, and look late
-MOST_AT_ONCE = 3  # workers on one batch, not counting those that are down
-REPEATING = 0.2  # the share of the batches that may be repeated while their workers still answer
-LATE_S = 0.4
+CHUNKS_PER_STORE = 10  # at once, over all coordinators: more would only queue in the store, and look late
+LATE_S = 0.2  # the least wait before a second worker is asked, and how often the first is probed
 DEADLINE_S = 45.0
+CANDIDATES = 16  # workers that may be asked to confirm a chunk, unless most of those are down
+MOST_BAD = 100
+REMEMBERED = 1 << 15  # chunks. One that is forgotten is asked about again, and its worker may still know
 
-Calls = dict[asyncio.Task[Confirmed], str]  # with their workers
+
+class _AllDown(Exception):
+    """The workers that were chosen for a chunk have all turned out to be down, so others must be."""
 
 
 class Confirmer:
-    def __init__(self, pool: Pool, links: Links, store: Store, stores: float) -> None:
+    def __init__(self, pool: Pool, engine: Engine, store: Store, stores: float) -> None:
         """`stores` is this coordinator's share of the store's nodes."""
         self._pool = pool
-        self._links = links
+        self._engine = engine
         self._store = store
-        self._width = round(BATCHES_PER_STORE * max(2, stores))
-        self._turns = asyncio.Semaphore(self._width)
-        self._patience = Patience()
-        self._calls: list[Calls] = []  # of each batch under way
+        self._width = round(CHUNKS_PER_STORE * max(2, stores))
+        self._policy = Policy("worker", min_delay_s=LATE_S, in_flight=self._width)
+        # A user's further chunks wait here, so that they are not all ahead of another user's first.
+        self._user_turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(self._width))
+        self._confirmed: OrderedDict[Confirm, Confirmed] = OrderedDict()
+        self._adoptions: set[asyncio.Task[None]] = set()
 
-    async def confirm(self, cohort_id: str, samples: int, markers: int, digests: list[str]) -> Cohort:
-        step = chunks.chunk_rows(markers)
-        listed = [(index, digest, min(step, samples - index * step)) for index, digest in enumerate(digests)]
-        waiting = [tuple(listed[at : at + BATCH]) for at in range(0, len(listed), BATCH)]
-        results: list[Confirmed] = []
-        rota = _Rota(self._pool, cohort_id)
+    async def confirm(
+        self,
+        cohort_id: str,
+        samples: int,
+        markers: int,
+        digests: list[str],
+        user: str = "",
+        earlier: str = "",
+    ) -> CohortFacts:
+        """Stores the cohort's index, and confirms every chunk that has not been confirmed on its arrival."""
+        requests = [Confirm(cohort_id, samples, markers, *each, earlier) for each in enumerate(digests)]
+        index = chunks.write_index(samples, markers, digests)
+        key = keys.cohort_chunk(cohort_id, chunks.digest(index))
+        storing = asyncio.create_task(self._store.put(key, index))
+        try:
+            results = await self.confirm_chunks(user, requests)
+            if bad := sorted((number, result.bad) for number, result in results.items() if result.bad):
+                named = "; ".join(f"chunk {number} {why}" for number, why in bad[:5])
+                raise Refused(
+                    "bad-input",
+                    f"at least {len(bad)} of {len(digests)} chunks are bad ({named}); send them again",
+                )
+            self._adoptions.add(
+                task := asyncio.create_task(self._adopt(Adopt(cohort_id, index, len(digests))))
+            )
+            task.add_done_callback(self._adoptions.discard)
+            await storing
+        finally:
+            storing.cancel()
+        return CohortFacts(
+            id=cohort_id,
+            digest=chunks.digest(index),
+            samples=samples,
+            markers=markers,
+            max_square_norm=max(result.max_square_norm for result in results.values()),
+            missing=sum(result.missing for result in results.values()),
+        )
+
+    async def confirm_chunks(self, user: str, requests: Sequence[Confirm]) -> dict[int, Confirmed]:
+        """The answers by chunk number. It stops after `MOST_BAD` bad chunks, which are free to claim."""
+        results = {each.index: self._confirmed[each] for each in requests if each in self._confirmed}
+        waiting, bad = [each for each in requests if each.index not in results], 0
 
         async def work() -> None:
-            while waiting:
-                batch = waiting.pop()
-                async with self._turns:
-                    results.append(await self._batch(Confirm(cohort_id, markers, batch), rota))
+            nonlocal bad
+            while waiting and bad < MOST_BAD:
+                request = waiting.pop()
+                async with self._user_turns[user]:
+                    results[request.index] = result = await self._confirm_chunk(request)
+                    bad += bool(result.bad)
 
-        index = chunks.write_index(samples, markers, digests)
-        width = min(self._width * 2 // 3, 2 * max(1, self._pool.live_count))  # leaves turns for small uploads
-        tasks = [asyncio.create_task(work()) for _ in range(width)]
-        tasks.append(
-            asyncio.create_task(self._store.put(keys.cohort_chunk(cohort_id, chunks.digest(index)), index))
-        )
+        width = min(self._width * 2 // 3, 4 * max(1, self._pool.live_count))  # leaves turns for small uploads
+        tasks = [asyncio.create_task(work()) for _ in range(min(width, len(waiting)))]
         try:
             await asyncio.gather(*tasks)
         finally:
             for task in tasks:
                 task.cancel()
-        if bad := sorted(each for result in results for each in result.bad):
-            named = "; ".join(f"chunk {number} {why}" for number, why in bad[:5])
-            raise Refused(
-                "bad-input", f"{len(bad)} of {len(digests)} chunks are bad ({named}); send them again"
-            )
-        return Cohort(
-            id=cohort_id,
-            digest=chunks.digest(index),
-            samples=samples,
-            markers=markers,
-            max_square_norm=max(result.max_square_norm for result in results),
-            missing=sum(result.missing for result in results),
-        )
+        return results
 
-    async def _batch(self, request: Confirm, rota: "_Rota") -> Confirmed:
-        payload, number = msgspec.msgpack.encode(request), request.chunks[0][0] // BATCH
-        calls: Calls = {}
-        failures: Counter[str] = Counter()
-        began = time.monotonic()
-        deadline, trouble = began + DEADLINE_S, "no worker is answering"
-        self._calls.append(calls)
-        try:
-            while time.monotonic() < deadline:
-                if self._may_ask_another(calls) and (name := rota.choose(number, calls.values(), failures)):
-                    calls[asyncio.create_task(self._call(name, payload))] = name
-                if not calls:
-                    await asyncio.sleep(LATE_S)
-                    continue
-                wait_s = (LATE_S + self._patience.extra_s / 2) * 2 ** min(3, len(calls) - 1)
-                done, _ = await asyncio.wait(calls, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-                for call in done:
-                    failures[calls.pop(call)] += 1
-                    if (result := call.result()).no_room:
-                        raise Refused("no-room", result.no_room)
-                    if not result.unavailable:
-                        self._patience.observe(time.monotonic() - began)
-                        return result
-                    trouble = result.unavailable
-                    await asyncio.sleep(0.1)
-                for name in calls.values():
-                    self._pool.send(name)  # which shows whether it is alive
-        finally:
-            self._calls = [each for each in self._calls if each is not calls]
-            for call in calls:
-                call.cancel()
-        raise Unavailable(f"the upload could not be confirmed in {DEADLINE_S:.0f} s: {trouble}")
+    async def _adopt(self, request: Adopt) -> None:
+        """Nothing waits for this. If it fails, the first job reads the index from the store."""
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(DEADLINE_S):
+                for name in self._workers_for(chunks.digest(request.index))[:1]:
+                    actor = self._pool.sessions[name].member.actor
+                    await self._engine.call(actor, "adopt", msgspec.msgpack.encode(request))
 
-    def _may_ask_another(self, calls: Calls) -> bool:
-        """When many are late, the cause is a busy store, and asking more workers would make it busier."""
-        repeats = sum(max(0, self._answering(each) - 1) for each in self._calls if len(each) > 1)
-        asked = self._answering(calls)
-        return not asked or (asked < MOST_AT_ONCE and repeats < REPEATING * self._width)
+    async def _confirm_chunk(self, request: Confirm) -> Confirmed:
+        if known := self._confirmed.get(request):  # while this waited for its turn
+            return known
+        payload = msgspec.msgpack.encode(request)
 
-    def _answering(self, calls: Calls) -> int:
-        return sum(name in self._pool.lines and self._pool.lines[name].live for name in calls.values())
+        async def send(attempt: Attempt) -> Confirmed:
+            if not any(map(self._is_live, workers)):
+                raise _AllDown
+            answer = await call_while_live(self._pool, self._engine, attempt.endpoint, "confirm", payload)
+            result = msgspec.msgpack.decode(answer, type=Confirmed)
+            if result.no_room:
+                raise Refused("no-room", result.no_room)
+            if result.unavailable:
+                raise TryAgain(result.unavailable)
+            return result
 
-    async def _call(self, name: str, payload: bytes) -> Confirmed:
-        if (line := self._pool.lines.get(name)) is None:
-            return Confirmed(unavailable=f"{name} has left")
-        try:
-            return msgspec.msgpack.decode(
-                await self._links.call(line.member.actor, "confirm", payload), type=Confirmed
-            )
-        except Unavailable as error:
-            return Confirmed(unavailable=str(error))
+        deadline = time.monotonic() + DEADLINE_S
+        while True:
+            if workers := self._workers_for(request.digest):
+                with contextlib.suppress(_AllDown):
+                    result = await self._policy.call(workers, send, timeout_s=DEADLINE_S)
+                    break
+            if time.monotonic() > deadline:
+                raise Unavailable(
+                    f"the upload could not be confirmed in {DEADLINE_S:.0f} s: no worker answers"
+                )
+            await asyncio.sleep(LATE_S)
+        if not result.bad:
+            self._confirmed[request] = result
+            if len(self._confirmed) > REMEMBERED:
+                self._confirmed.popitem(last=False)
+        return result
+
+    def _workers_for(self, digest: str) -> list[str]:
+        """The live workers to ask, best first, and alike at every coordinator."""
+        homes, sessions, now = self._pool.homes, self._pool.sessions, time.monotonic()
+        for count in CANDIDATES, len(homes.pool):
+            live = [each.name for each in homes.of(digest, count) if self._is_live(each.name)]
+            if len(live) > CANDIDATES // 2:
+                break
+        return sorted(live, key=lambda name: sessions[name].slow_until > now)
+
+    def _is_live(self, name: str) -> bool:
+        return name in self._pool.sessions and self._pool.sessions[name].live
 
 
-class _Rota:
-    """The workers in an order of the upload's own. Its batches go round them, alike at every coordinator."""
+async def call_while_live(pool: Pool, engine: Engine, name: str, method: str, payload: bytes) -> bytes:
+    """Calls a worker, and raises `Unreachable` as soon as it is no longer live.
 
-    def __init__(self, pool: Pool, cohort_id: str) -> None:
-        self._pool = pool
-        self._cohort_id = cohort_id
-        self._names: list[str] = []
-
-    def choose(self, batch: int, asked: Collection[str], failures: Counter[str]) -> str | None:
-        lines, now = self._pool.lines, time.monotonic()
-        if lines.keys() != set(self._names):
-            self._names = sorted(
-                lines, key=lambda name: xxhash.xxh3_64_intdigest(f"{self._cohort_id}{name}".encode())
-            )
-        first = batch % max(1, len(self._names))
-        free = (n for n in self._names[first:] + self._names[:first] if lines[n].live and n not in asked)
-        few = itertools.islice(free, 8)
-        return min(few, key=lambda name: (failures[name], lines[name].slow_until > now), default=None)
+    A worker that is down gives the store no work, so asking another one takes no token from the budget.
+    """
+    call: asyncio.Task[bytes] | None = None
+    try:
+        while (session := pool.sessions.get(name)) and session.live:
+            call = call or asyncio.create_task(engine.call(session.member.actor, method, payload))
+            if (await asyncio.wait([call], timeout=LATE_S))[0]:
+                return call.result()
+            pool.send(name)  # which shows whether it is alive
+    except Unavailable as error:
+        raise Unreachable(str(error)) from error
+    finally:
+        if call:
+            call.cancel()
+    raise Unreachable("it does not answer")

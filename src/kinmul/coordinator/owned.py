@@ -1,48 +1,98 @@
-"""The shell round one job's machine: it feeds it events, and carries out what it decides."""
+"""A job that this coordinator owns: it feeds the job's scheduler events, and carries out its instructions."""
 
 import asyncio
 import contextlib
+import functools
+import itertools
 import logging
 import time
+from collections.abc import Callable
+from typing import Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
 from kinmul.coordinator.pool import Pool
+from kinmul.coordinator.watchdog import Watchdog
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
-from kinmul.ledger.ownership import Claim, Fenced, Progress
-from kinmul.scheduling import placement
-from kinmul.scheduling.chunks import Verified
-from kinmul.scheduling.job import Job
-from kinmul.scheduling.messages import Address, Brief, JobOrders, Outcome
-from kinmul.scheduling.pool import WorkerView
+from kinmul.ledger.ownership import Claim, Fenced, JobProgress
+from kinmul.planning import costs
+from kinmul.protocol.tasks import Address, JobAssignment, JobSpec, Load, Outcome
+from kinmul.protocol.tiles import Release, VerifiedTile
+from kinmul.scheduling.events import (
+    Event,
+    Outranked,
+    PoolSeen,
+    TaskEnded,
+    TimePassed,
+    WorkerDown,
+    WorkerReleased,
+    WorkerUp,
+)
+from kinmul.scheduling.job import JobScheduler
+from kinmul.scheduling.outlook import Outlook
+from kinmul.scheduling.placement import panel_of
 
 log = logging.getLogger(__name__)
 
 COMMIT_EVERY_S = 0.25
 PROGRESS_EVERY_S = 2.0
-RECRUIT_EVERY_S = 0.5
+SURVEY_EVERY_S = 0.5
+SHORT_S, SHORT_TICK_S = 1.0, 0.02  # a job with less time left than the first ticks as often as the second
+# The scan for late tasks goes through all that are under way, so it may take only this share of the time. If
+# it could fill the event loop, reports would lie unread, and their tasks would look late too.
+SCAN_SHARE, LONGEST_REST_S = 0.03, 1.0
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _step(method: Callable[Concatenate["OwnedJob", P], T]) -> Callable[Concatenate["OwnedJob", P], T | None]:
+    """Runs a method as one step of the job, under the watchdog.
+
+    The pool and the runner serve all jobs, so an error must not reach them. `run` raises it instead.
+    """
+
+    @functools.wraps(method)
+    def contained(self: "OwnedJob", /, *args: P.args, **kwargs: P.kwargs) -> T | None:
+        if self._error is None:
+            try:
+                with self._watchdog.step(self.claim.job_id, self.claim.epoch):
+                    return method(self, *args, **kwargs)
+            except Exception as error:
+                self._error = self._error or error
+                self._urgent.set()
+        return None
+
+    return contained
 
 
 class OwnedJob:
-    def __init__(self, claim: Claim, pool: Pool, ledger: Ledger) -> None:
+    def __init__(self, claim: Claim, pool: Pool, ledger: Ledger, watchdog: Watchdog) -> None:
         self.claim = claim
         self.remaining_s = 0.0
         self._pool = pool
         self._ledger = ledger
-        self._job: Job | None = None  # until there is a worker for it
+        self._watchdog = watchdog
+        self._error: Exception | None = None
+        self._job: JobScheduler | None = None  # until there is a worker for it
+        self._outlook: Outlook | None = None  # likewise
+        self._earlier_s = 0.0  # from the job's first start until `_job` was made
+        self._rows_recorded = 0  # of the timeline
         self._roster: list[Address] = []
-        self._brief = (0, b"")
-        self._briefed: dict[str, int] = {}
-        self._verified: list[Verified] = []
+        self._spec = (0, b"")  # the job spec's version, and its encoding
+        self._spec_versions: dict[str, int] = {}  # that each worker has acknowledged
+        self._verified: list[VerifiedTile] = []
         self._accused: list[tuple[str, str]] = []
         self._urgent = asyncio.Event()
-        self._deciding = False
-        self._recruit_at = 0.0
+        self._events: list[Event] = []
+        self._absent: tuple[int, ...] = ()
+        self._early_tick: asyncio.TimerHandle | None = None
+        self._began = self._survey_at = self._next_scan_at = time.monotonic()
         self._over = False
 
     async def run(self) -> None:
-        """Returns when the job's end is in the ledger, or when it is no longer ours."""
+        """Returns when the job's end is in the ledger, or when it is no longer ours. Any error is a bug."""
         try:
             self.tick()
             await self._record()
@@ -51,143 +101,189 @@ class OwnedJob:
         finally:
             self._leave_workers()
 
+    @_step
     def tick(self) -> None:
         now = time.monotonic()
         if self._over:
             return
-        if now >= self._recruit_at:
-            self._recruit_at = now + RECRUIT_EVERY_S
-            self._welcome_back()
-            self._take_back_released(now)
-            self._recruit(now)
-        if self._job:
-            self._job.tick(now)
-            self.remaining_s = self._job.remaining_s
+        if self._job is None:
+            if not self._pool.live_count:
+                return
+            claim, self._survey_at = self.claim, now + SURVEY_EVERY_S
+            workers = self._pool.views(
+                self._pool.shortlist(panel_of(claim.plan), claim.plan.slots), claim.rank
+            )
+            self._job = JobScheduler(claim.job_id, claim.epoch, claim.plan, claim.done, workers, now)
+            self._earlier_s = claim.running_s + now - self._began
+            forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds
+            self._outlook = Outlook(
+                self._job.state, forecast_s, costs.tile_count(claim.plan), self._earlier_s
+            )
+        if now >= self._survey_at:
+            self._survey_at = now + SURVEY_EVERY_S
+            self._notice_returns(self._job)
+            self._events += [self._outranked(self._job), self._survey()]
             self._decide()
+            if self._outlook:
+                self._outlook.look(self._pool.round_trip_s)
+        self._decide()  # reports that have arrived come first, and do not count as time spent scanning
+        if now >= self._next_scan_at:
+            began = time.thread_time()
+            self._events.append(TimePassed(self._pool.round_trip_s))
+            self._decide()
+            self._next_scan_at = now + min(LONGEST_REST_S, (time.thread_time() - began) / SCAN_SHARE)
+        # The runner's ticks are too far apart for a job that takes a fraction of a second.
+        if self._early_tick:
+            self._early_tick.cancel()
+        if self.remaining_s < SHORT_S and now - self._began < 10 * SHORT_S:
+            self._early_tick = asyncio.get_running_loop().call_later(
+                max(SHORT_TICK_S, self._pool.lag_s), self.tick
+            )
 
-    def orders_for(self, name: str) -> tuple[JobOrders, int]:
-        job, claim, (number, brief) = self._machine, self.claim, self._brief
-        tasks = job.tasks_of(name)
-        known = self._briefed.get(name, -1)
-        # A longer roster matters only to those who will be told of holders.
-        needed = known < 0 or (known < number and bool(job.crew.by_name[name].chores))
-        orders = JobOrders(
+    @_step
+    def assignment_for(self, name: str) -> tuple[JobAssignment, int | None]:
+        job, claim, (version, spec) = self._scheduler, self.claim, self._spec
+        slot, tasks = job.state.by_name[name], job.tasks_of(name)
+        known = self._spec_versions.get(name)
+        # A later version differs only in its roster, which a worker needs only to fetch replies and tiles.
+        needed = known is None or (known < version and bool(slot.tile_tasks))
+        assignment = JobAssignment(
             claim.job_id,
             claim.epoch,
             claim.rank,
             self.remaining_s,
             tasks,
-            job.open_stripes,
-            brief if needed else None,
-            job.absent_for(name),
+            tuple(slot.held),
+            job.report_delay_s(name),
+            spec if needed else None,
+            self._absent if tasks else (),
         )
-        return orders, number if needed else -2
+        return assignment, version if needed else None
 
-    def briefed(self, name: str, number: int) -> None:
-        if number > -2:
-            self._briefed[name] = number
+    def load_on(self, name: str) -> Load | None:
+        slot = self._job and self._job.state.by_name.get(name)
+        return (
+            Load(self.claim.rank, self.remaining_s) if slot and (slot.products or slot.tile_tasks) else None
+        )
+
+    def spec_acknowledged(self, name: str, version: int) -> None:
+        self._spec_versions[name] = version
+
+    def spec_lost(self, name: str) -> None:
+        self._spec_versions.pop(name, None)
 
     def reported(self, name: str, outcome: Outcome) -> None:
-        self._machine.reported(name, outcome, time.monotonic())
-        self._decide_soon()
+        self._queue_event(TaskEnded(name, outcome))
+        if self._outlook:
+            self._outlook.count(outcome)
 
+    @_step
     def worker_changed(self, name: str, *, up: bool, for_good: bool) -> None:
         if up:
             self._note_address(name)
-            self._machine.worker_up(name, time.monotonic())
-        else:
-            self._machine.worker_down(name, time.monotonic(), for_good=for_good)
-        self._decide_soon()
+        self._queue_event(WorkerUp(name) if up else WorkerDown(name, for_good))
 
     @property
-    def _machine(self) -> Job:
+    def _scheduler(self) -> JobScheduler:
         if self._job is None:
             raise RuntimeError("a job without workers cannot hear from one")
         return self._job
 
-    def _welcome_back(self) -> None:
-        """A worker that left the pool and has joined it again has a new line, but still its old seat."""
-        for name, line in ((each.name, self._pool.lines.get(each.name)) for each in self._roster):
-            if line and line.live and self.claim.job_id not in line.tenants:
-                line.tenants[self.claim.job_id] = self
-                self.worker_changed(name, up=True, for_good=False)
+    def _survey(self) -> PoolSeen:
+        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank))
 
-    def _take_back_released(self, now: float) -> None:
-        """Once the ledger has a quarantine, only an administrator can make that worker live again."""
-        if self._job and not self._accused:
-            for name in sorted(self._job.barred):
-                if (line := self._pool.lines.get(name)) and line.live:
-                    self._job.release(name, now)
+    def _outranked(self, job: JobScheduler) -> Outranked:
+        sessions = (self._pool.sessions.get(slot.name) for slot in job.state.slots)
+        return Outranked({each.member.name: each.backlog_s(self.claim.rank) for each in sessions if each})
 
-    def _recruit(self, now: float) -> None:
-        claim, job = self.claim, self._job
-        wanted = job.vacancies if job else claim.plan.seats
-        if wanted <= 0 or (job and self._pool.live_count <= sum(seat.up for seat in job.crew.seats)):
-            return
-        crew = self._pool.views(job.crew.by_name) if job else []
-        if not (workers := placement.choose(claim.plan, self._pool.views(), wanted, crew)):
-            return
-        if job:
-            job.recruit(workers, now)
-        else:
-            self._job = Job(claim.job_id, claim.epoch, claim.plan, claim.done, workers, now)
-        self._seat(workers)
+    def _notice_returns(self, job: JobScheduler) -> None:
+        for slot in job.state.slots:
+            if not slot.up and (session := self._pool.sessions.get(slot.name)) and session.live:
+                session.tenants[self.claim.job_id] = self  # it has a new session if it had left the pool
+                self._note_address(slot.name)
+                # Once the ledger has a quarantine, only an administrator can make that worker live again.
+                self._events += [WorkerUp(slot.name), *([] if self._accused else [WorkerReleased(slot.name)])]
 
-    def _seat(self, workers: list[WorkerView]) -> None:
-        for worker in workers:
-            line = self._pool.lines[worker.name]
-            line.tenants[self.claim.job_id] = self
-            self._roster.append(Address(worker.name, line.member.host, line.member.port))
-        self._rebrief()
+    def _enlist(self, names: list[str]) -> None:
+        for name in names:
+            session = self._pool.sessions.get(name)
+            self._roster.append(
+                Address(name, *((session.member.host, session.member.port) if session else ("", 0)))
+            )
+            if session:
+                session.tenants[self.claim.job_id] = self
+            if not (session and session.live):  # it has gone since the job last saw the pool
+                self._queue_event(WorkerDown(name))
+        self._update_spec()
 
     def _note_address(self, name: str) -> None:
-        member, seat = self._pool.lines[name].member, self._machine.crew.by_name[name].index
-        if self._roster[seat] != (address := Address(name, member.host, member.port)):
-            self._roster[seat] = address
-            self._rebrief()
+        member, slot = self._pool.sessions[name].member, self._scheduler.state.by_name[name].index
+        if self._roster[slot] != (address := Address(name, member.host, member.port)):
+            self._roster[slot] = address
+            self._update_spec()
 
-    def _rebrief(self) -> None:
-        self._brief = self._brief[0] + 1, msgspec.msgpack.encode(Brief(self.claim.plan, tuple(self._roster)))
+    def _update_spec(self) -> None:
+        self._spec = self._spec[0] + 1, msgspec.msgpack.encode(JobSpec(self.claim.plan, tuple(self._roster)))
 
-    def _decide_soon(self) -> None:
-        if not self._deciding:
-            self._deciding = True
+    def _queue_event(self, event: Event) -> None:
+        """The events of one turn of the loop are handled together."""
+        if not self._events:
             asyncio.get_running_loop().call_soon(self._decide)
+        self._events.append(event)
 
+    @_step
     def _decide(self) -> None:
-        self._deciding = False
-        if self._over:
+        events, self._events = self._events, []
+        if self._over or not events:
             return
-        job = self._machine
-        instructions = job.decide(time.monotonic())
-        self._verified += instructions.verified
+        job = self._scheduler
+        # Points move before lost work is repeated, or the first substitute would be given all of it.
+        if any(isinstance(event, WorkerDown) for event in events):
+            events.append(self._survey())
+        instructions = job.handle(events, time.monotonic())
+        self.remaining_s = job.remaining_s
+        self._verified += instructions.commit
         self._accused += instructions.quarantine
+        self._abandon(instructions.abandon)
+        if not all(isinstance(event, TaskEnded) for event in events):
+            self._absent = tuple(slot.index for slot in job.state.slots if not slot.up)
+        if instructions.enlist:
+            self._enlist(instructions.enlist)
         if job.finished or job.failure or instructions.quarantine:
             self._urgent.set()
         for name, reason in instructions.quarantine:
             log.warning("%s is quarantined: it %s", name, reason, extra={"job": job.id})
             self._pool.ban(name)
-        for name in instructions.changed:
+        # Workers that have tiles to decode or check get their assignments first.
+        for name in sorted(instructions.send, key=lambda name: not job.state.by_name[name].tile_tasks):
             self._pool.send(name)
+
+    def _abandon(self, tasks: list[tuple[str, int]]) -> None:
+        for name, own in itertools.groupby(sorted(tasks), key=lambda each: each[0]):
+            if session := self._pool.sessions.get(name):
+                numbers = tuple(task for _, task in own)
+                session.releases.append(Release(self.claim.job_id, epoch=self.claim.epoch, tasks=numbers))
 
     def _leave_workers(self) -> None:
         self._over = True
         for address in self._roster:
-            line = self._pool.lines.get(address.name)
-            if line and line.tenants.get(self.claim.job_id) is self:
-                del line.tenants[self.claim.job_id]
-                # The idle hear of it with their next orders.
-                if self._machine.tasks_of(address.name):
+            session = self._pool.sessions.get(address.name)
+            if session and session.tenants.get(self.claim.job_id) is self:
+                del session.tenants[self.claim.job_id]
+                # A worker that has no task left learns of the job's end with its next assignment.
+                if self._error or self._scheduler.tasks_of(address.name):
                     self._pool.send(address.name)
 
     async def _record(self) -> None:
-        """The work goes on while the ledger is away. Only the word "done" has to wait for it."""
+        """Commits the job's progress until it ends. While the ledger is away, the workers go on."""
         shown, shown_at = None, 0.0
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(COMMIT_EVERY_S):
                     await self._urgent.wait()
             self._urgent.clear()
+            if self._error:
+                raise self._error
             job = self._job
             state = job and (job.waiting_for, len(self._roster), job.finished, job.failure)
             stale = time.monotonic() - shown_at > PROGRESS_EVERY_S
@@ -206,26 +302,40 @@ class OwnedJob:
             await self._ledger.members.quarantine(*self._accused[0], claim.job_id)
             self._pool.ban(self._accused.pop(0)[0])  # afresh, since the ledger may have been away for long
         if job:
-            self._decide()  # so that `finished` is never true of chunks that are not in this batch
+            self._decide()  # so that `finished` is never true of tiles that are not in this batch
         batch, finished, failure = list(self._verified), bool(job and job.finished), job and job.failure
-        chunks = [(each.chunk, each.digest, each.size) for each in batch]
-        progress = self._progress(with_timeline or finished)
-        await self._ledger.ownership.commit(claim.job_id, claim.epoch, chunks, progress, finished=finished)
+        if (progress := self._progress(with_timeline or finished or bool(failure))) is None:
+            return False  # a step has failed, so nothing that the job says can be trusted
+        await self._ledger.ownership.commit(claim.job_id, claim.epoch, batch, progress, finished=finished)
         del self._verified[: len(batch)]
+        if job and progress.timeline:
+            del job.state.timeline[: len(progress.timeline)]
+            self._rows_recorded += len(progress.timeline)
         if failure and not finished:
             await self._ledger.ownership.fail(claim.job_id, claim.epoch, failure)
         return finished or bool(failure)
 
-    def _progress(self, with_timeline: bool) -> Progress:
-        if (job := self._job) is None:
+    @_step
+    def _progress(self, with_timeline: bool) -> JobProgress:
+        if (job := self._job) is None or self._outlook is None:
             claim = self.claim
-            done = sum(all(chunk in claim.done for chunk in stripe.chunks) for stripe in claim.plan.stripes)
-            return Progress([], done, "workers: none is answering", [], {}, None)
-        return Progress(
-            workers=[seat.name for seat in job.crew.seats],
+            done = sum(all(tile in claim.done for tile in stripe.tiles) for stripe in claim.plan.stripes)
+            return JobProgress([], done, "workers: none is answering")
+        return JobProgress(
+            workers=[slot.name for slot in job.state.slots],
             stripes_done=job.stripes_done,
             waiting_for=job.waiting_for,
             quarantined=list(job.quarantined),
             cpu_s=dict(job.cpu_s),
-            timeline=list(job.crew.timeline) if with_timeline else None,
+            seconds_left=round(self._outlook.seconds_left, 2),
+            slow_because=self._outlook.slow_because,
+            timeline=self._new_rows(job) if with_timeline else None,
+            timeline_from=self._rows_recorded,
         )
+
+    def _new_rows(self, job: JobScheduler) -> list[tuple[str, str, int, float, float, str]]:
+        """Their times count from the job's first start, so that all owners' rows lie on one axis."""
+        return [
+            (worker, kind, stripe, round(self._earlier_s + began, 3), round(self._earlier_s + ended, 3), how)
+            for worker, kind, stripe, began, ended, how in job.state.timeline
+        ]

@@ -3,19 +3,32 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+import time
+import traceback
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from kinmul.config import Config
+from kinmul.coordinator.archive.archiver import Archiver
+from kinmul.coordinator.archive.relay import Relay
 from kinmul.coordinator.confirming import Confirmer
+from kinmul.coordinator.deriving import Deriver
 from kinmul.coordinator.owned import OwnedJob
-from kinmul.coordinator.pool import Pool
+from kinmul.coordinator.pool import TICK_S, Pool
+from kinmul.coordinator.readers import Readers
+from kinmul.coordinator.selecting import Selector
+from kinmul.coordinator.watchdog import Crash, Watchdog
+from kinmul.engine.client import Engine
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.ownership import Claim
-from kinmul.mesh.links import Links
-from kinmul.scheduling.plan import Cohort
-from kinmul.scheduling.pool import WorkerView
+from kinmul.planning import costs
+from kinmul.planning.census import Census
+from kinmul.planning.pool import WorkerView
+from kinmul.protocol.members import Member
 from kinmul.store.client import Store
 
 log = logging.getLogger(__name__)
@@ -23,59 +36,120 @@ log = logging.getLogger(__name__)
 LEASE_S = 5.0
 RENEW_EVERY_S = 1.0
 CLAIM_EVERY_S = 0.5
-TICK_S = 0.1
+MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
 
 
 class Runner:
-    def __init__(self, config: Config, name: str, ledger: Ledger, store: Store, links: Links) -> None:
+    def __init__(self, config: Config, name: str, ledger: Ledger, store: Store, engine: Engine) -> None:
+        self.watchdog = Watchdog()
         self._policy = config.policy
         self._name = name
         self._ledger = ledger
-        self._pool = Pool(name, links, config.worker.link_bytes_s)
+        self._engine = engine
+        self._recorded: dict[str, Member] | None = None  # the ledger's workers, as last read
+        self._registered: set[str] = set()  # actors that this coordinator has told the ledger of
+        self._pool = Pool(name, engine, config.worker.link_bytes_s)
         stores = len(config.nodes_of("store")) / len(config.nodes_of("coordinator"))
-        self._confirmer = Confirmer(self._pool, links, store, stores)
+        self.confirmer = Confirmer(self._pool, engine, store, stores)
+        self.selector = Selector(self._pool, engine)
+        self.deriver = Deriver(self._pool, engine, ledger.members)
+        self.archiver = Archiver(config, ledger, self._pool, engine, self.wake)
+        self.relay = Relay(self._pool, engine)
+        self.readers = Readers(config)
         self._owned: dict[str, tuple[OwnedJob, asyncio.Task[None]]] = {}
+        self._started: set[OwnedJob] = set()
+        self._large_start = asyncio.Lock()
         self._woken = asyncio.Event()
         self._knows_members = False
         self._ready = False
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(_repeat(self._read_members, lambda: 0.5 + len(self._pool.lines) / 400))
+            group.create_task(_repeat(self._follow_engine, lambda: 0))
+            group.create_task(_repeat(self._record_members, lambda: 0.25 + len(self._pool.sessions) / 400))
             group.create_task(_repeat(self._renew, lambda: RENEW_EVERY_S))
             group.create_task(_repeat(self._claim, lambda: 0))
             group.create_task(_repeat(self._tick, lambda: TICK_S))
+            group.create_task(self._archive())
 
     @property
     def ready(self) -> bool:
         """Whether every registered worker has had its chance to answer since this coordinator started."""
         if not self._ready:
-            self._ready = self._knows_members and all(line.tried for line in self._pool.lines.values())
+            self._ready = self._knows_members and all(
+                session.tried for session in self._pool.sessions.values()
+            )
         return self._ready
 
     def wake(self) -> None:
         self._woken.set()
 
     def pool(self) -> list[WorkerView]:
-        if not self.ready:
-            raise Unavailable("this coordinator has only just started, and is still calling the workers")
+        self._require_ready()
         return self._pool.views()
 
-    async def confirm(self, cohort_id: str, samples: int, markers: int, digests: list[str]) -> Cohort:
-        return await self._confirmer.confirm(cohort_id, samples, markers, digests)
+    def census(self) -> Census:
+        self._require_ready()
+        return self._pool.census
 
-    async def _read_members(self) -> None:
-        self._pool.set_members(await self._ledger.members.all())
-        self._knows_members = True
+    def _require_ready(self) -> None:
+        if not self.ready:
+            raise Unavailable("this coordinator has only just started, and is still calling the workers")
+
+    async def report(self, crash: Crash) -> None:
+        """Counts a failure against its job, however long the ledger is away."""
+        while True:
+            with contextlib.suppress(Unavailable):
+                return await self._ledger.ownership.owner_failed(crash.job_id, crash.epoch, crash.reason)
+            await asyncio.sleep(0.2)
+
+    def with_running(self, recorded: Iterable[Member]) -> list[Member]:
+        """The ledger's workers, each described by its running process if it has one.
+
+        Only workers that the ledger lists get work, so that a quarantine can always be recorded.
+        """
+
+        def latest(member: Member) -> Member:
+            running = self._engine.members.get(member.name, member)
+            draining = member.draining and member.node_start == running.node_start
+            return replace(running, quarantined=member.quarantined, draining=draining)
+
+        return list(map(latest, recorded))
+
+    async def _archive(self) -> None:
+        while not self.ready:
+            await asyncio.sleep(TICK_S)
+        await self.archiver.run()
+
+    async def _follow_engine(self) -> None:
+        """A worker that restarts is used again at once, even while the ledger is away."""
+        await self._engine.changed.wait()
+        self._engine.changed.clear()
+        self._update_pool()
+
+    async def _record_members(self) -> None:
+        """The ledger's list lets jobs be planned and queued while the workers are out of reach."""
+        ledger, recorded, running = self._ledger.members, self._recorded or {}, self._engine.members.values()
+        actors = {member.actor for member in running}
+        if new := [
+            each for each in running if each.actor not in self._registered or each.name not in recorded
+        ]:
+            await ledger.register(new)
+        self._registered = actors
+        if gone := [each.actor for each in self._engine.departed(recorded.values()) if not each.quarantined]:
+            await ledger.remove(gone)
+        self._recorded = {member.name: member for member in await ledger.all()}
+        self._update_pool()
+
+    def _update_pool(self) -> None:
+        if self._engine.ready and self._recorded is not None:
+            self._pool.set_members(self.with_running(self._recorded.values()))
+            self._knows_members = True
 
     async def _tick(self) -> None:
         self._pool.tick()
-        for job_id, (job, task) in list(self._owned.items()):
-            try:
-                job.tick()
-            except Exception:  # a bug in one job must not end everybody's
-                log.exception("the job's owner failed", extra={"job": job_id})
-                task.cancel()
+        for job in list(self._started):
+            job.tick()
 
     async def _renew(self) -> None:
         # Jobs that cannot go on here are let go: this coordinator may be the one that is cut off.
@@ -104,25 +178,43 @@ class Runner:
         for claim in claims:
             if former := self._owned.get(claim.job_id):  # our own lease had lapsed
                 former[1].cancel()
-            job = OwnedJob(claim, self._pool, self._ledger)
+            job = OwnedJob(claim, self._pool, self._ledger, self.watchdog)
             task = asyncio.create_task(self._own(job, claim))
             task.add_done_callback(partial(self._disown, job))  # also if it is cancelled before it begins
             self._owned[claim.job_id] = job, task
 
     async def _own(self, job: OwnedJob, claim: Claim) -> None:
         log.info(
-            "running at epoch %d, %d chunks done", claim.epoch, len(claim.done), extra={"job": claim.job_id}
+            "running at epoch %d, %d tiles done", claim.epoch, len(claim.done), extra={"job": claim.job_id}
         )
         try:
+            if costs.tile_count(claim.plan) > MANY_TILES:
+                await self._start_in_turn(job)
+            self._started.add(job)
             await job.run()
-        except Exception:
-            # Its lease lapses, and it starts again from what is committed.
+        except Exception as error:
             log.exception("the job's owner failed", extra={"job": claim.job_id})
+            await self.report(Crash(claim.job_id, claim.epoch, _describe(error)))
+        finally:
+            self._started.discard(job)
+
+    async def _start_in_turn(self, job: OwnedJob) -> None:
+        """Large jobs that were claimed together are set up one by one, with time for all else in between."""
+        await self._large_start.acquire()
+        began = time.thread_time()
+        job.tick()
+        asyncio.get_running_loop().call_later(2 * (time.thread_time() - began), self._large_start.release)
 
     def _disown(self, job: OwnedJob, task: asyncio.Task[None]) -> None:
         if self._owned.get(job.claim.job_id) == (job, task):
             del self._owned[job.claim.job_id]
         self.wake()
+
+
+def _describe(error: Exception) -> str:
+    place = traceback.extract_tb(error.__traceback__)[-1]
+    said = traceback.format_exception_only(error)[0].strip()[:300]
+    return f"it raised {said} ({Path(place.filename).name}, line {place.lineno})"
 
 
 async def _repeat(step: Callable[[], Awaitable[None]], pause_s: Callable[[], float]) -> None:

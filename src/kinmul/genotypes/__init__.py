@@ -1,1 +1,1 @@
-"""Formats, packing, marker alignment and statistics."""
+"""Reading genotype files, filtering and aligning their markers, and packing their calls."""

@@ -1,22 +1,20 @@
-"""Makes two cohorts count the same alleles at the same markers, and leaves out what cannot be told."""
+"""Makes two cohorts count the same alleles at the same markers, and drops the markers that are ambiguous."""
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Literal
 
-import numpy as np
-
 from kinmul.errors import Refused
-from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker, marker_differences, same_alleles
-from kinmul.genotypes.packing import count_other_allele, transpose
+from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker, comparable, marker_differences, same_alleles
+from kinmul.genotypes.reading import Reading
+from kinmul.genotypes.selection import unusable
 from kinmul.genotypes.sources import Source, describe
-from kinmul.kernel import Packed
 
 Relation = Literal["same", "swapped", "flipped", "flipped_and_swapped", "ambiguous"]
 
 _COMPLEMENT = {"A": "T", "C": "G", "G": "C", "T": "A", UNKNOWN_ALLELE: UNKNOWN_ALLELE}
-_CROWD = 32  # so many markers in one place have no real position, and comparing them all would be quadratic
+_MOST_AT_ONE_POSITION = 32  # more have no real position, and comparing them all would take quadratic time
 
 
 @dataclass(frozen=True)
@@ -30,30 +28,33 @@ class Alignment:
     b_report: dict[str, int]
 
 
-def match(a: Source, b: Source, *, align: bool) -> tuple[Source, Source]:
-    """The two with the same columns: aligned on request, and otherwise refused if they differ."""
-    if not align:
-        _refuse_differences(a, b)
-        return a, b
-    if a.labels.markers is None or b.labels.markers is None:
-        bare = a if a.labels.markers is None else b
-        raise Refused("bad-input", f"--align needs positions and alleles, and {bare.name} has none")
-    found = align_markers(a.labels.markers, b.labels.markers)
-    if not found.a_columns:
+def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False) -> tuple[Source, Source]:
+    """Returns both with the same columns. Cohorts that differ are aligned if `align`, and else refused."""
+    if a.axes and a.axes == b.axes[::-1]:
         raise Refused(
             "bad-input",
-            f"{a.name} and {b.name} share no marker that can be aligned ({describe(found.a_report)}); "
-            "check that both are on the same genome build",
+            f"one input has the axes {a.axes} and the other {b.axes}; make both samples by markers",
         )
-    markers = [a.labels.markers[column] for column in found.a_columns]
-    return (
-        _take(a, found.a_columns, [False] * len(markers), markers, found.a_report),
-        _take(b, found.b_columns, found.swapped, markers, found.b_report),
+    if a.labels.markers is None or b.labels.markers is None:
+        if align:
+            bare = a if a.labels.markers is None else b
+            raise Refused("bad-input", f"--align needs marker labels, and {bare.name} has none")
+        _refuse_other_count(a, b, "both need the same markers in the same order")
+        return a, b
+    left, right = comparable(a.labels.markers, b.labels.markers)
+    if not align:
+        return a, _in_order(a, b, left, right)
+    found = align_markers(left, right)
+    _refuse_loss(a, b, found, Reading(allow_marker_loss=allow_marker_loss))
+    a, b = (
+        a.take(found.a_columns).after("align", b.origin, found.a_report),
+        b.take(found.b_columns, found.swapped).after("align", a.origin, found.b_report),
     )
+    return a, replace(b, labels=replace(b.labels, markers=a.labels.markers))
 
 
 def align_markers(a: Sequence[Marker], b: Sequence[Marker]) -> Alignment:
-    places: defaultdict[tuple, tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+    places: defaultdict[tuple[str, int | str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
     for side, markers in enumerate((a, b)):
         for column, marker in enumerate(markers):
             places[marker.place][side].append(column)
@@ -75,8 +76,8 @@ def align_markers(a: Sequence[Marker], b: Sequence[Marker]) -> Alignment:
 def _pair_off(
     a: dict[int, tuple[str, str]], b: dict[int, tuple[str, str]], dropped: tuple[Counter[str], Counter[str]]
 ) -> list[tuple[int, int, Relation]]:
-    """The markers in one place that each fit exactly one on the other side. `dropped` counts the rest."""
-    crowded = max(len(a), len(b)) > _CROWD
+    """Pairs the markers at one position that match exactly one of the other cohort. Counts the rest."""
+    crowded = max(len(a), len(b)) > _MOST_AT_ONE_POSITION
     fits = [] if crowded else [(i, j, how) for i in a for j in b if (how := _relate(a[i], b[j]))]
     if len(a) == len(b) == len(fits) == 1 and fits[0][2] != "ambiguous":
         return fits
@@ -97,6 +98,8 @@ def _pair_off(
 
 def _relate(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
     """What was done to A's alleles to give B's, or None if they are another variant's."""
+    if a == b == ("", ""):  # the labels of a DataFrame, which say nothing of alleles
+        return "same"
     readings: dict[Relation, tuple[str, str]] = {"same": b, "swapped": (b[1], b[0])}
     if b[0] in _COMPLEMENT and b[1] in _COMPLEMENT:
         counted, other = _COMPLEMENT[b[0]], _COMPLEMENT[b[1]]
@@ -113,28 +116,40 @@ def _relate(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
     return fitting[0]
 
 
-def _refuse_differences(a: Source, b: Source) -> None:
+def _in_order(a: Source, b: Source, left: list[Marker], right: list[Marker]) -> Source:
+    """Returns B if its markers are A's, or reorders it if they are bare names in another order."""
+    why = marker_differences(left, right) if a.markers == b.markers else "their numbers differ"
+    if why is None:
+        return b
+    columns = align_markers(left, right).b_columns
+    _refuse_other_count(a, b, f"pass --align to use the {len(columns):,} that can be matched")
+    by_name = not left[0].counted
+    if by_name and len(columns) == a.markers and not marker_differences(left, (right[j] for j in columns)):
+        moved = sum(i != j for i, j in enumerate(columns))
+        return b.take(columns).after("reorder", a.origin, {"reordered": moved})
+    hint = "; if its columns are samples, pass its transpose" if by_name and not columns else ""
+    raise Refused("bad-input", f"{a.name} and {b.name}: {why}{hint}")
+
+
+def _refuse_other_count(a: Source, b: Source, remedy: str) -> None:
     if a.markers != b.markers:
-        remedy = "both need the same markers in the same order"
-        if a.labels.markers and b.labels.markers:
-            shared = len(align_markers(a.labels.markers, b.labels.markers).a_columns)
-            remedy = f"pass --align to use the {shared:,} that can be matched"
         raise Refused(
             "bad-input", f"{a.name} has {a.markers:,} markers and {b.name} has {b.markers:,}; {remedy}"
         )
-    if why := marker_differences(a.labels.markers, b.labels.markers):
-        raise Refused("bad-input", f"{a.name} and {b.name}: {why}")
 
 
-def _take(
-    source: Source, columns: list[int], swapped: list[bool], markers: list[Marker], report: dict[str, int]
-) -> Source:
-    order, turned = np.array(columns), np.flatnonzero(swapped)
+def _refuse_loss(a: Source, b: Source, found: Alignment, reading: Reading) -> None:
+    """Compares with the cohort that has fewer markers, since a SNP array matches little of a sequenced one.
 
-    def read(lo: int, hi: int) -> Packed:
-        by_marker = transpose(source.read(lo, hi), source.markers).take(order, axis=0)
-        by_marker[turned] = count_other_allele(by_marker[turned])
-        return transpose(by_marker, hi - lo)
-
-    labels = replace(source.labels, markers=markers)
-    return replace(source, markers=len(markers), read=read, labels=labels, report=source.report | report)
+    Markers that were dropped as unusable count as lost too, so that two losses cannot each stay under half.
+    """
+    remedy = "check that both are on the same genome build"
+    if not found.a_columns:
+        raise Refused(
+            "bad-input",
+            f"{a.name} and {b.name} share no marker that can be aligned ({describe(found.a_report)}); "
+            f"{remedy}",
+        )
+    possible = min(side.markers + unusable(side.report) for side in (a, b))
+    what = f"{a.name} ({describe(a.report | found.a_report)}) and {b.name}: --align matches"
+    reading.refuse_loss(len(found.a_columns), possible, what, remedy)

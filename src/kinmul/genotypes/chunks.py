@@ -1,17 +1,84 @@
-"""How a packed cohort is cut into chunks, and how its chunks and the whole are named."""
+"""How a packed cohort is cut into chunks, how its chunks and the whole are named, and how they travel."""
 
+import contextlib
 import struct
 from collections.abc import Sequence
+from typing import NamedTuple
 
+import numpy as np
+import zstandard
 from blake3 import blake3
 
 MAX_MARKERS = (2**31 - 1) // 4  # an entry is at most 4 · markers, and tables are int32
 CHUNK_BYTES = 2 << 20
+LARGEST_CHUNK = (MAX_MARKERS + 3) // 4  # a single row of the most markers
 _HEADER = struct.Struct("<8sQQ")
+_RELATIVE = b"kmx1"  # begins a chunk whose rows are stored relative to a typical row
+_RELATIVE_HEADER = struct.Struct("<4sI")  # with the bytes of a row
+_VOTERS = 27  # rows that choose the typical one, by three rounds of two against one
+
+Bytes = bytes | bytearray | memoryview
 
 
-def digest(data: bytes | bytearray | memoryview) -> str:
+class Chunk(NamedTuple):
+    packed: Bytes  # its digest is that of these bytes
+    stored: Bytes  # as it travels and lies in the store: from `compress`, or the packed bytes themselves
+
+
+def digest(data: Bytes) -> str:
     return blake3(data).hexdigest()
+
+
+def compress(packed: Bytes, markers: int | None = None) -> Bytes:
+    """Never larger than `packed`. Higher levels of zstd take longer and save nothing on genotypes.
+
+    zstd uses one code for all columns, so a marker at which most samples have a 2 costs as much as a rare
+    genotype would. Given `markers`, rows are therefore stored as their XOR with a typical row, if a sample of
+    them then compresses better. That saves a fifth where variants are rare.
+    """
+    # Short matches among genotypes are chance, and looking for them takes longer than all the rest.
+    settings = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=8)
+    zstd = zstandard.ZstdCompressor(compression_params=settings).compress
+    if markers and len(packed) >= 2 * _VOTERS * row_bytes(markers):
+        rows = np.frombuffer(packed, np.uint8).reshape(-1, row_bytes(markers))
+        typical = rows[:_VOTERS]
+        while len(typical) > 1:
+            a, b, c = np.split(typical, 3)
+            typical = a & b | c & (a | b)
+        if len(zstd((rows[-4:] ^ typical).tobytes())) < 0.95 * len(zstd(rows[-4:].tobytes())):
+            relative = np.concatenate([typical, rows])
+            relative[1:] ^= typical
+            header = _RELATIVE_HEADER.pack(_RELATIVE, rows.shape[1])
+            return min(packed, header + zstd(relative.ravel().data), key=len)
+    return min(packed, zstd(packed), key=len)
+
+
+def expand(stored: Bytes, wanted: str, most_bytes: int = LARGEST_CHUNK) -> Chunk | None:
+    """The chunk with the digest `wanted`, or None. A frame must state its size, so that it can be refused.
+
+    Packed genotypes may begin like a frame, so it is the digest that says which of the two this is.
+    """
+    with contextlib.suppress(zstandard.ZstdError, struct.error, ValueError):
+        unpack = _from_relative if stored[: len(_RELATIVE)] == _RELATIVE else _from_frame
+        if digest(packed := unpack(stored, most_bytes)) == wanted:
+            return Chunk(packed, stored)
+    return Chunk(stored, stored) if digest(stored) == wanted else None
+
+
+def _from_frame(frame: Bytes, most_bytes: int) -> Bytes:
+    if not 0 < zstandard.frame_content_size(frame) <= most_bytes:
+        raise ValueError("the frame states no size, or too large a one")
+    return zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
+
+
+def _from_relative(stored: Bytes, most_bytes: int) -> Bytes:
+    """The frame holds the typical row, and then each row's XOR with it."""
+    width = _RELATIVE_HEADER.unpack_from(stored)[1]
+    frame = memoryview(stored)[_RELATIVE_HEADER.size :]
+    rows = np.frombuffer(_from_frame(frame, most_bytes + min(width, most_bytes)), np.uint8).reshape(-1, width)
+    packed = bytearray(rows[1:].size)
+    np.bitwise_xor(rows[1:], rows[0], out=np.frombuffer(packed, np.uint8).reshape(-1, width))
+    return packed
 
 
 def row_bytes(markers: int) -> int:
@@ -31,6 +98,10 @@ def chunk_count(samples: int, markers: int) -> int:
 def chunk_bytes(samples: int, markers: int, index: int) -> int:
     rows = chunk_rows(markers)
     return min(rows, samples - index * rows) * row_bytes(markers)
+
+
+def index_bytes(samples: int, markers: int) -> int:
+    return _HEADER.size + 32 * chunk_count(samples, markers)
 
 
 def write_index(samples: int, markers: int, digests: Sequence[str]) -> bytes:

@@ -1,4 +1,4 @@
-"""Which files a researcher means, and which reader each takes."""
+"""Expands paths, prefixes and patterns into genotype files, and chooses a reader for each."""
 
 import glob
 import os
@@ -6,10 +6,10 @@ import re
 from collections.abc import Sequence
 from pathlib import Path
 
+from kinmul.errors import Refused
 from kinmul.genotypes.formats import bed, isolated
 from kinmul.genotypes.formats.panel import Panel, bad_file
-
-Location = str | os.PathLike[str]
+from kinmul.genotypes.reading import Location
 
 _READERS = {
     ".bed": "bed",
@@ -23,11 +23,28 @@ _READERS = {
     ".npy": "npy",
 }
 _COMPANIONS = {".bim": ".bed", ".fam": ".bed", ".pvar": ".pgen", ".psam": ".pgen"}
+# What each other format is called, and how plink2 reads it.
+_OTHER_FORMATS = {
+    ".bgen": ("BGEN", "--bgen FILE ref-first --sample FILE"),
+    ".gen": ("Oxford", "--gen FILE ref-first --sample FILE"),
+    ".haps": ("Oxford", "--haps FILE --sample FILE"),
+    ".ped": ("PLINK text", "--pedmap PREFIX"),
+    ".tped": ("PLINK transposed text", "--tfile PREFIX"),
+}
 
 
 def is_path(text: str) -> bool:
     """Whether this names files, even absent ones, rather than a stored cohort."""
-    return "/" in text or text.endswith(tuple(_READERS)) or any(map(_reader, _expand(text)))
+    if "/" in text or text.endswith(tuple(_READERS)):
+        return True
+    return any(
+        _reader(path) or (path.suffix and path.is_file()) for path in _expand(text) or _other_formats(text)
+    )
+
+
+def matching(text: str) -> list[Path]:
+    """The genotype files that this could name."""
+    return list(filter(_reader, _expand(text)))
 
 
 def find(locations: Sequence[Location]) -> list[Path]:
@@ -35,12 +52,14 @@ def find(locations: Sequence[Location]) -> list[Path]:
     paths: list[Path] = []
     for location in locations:
         if not (found := _expand(os.fspath(location))):
-            raise bad_file(Path(location), "no such file")
+            others = _other_formats(os.fspath(location))
+            raise _unsupported(others[0]) if others else bad_file(Path(location), "no such file")
         _refuse_conversions(found)
+        _refuse_derived_arrays(found)
         paths += dict.fromkeys(found)
     for path in paths:
         if not _reader(path):
-            raise bad_file(path, f"is of no format that kinmul reads: {', '.join(_READERS)}")
+            raise _unsupported(path)
         if (_reader(path) == "npy") != (_reader(paths[0]) == "npy"):
             raise bad_file(path, f"cannot be joined with {paths[0]}: only one of them names its samples")
         if not (path.is_dir() if _reader(path) == "vcz" else path.is_file()) or not os.access(path, os.R_OK):
@@ -50,9 +69,30 @@ def find(locations: Sequence[Location]) -> list[Path]:
     return paths
 
 
-def open_panel(path: Path) -> Panel:
-    reader = _reader(path)
-    return bed.read(path) if reader == "bed" else isolated.read(reader, path)
+def open_panel(path: Path, *, hard_calls: bool = False, most_readers: int = isolated.MOST_READERS) -> Panel:
+    if (reader := _reader(path)) == "bed":
+        return bed.read(path)
+    return isolated.read(reader, path, hard_calls=hard_calls, most_readers=most_readers)
+
+
+def main_file(name: str) -> str:
+    """The .bed or .pgen file if this is one of its companions, and otherwise the name itself."""
+    stem, suffix = os.path.splitext(name)
+    return stem + _COMPANIONS.get(suffix, suffix)
+
+
+def _other_formats(prefix: str) -> list[Path]:
+    return [Path(prefix + suffix) for suffix in _OTHER_FORMATS if os.path.isfile(prefix + suffix)]
+
+
+def _unsupported(path: Path) -> Refused:
+    why = f"is not in a format that kinmul reads: {', '.join(_READERS)}"
+    if known := _OTHER_FORMATS.get(Path(path.name.removesuffix(".gz")).suffix):
+        remedy = f"convert it with `plink2 {known[1]} --make-pgen`"
+        why = f"is in the {known[0]} format, which kinmul does not read; {remedy}"
+    elif path.suffix in (".gz", ".zst", ".bz2", ".xz", ".zip") and _reader(path.with_suffix("")):
+        why += "; decompress it first"
+    return bad_file(path, why)
 
 
 def _refuse_conversions(found: Sequence[Path]) -> None:
@@ -60,8 +100,23 @@ def _refuse_conversions(found: Sequence[Path]) -> None:
     for path in filter(_reader, found):
         if (other := by_stem.setdefault(str(path).removesuffix(_suffix(path)), path)) != path:
             raise bad_file(
-                path, f"matches beside {other.name}, so markers could count twice; name one format"
+                path,
+                f"matches beside {other.name}, so the wrong one could be read or markers could count twice; "
+                "name one format",
             )
+
+
+def _refuse_derived_arrays(found: Sequence[Path]) -> None:
+    """Arrays do not name their markers, so only the file names show that chr17_qc.npy repeats chr17.npy."""
+    arrays = {path.stem: path for path in found if _reader(path) == "npy"}
+    for stem, path in arrays.items():
+        for separator in re.finditer(r"[._-]", stem):
+            if original := arrays.get(stem[: separator.start()]):
+                raise bad_file(
+                    path,
+                    f"matches beside {original.name}, so markers could count twice; narrow the pattern, or "
+                    "list the files one by one to `kinmul upload`",
+                )
 
 
 def _suffix(path: Path) -> str:
@@ -76,10 +131,10 @@ def _expand(text: str) -> list[Path]:
     if os.path.isfile(text) or (os.path.isdir(text) and _reader(Path(text))):
         names = [text]
     else:
-        names = [text + suffix for suffix in (".bed", ".pgen") if os.path.isfile(text + suffix)][:1]
-    paths = map(Path, names or sorted(glob.glob(text), key=_natural))
-    return [p.with_suffix(_COMPANIONS[p.suffix]) if p.suffix in _COMPANIONS else p for p in paths]
+        names = [text + suffix for suffix in (".bed", ".pgen") if os.path.isfile(text + suffix)]
+    return [Path(main_file(name)) for name in names or sorted(glob.glob(text), key=natural)]
 
 
-def _natural(name: str) -> str:
+def natural(name: str) -> str:
+    """A key that sorts chr2 before chr10."""
     return re.sub(r"\d+", lambda number: number[0].zfill(20), name)

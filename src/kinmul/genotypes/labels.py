@@ -1,15 +1,19 @@
-"""What a cohort's rows and columns stand for, and whether two cohorts' columns stand for the same."""
+"""The labels of samples and markers, and the comparison of two cohorts' markers."""
 
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 UNKNOWN_ALLELE = "."
+UNNAMED = "."  # as VCF writes it
 _CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT", "M": "MT"}  # PLINK 1 writes numbers
 
 
 class Marker(NamedTuple):
-    """A genotype is the number of copies of `counted`: ALT in VCF and pgen, allele 1 in a bim file."""
+    """A genotype is the number of copies of `counted`: ALT in VCF and pgen, allele 1 in a bim file.
+
+    The labels of a DataFrame or DataArray have empty alleles, and perhaps an empty chromosome and position 0.
+    """
 
     name: str
     chromosome: str
@@ -18,32 +22,43 @@ class Marker(NamedTuple):
     other: str
 
     def __str__(self) -> str:
-        return f"{self.name} at {self.chromosome}:{self.position} counting {self.counted} over {self.other}"
+        where = f" at {self.chromosome}:{self.position}" if self.chromosome or self.position else ""
+        return self.name + where + (f" counting {self.counted} over {self.other}" if self.counted else "")
 
     @property
     def place(self) -> tuple[str, int | str]:
-        """Where it lies, in one spelling. A marker without a position goes by its name."""
-        return _spell(self.chromosome), self.position or self.name
+        """The normalised chromosome, and the position. A marker without a position has its name there."""
+        return _normalised(self.chromosome), self.position or self.name
 
     @property
     def alleles(self) -> tuple[str, str]:
-        """(counted, other) in one spelling. PLINK writes 0 for an allele that no sample carries."""
+        """The normalised (counted, other). PLINK writes 0 for an allele that no sample carries."""
         counted, other = (UNKNOWN_ALLELE if a == "0" else a.upper() for a in (self.counted, self.other))
         return counted, other
 
 
 @dataclass(frozen=True)
-class Labels:
-    """Each is None where the format has no such thing."""
+class SourceLabels:
+    """The labels that a source has. A field is None if the format does not record it."""
 
     samples: list[str] | None = None
     families: list[str] | None = None
     markers: list[Marker] | None = None
 
 
+class Step(NamedTuple):
+    """One thing that was done to a cohort, and its size after that. The provenance lists them all."""
+
+    step: str  # "read", "stored", or the option that asked for it, such as "maf"
+    value: float | str | None  # a threshold, or what was read, listed or aligned with
+    samples: int
+    markers: int
+    counts: dict[str, int]  # of what it left out or corrected
+
+
 def is_autosome(chromosome: str) -> bool:
-    """As plink2 has it, for humans: all but X, Y and the mitochondria."""
-    return _spell(chromosome) not in ("X", "Y", "MT")
+    """Every chromosome but X, Y and MT is an autosome, as plink2 assumes for humans."""
+    return _normalised(chromosome) not in ("X", "Y", "MT")
 
 
 def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, limit: int = 3) -> str | None:
@@ -57,8 +72,21 @@ def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, l
     first = "; ".join(f"marker {n + 1:,} is {x} in one and {y} in the other" for n, x, y in differing[:limit])
     return (
         f"the cohorts differ at {len(differing):,} of their markers ({first}); "
-        "pass --align to match them by position and alleles"
+        "pass --align to match them by position and alleles, or by name where there are no alleles"
     )
+
+
+def comparable(a: list[Marker], b: list[Marker]) -> tuple[list[Marker], list[Marker]]:
+    """Both lists without the fields that one of them lacks."""
+    if a[0].counted and b[0].counted:
+        return a, b
+    chromosomes = bool(a[0].chromosome and b[0].chromosome)
+    positions = all(any(marker.position for marker in side) for side in (a, b))
+
+    def reduce(marker: Marker) -> Marker:
+        return Marker(marker.name, marker.chromosome * chromosomes, marker.position * positions, "", "")
+
+    return list(map(reduce, a)), list(map(reduce, b))
 
 
 def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
@@ -69,11 +97,11 @@ def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
     return bool(known) and all(known)
 
 
-def _spell(chromosome: str) -> str:
+def _normalised(chromosome: str) -> str:
     bare = chromosome.upper().removeprefix("CHR")
     return _CHROMOSOMES.get(bare, bare)
 
 
 def _same(a: Marker, b: Marker) -> bool:
-    same_name = a.name == b.name or "." in (a.name, b.name)  # VCF writes a dot for no name
+    same_name = a.name == b.name or UNNAMED in (a.name, b.name)
     return same_name and a.place == b.place and same_alleles(a.alleles, b.alleles)

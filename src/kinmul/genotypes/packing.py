@@ -9,10 +9,11 @@ from kinmul.kernel import Packed
 MISSING = 3
 LOW_BITS = 0x55
 _BLOCK_BYTES = 1 << 18  # what `transpose` turns at a time, so that it stays in the cache
+_SUMMED_ROWS = 255  # the most whose count fits a byte
 _CODES = ((np.arange(256)[:, None] >> np.array([0, 2, 4, 6])) & 3).astype(np.uint8)
 
 
-def pack(codes: NDArray) -> Packed:
+def pack(codes: NDArray[np.number]) -> Packed:
     """(rows, columns) codes from 0 to 3, of any number type."""
     rows, columns = codes.shape
     wide = np.empty((rows, 4 * row_bytes(columns)), np.uint8)
@@ -25,7 +26,8 @@ def pack(codes: NDArray) -> Packed:
 
 
 def unpack(packed: Packed, columns: int) -> NDArray[np.uint8]:
-    return _CODES.take(packed, axis=0).reshape(len(packed), 4 * packed.shape[1])[:, :columns]
+    codes: NDArray[np.uint8] = _CODES.take(packed, axis=0)
+    return codes.reshape(len(packed), 4 * packed.shape[1])[:, :columns]
 
 
 def count_missing(packed: Packed, columns: int) -> int:
@@ -38,6 +40,32 @@ def count_missing(packed: Packed, columns: int) -> int:
 def count_other_allele(packed: Packed) -> Packed:
     """Zeros become twos and twos zeros."""
     return packed ^ ((~packed & LOW_BITS) * 2)
+
+
+def count_by_marker(packed: Packed, columns: int) -> NDArray[np.int64]:
+    """(columns, 4): how many rows have each code in each column."""
+    rows, width = packed.shape
+    set_bits = np.zeros((3, width, 4), np.int64)  # codes with their low bit set, their high bit, and both
+    for top in range(0, rows, _SUMMED_ROWS):
+        some = packed[top : top + _SUMMED_ROWS]
+        low, high = some & LOW_BITS, (some >> 1) & LOW_BITS
+        for sums, bits in zip(set_bits, (low, high, low & high), strict=True):
+            threes = bits[::3].copy()  # three rows add up within the two bits of each code
+            for other in (bits[1::3], bits[2::3]):
+                threes[: len(other)] += other
+            for place in range(4):
+                sums[:, place] += ((threes >> 2 * place) & 3).sum(axis=0, dtype=np.uint8)
+    odd, large, missing = set_bits.reshape(3, -1)[:, :columns]
+    return np.stack([rows - odd - large + missing, odd - missing, large - missing, missing], axis=1)
+
+
+def take_markers(
+    packed: Packed, columns: int, chosen: NDArray[np.int64], swapped: NDArray[np.int64]
+) -> Packed:
+    """The chosen columns in their order. Those at the places `swapped` count their other allele."""
+    by_marker = transpose(packed, columns).take(chosen, axis=0)
+    by_marker[swapped] = count_other_allele(by_marker[swapped])
+    return transpose(by_marker, len(packed))
 
 
 def transpose(packed: Packed, columns: int) -> Packed:

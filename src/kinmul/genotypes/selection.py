@@ -1,81 +1,90 @@
-"""The samples and markers that a researcher chose, out of files that are stored marker by marker."""
+"""Selects samples and markers by their labels, from files as they are read and from any other source."""
 
 import os
 from collections import Counter
-from collections.abc import Collection, Generator, Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
-from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
-from kinmul.errors import Refused
-from kinmul.genotypes.files import Location, open_panel
+from kinmul.genotypes import duplicates
+from kinmul.genotypes.files import open_panel
 from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file, read_lines
-from kinmul.genotypes.labels import Labels, Marker, is_autosome
-from kinmul.genotypes.tiles import Tiles
+from kinmul.genotypes.labels import Marker, SourceLabels, Step, is_autosome
+from kinmul.genotypes.reading import Names, Reading
+from kinmul.genotypes.transposing import Transposed
 from kinmul.kernel import Packed
-
-Names = Location | Collection[str]  # a file that lists them, or the names themselves
 
 _FLAWS: dict[Flaw, str] = {
     "multi_allelic": "is multi-allelic; split it with `bcftools norm -m-`",
-    "fractional": "has fractional dosages, which are never rounded; make hard calls of them with "
-    "`plink2 --make-pgen erase-dosage`",
-    "polyploid": "has calls of more than two alleles; mend them",
+    "fractional": "has fractional dosages, which are never rounded; pass --hard-calls to use the file's "
+    "own calls (GT) if it has any",
+    "polyploid": "has calls of more than two alleles; correct them",
 }
+_ON_READING = ("dropped_negative_position", "read_as_hard_calls")
 
 
-@dataclass(frozen=True)
+def unusable(report: dict[str, int]) -> int:
+    """How many markers --drop-unusable left out."""
+    return sum(report.get(f"dropped_{flaw}", 0) for flaw in _FLAWS)
+
+
+def read_panels(
+    paths: Sequence[Path], name: str, reading: Reading
+) -> tuple[Transposed, SourceLabels, list[Step]]:
+    """The chosen calls, their labels, and the steps that chose them."""
+    selection = Selection(reading)
+    first = open_panel(paths[0], hard_calls=reading.hard_calls)
+    with closing(first.slabs), closing(selection.calls(paths, first)) as calls:
+        rows = selection.choose_samples(first.samples, first.families, paths[0])
+        families = first.families and [first.families[row] for row in rows]
+        labels = SourceLabels([first.samples[row] for row in rows], families, selection.markers)
+        if not reading.allow_duplicate_ids:
+            duplicates.refuse_duplicate_ids(name, labels)
+        by_sample = Transposed(calls, len(first.samples), None if reading.keep is None else np.array(rows))
+    if paths[1:] and not reading.allow_duplicate_markers:
+        duplicates.refuse_overlap(selection.files)
+    if selection.markers:
+        selection.refuse_losses(name)
+    counts = {what: count for what in _ON_READING if (count := selection.left_out[what])}
+    markers = selection.seen - counts.get("dropped_negative_position", 0)
+    read = Step("read", short_name(paths), len(first.samples), markers, counts)
+    return by_sample, labels, [read, *selection.steps(read.samples, read.markers)]
+
+
+def short_name(paths: Sequence[Path]) -> str:
+    """Without folders, since it goes into the provenance, which others may read."""
+    return paths[0].name + (f" with {len(paths) - 1} more files" if paths[1:] else "")
+
+
 class Selection:
-    keep: Names | None
-    extract: Names | None
-    drop_unusable: bool
-    autosomes: bool
-
-    def refuse_lists(self, name: str) -> None:
-        if self.keep is not None or self.extract is not None:
-            raise Refused(
-                "bad-input",
-                f"--keep and --extract choose from files that have IDs, not from {name}; slice it",
-            )
-
-
-def read_panels(paths: Sequence[Path], selection: Selection) -> tuple[Tiles, Labels, dict[str, int]]:
-    """The chosen calls, their labels, and counts of what was left out."""
-    sieve = _Sieve(selection)
-    first = open_panel(paths[0])
-    with closing(first.slabs), closing(sieve.calls(paths, first)) as calls:
-        rows = sieve.choose_samples(first, paths[0])
-        tiles = Tiles(calls, len(first.samples), None if selection.keep is None else np.array(rows))
-    families = first.families and [first.families[row] for row in rows]
-    return tiles, Labels([first.samples[row] for row in rows], families, sieve.markers), dict(+sieve.left_out)
-
-
-class _Sieve:
-    def __init__(self, selection: Selection) -> None:
+    def __init__(self, reading: Reading) -> None:
         self.markers: list[Marker] = []
+        self.files: list[tuple[str, list[Marker]]] = []  # the same markers, by the file that gave them
         self.left_out: Counter[str] = Counter()
-        self._selection = selection
+        self.seen = 0  # markers, whether kept or not
+        self._reading = reading
         self._extract = None
-        if selection.extract is not None:
-            self._extract = {name for line in _lines(selection.extract) for name in line}
+        if reading.extract is not None:
+            self._extract = {name for line in _lines(reading.extract) for name in line}
 
-    def choose_samples(self, panel: Panel, path: Path) -> Sequence[int]:
+    def choose_samples(
+        self, samples: list[str], families: list[str] | None, path: Path | str
+    ) -> Sequence[int]:
         """As in PLINK, a line is an IID, or an FID and an IID. A file without FIDs goes by the IID alone."""
-        if not panel.samples:
+        if not samples:
             raise bad_file(path, "has no samples")
-        if self._selection.keep is None:
-            return range(len(panel.samples))
-        wanted = {
-            tuple(line[:2] if panel.families else line[:2][-1:]) for line in _lines(self._selection.keep)
-        }
-        present = list(zip(panel.families or panel.samples, panel.samples, strict=True))
+        if self._reading.keep is None:
+            return range(len(samples))
+        wanted = {tuple(line[:2] if families else line[:2][-1:]) for line in _lines(self._reading.keep)}
+        present = list(zip(families or samples, samples, strict=True))
         rows = [row for row, ids in enumerate(present) if ids in wanted or ids[1:] in wanted]
         if not rows:
             raise bad_file(
-                path, f"has none of the {len(wanted):,} samples to keep; its first is {panel.samples[0]}"
+                path, f"has none of the {len(wanted):,} samples to keep; its first is {samples[0]}"
             )
+        _refuse_shared_iids([present[row] for row in rows], wanted, path)
         self.left_out["samples_not_kept"] = len(present) - len(rows)
         self.left_out["samples_not_found"] = len(wanted.difference(present, (ids[1:] for ids in present)))
         return rows
@@ -83,31 +92,87 @@ class _Sieve:
     def calls(self, paths: Sequence[Path], first: Panel) -> Generator[Packed, None, None]:
         families = None  # of the first file that has any. An IID need be unique only within its family.
         for number, path in enumerate(paths):
-            panel = open_panel(path) if number else first
+            panel = open_panel(path, hard_calls=self._reading.hard_calls) if number else first
             families = families or panel.families
             with closing(panel.slabs):
                 if panel.samples != first.samples or panel.families not in (None, families):
                     raise bad_file(path, "does not list the samples of the files before it in the same order")
-                yield from (self._sift(slab, path) for slab in panel.slabs)
+                start = len(self.markers)
+                yield from (self._filter(slab, path) for slab in panel.slabs)
+            self.files.append((str(path), self.markers[start:]))
+            if self._reading.hard_calls and path.suffix != ".bed":
+                self.left_out["read_as_hard_calls"] += len(self.markers) - start
 
-    def _sift(self, slab: Slab, path: Path) -> Packed:
-        reasons = [self._reason(marker, slab.flaws.get(row), path) for row, marker in enumerate(slab.markers)]
+    def refuse_losses(self, name: str) -> None:
+        kept, dropped = len(self.markers), unusable(self.left_out)
+        if self._extract is not None:
+            # A list may be much longer than the file or much shorter, so compare with the shorter.
+            found = kept + dropped + self.left_out["dropped_not_autosomal"]
+            possible = min(len(self._extract), found + self.left_out["dropped_not_extracted"])
+            remedy = f"check that the list names markers as the file does ({self.markers[0].name})"
+            self._reading.refuse_loss(found, possible, f"{name}: --extract finds", remedy)
+        remedy = "split multi-allelic markers with `bcftools norm -m-`"
+        if fractional := self.left_out["dropped_fractional"]:
+            remedy = f"{fractional:,} have fractional dosages, so pass --hard-calls to use their calls (GT)"
+        self._reading.refuse_loss(kept, kept + dropped, f"{name}: --drop-unusable keeps", remedy)
+
+    def steps(self, samples: int, markers: int) -> Iterator[Step]:
+        """What each option left of a source of this size, in the order in which `_reason` applies them."""
+        reading = self._reading
+        for option, listed, asked, reasons in (
+            ("keep", reading.keep, reading.keep is not None, ["samples_not_kept", "samples_not_found"]),
+            ("extract", reading.extract, reading.extract is not None, ["dropped_not_extracted"]),
+            ("autosomes", None, reading.autosomes, ["dropped_not_autosomal"]),
+            ("drop-unusable", None, False, [f"dropped_{flaw}" for flaw in _FLAWS]),
+        ):
+            counts = {reason: self.left_out[reason] for reason in reasons if self.left_out[reason]}
+            samples -= counts.get("samples_not_kept", 0)
+            markers -= sum(count for reason, count in counts.items() if reason.startswith("dropped"))
+            if asked or counts:
+                file = Path(listed).name if isinstance(listed, str | os.PathLike) else None
+                yield Step(option, file, samples, markers, counts)
+
+    def choose_markers(self, markers: list[Marker], flaws: dict[int, Flaw], path: Path | str) -> list[int]:
+        """The places of those to keep among a source's next markers."""
+        reasons = [self._reason(marker, flaws.get(row), path) for row, marker in enumerate(markers)]
         self.left_out.update(f"dropped_{reason}" for reason in reasons if reason)
         rows = [row for row, reason in enumerate(reasons) if not reason]
-        self.markers += [slab.markers[row] for row in rows]
-        return slab.calls if len(rows) == len(reasons) else slab.calls[rows]
+        self.markers += [markers[row] for row in rows]
+        self.seen += len(markers)
+        return rows
 
-    def _reason(self, marker: Marker, flaw: Flaw | None, path: Path) -> str | None:
+    def _filter(self, slab: Slab, path: Path) -> Packed:
+        rows = self.choose_markers(slab.markers, slab.flaws, path)
+        return slab.calls if len(rows) == len(slab.markers) else slab.calls[rows]
+
+    def _reason(self, marker: Marker, flaw: Flaw | None, path: Path | str) -> str | None:
         """Why the marker is left out, if it is."""
+        if flaw == "negative_position":
+            return flaw
         if self._extract is not None and marker.name not in self._extract:
             return "not_extracted"
-        if self._selection.autosomes and not is_autosome(marker.chromosome):
+        autosomes = self._reading.autosomes or self._reading.autosomes_if_known
+        if autosomes and not is_autosome(marker.chromosome):
             return "not_autosomal"
-        if flaw and not self._selection.drop_unusable:
+        if flaw and not self._reading.drop_unusable:
             raise bad_file(
                 path, f"{marker} {_FLAWS[flaw]}, or pass --drop-unusable to leave such markers out"
             )
         return flaw
+
+
+def _refuse_shared_iids(
+    chosen: list[tuple[str, str]], wanted: set[tuple[str, ...]], path: Path | str
+) -> None:
+    """Pedigrees often number the members of every family from 1, and a bare IID would keep them all."""
+    unique = dict.fromkeys(chosen)
+    families = Counter(iid for _, iid in unique)
+    if shared := [iid for fid, iid in unique if families[iid] > 1 and (fid, iid) not in wanted]:
+        raise bad_file(
+            path,
+            f"--keep lists {shared[0]!r} without a family, and {families[shared[0]]:,} families have a "
+            "sample of that ID; write FID and IID on each line",
+        )
 
 
 def _lines(names: Names) -> Iterator[list[str]]:

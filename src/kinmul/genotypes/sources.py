@@ -1,24 +1,28 @@
-"""From whatever a researcher holds to validated, packed rows."""
+"""Opens files and arrays as validated, packed rows of genotypes."""
 
 import os
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
-from typing import Any, Literal
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any, Self, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
 from kinmul.errors import Refused
-from kinmul.genotypes import files
+from kinmul.genotypes import duplicates, files
 from kinmul.genotypes.chunks import MAX_MARKERS, chunk_rows
-from kinmul.genotypes.formats import npy
-from kinmul.genotypes.formats.arrays import ArrayRows
-from kinmul.genotypes.labels import Labels
-from kinmul.genotypes.packing import MISSING, count_missing, unpack
-from kinmul.genotypes.selection import Names, Selection, read_panels
-from kinmul.genotypes.tiles import Tiles
+from kinmul.genotypes.formats import frames, npy
+from kinmul.genotypes.formats.arrays import ArrayRows, Matrix
+from kinmul.genotypes.frequencies import filter_markers
+from kinmul.genotypes.labels import SourceLabels, Step
+from kinmul.genotypes.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
+from kinmul.genotypes.reading import Location, Missing, Reading
+from kinmul.genotypes.selection import Selection, read_panels, short_name
 from kinmul.kernel import Packed
 
-Missing = Literal["refuse", "pairwise"]
+COUNTERS = 4  # threads
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,9 +34,11 @@ class Source:
     markers: int
     read: Callable[[int, int], Packed]  # like `packed`, but lets missing calls through
     missing: Missing = "refuse"
-    labels: Labels = field(default_factory=Labels)
+    labels: SourceLabels = field(default_factory=SourceLabels)
     files: tuple[str, ...] = ()  # their names, without folders
+    axes: tuple[str, ...] = ()  # what a DataFrame or DataArray calls its rows and its columns
     report: dict[str, int] = field(default_factory=dict)  # what was left out or corrected, for the provenance
+    steps: tuple[Step, ...] = ()  # the same, step by step
 
     def __post_init__(self) -> None:
         if self.missing not in ("refuse", "pairwise"):
@@ -48,17 +54,71 @@ class Source:
                 "could be too large for int32; split the markers and add up the tables",
             )
 
+    @property
+    def origin(self) -> str:
+        """What the provenance of another cohort calls this one."""
+        opened = [step.value for step in self.steps if step.step in ("read", "stored")]
+        return str(opened[-1]) if opened else self.name
+
     def packed(self, lo: int, hi: int) -> Packed:
-        """Samples lo to hi, or to the last."""
+        """The packed rows of samples `lo` to `hi`. `hi` may lie past the end."""
         rows = self.read(min(lo, self.samples), min(hi, self.samples))
         if self.missing == "refuse" and count_missing(rows, self.markers):
             raise self._refuse_missing()
         return rows
 
     def spans(self) -> Iterator[tuple[int, int]]:
-        """(lo, hi) of each chunk."""
+        """Yields the range of samples (lo, hi) of each input chunk."""
         step = chunk_rows(self.markers)
         return ((lo, min(lo + step, self.samples)) for lo in range(0, self.samples, step))
+
+    def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> Self:
+        """Selects these markers, in this order. Those that are `swapped` count their other allele."""
+        order, turned = np.array(columns), np.flatnonzero(swapped)
+
+        def read(lo: int, hi: int) -> Packed:
+            return take_markers(self.read(lo, hi), self.markers, order, turned)
+
+        markers = self.labels.markers and [self.labels.markers[column] for column in columns]
+        return replace(self, markers=len(columns), read=read, labels=replace(self.labels, markers=markers))
+
+    def take_samples(self, rows: Sequence[int]) -> Self:
+        """Selects these samples, which are in ascending order."""
+        chosen, step = np.array(rows), chunk_rows(self.markers)
+
+        def read(lo: int, hi: int) -> Packed:
+            some = chosen[lo:hi]
+            groups = np.split(some, np.flatnonzero(np.diff(some // step)) + 1) if len(some) else []
+            parts = [self.read(int(each[0]), int(each[-1]) + 1)[each - each[0]] for each in groups]
+            return np.concatenate(parts) if parts else self.read(0, 0)
+
+        samples, families = (
+            ids and [ids[row] for row in rows] for ids in (self.labels.samples, self.labels.families)
+        )
+        labels = replace(self.labels, samples=samples, families=families)
+        return replace(self, samples=len(rows), read=read, labels=labels)
+
+    def count_codes(self) -> NDArray[np.int64]:
+        """(markers, 4): how many samples have 0, 1 or 2 copies at each marker, and how many have no call."""
+        spans = list(self.spans())
+
+        def count(first: int) -> NDArray[np.int64]:
+            counts = (count_by_marker(self.read(*span), self.markers) for span in spans[first::COUNTERS])
+            return sum(counts, start=np.zeros((self.markers, 4), np.int64))
+
+        with ThreadPoolExecutor(COUNTERS) as pool:
+            return np.asarray(np.sum(list(pool.map(count, range(COUNTERS))), axis=0))
+
+    def after(self, step: str, value: str, counts: dict[str, int]) -> Self:
+        """Notes the step that has just given the source its present size."""
+        return self.noting([Step(step, value, self.samples, self.markers, counts)])
+
+    def noting(self, steps: Iterable[Step]) -> Self:
+        """Adds the steps to its record, and their counts to its report."""
+        steps, report = tuple(steps), dict(self.report)
+        for what, count in (each for step in steps for each in step.counts.items()):
+            report[what] = count if what == "matched" else count + report.get(what, 0)
+        return replace(self, steps=self.steps + steps, report=report)
 
     def _refuse_missing(self) -> Refused:
         counts = {span: count_missing(self.read(*span), self.markers) for span in self.spans()}
@@ -68,61 +128,114 @@ class Source:
         where = f"row {row}, column {column}"
         if self.labels.samples and self.labels.markers:
             where = f"sample {self.labels.samples[row]}, marker {self.labels.markers[column].name}"
-        return Refused(
-            "bad-input",
-            f"{self.name} has {sum(counts.values()):,} missing calls, the first at {where}; impute them, "
-            "or pass --missing pairwise to count over the markers called in both samples",
-        )
+        return refuse_missing(self.name, sum(counts.values()), where)
 
 
-def open_source(
-    source: Any,
-    *,
-    missing: Missing = "refuse",
-    keep: Names | None = None,
-    extract: Names | None = None,
-    drop_unusable: bool = False,
-    autosomes: bool = False,
-) -> Source:
+def refuse_missing(name: str, count: int, first: str) -> Refused:
+    return Refused(
+        "bad-input",
+        f"{name} has {count:,} missing calls, the first at {first}; impute them, drop their markers with "
+        "--geno 0, or pass --missing pairwise to count over the markers called in both samples",
+    )
+
+
+Genotypes = Location | Sequence[Location] | Matrix | Sequence[Sequence[float]] | Source
+
+
+def open_source(source: Genotypes, **options: Any) -> Source:
+    """`read_source` with the fields of `Reading` as keywords, for tests and benchmarks."""
+    return read_source(source, Reading(**options))
+
+
+def read_source(genotypes: Genotypes, reading: Reading) -> Source:
     """Opens a path, a pattern or a list of paths, or anything with .shape and row slices.
 
-    Several files hold the same samples at successive markers. `keep` lists the samples to use and `extract`
-    the markers. `drop_unusable` leaves out the markers that are otherwise refused: multi-allelic, polyploid
-    or with fractional dosages. `autosomes` leaves out X, Y and MT. A Source is returned as it is.
-
-    A file that is stored marker by marker is read to its end here, into a scratch file.
+    Several files hold the same samples at successive markers. A file that is stored marker by marker is read
+    to its end here, into a scratch file. A Source was checked when it was opened, and is not checked again.
     """
-    selection = Selection(keep, extract, drop_unusable, autosomes)
-    if isinstance(source, Source):
-        selection.refuse_lists(source.name)
-        return source
-    locations = source if isinstance(source, list | tuple) else [source]
-    if not (locations and all(isinstance(location, str | os.PathLike) for location in locations)):
-        name = "the array"
-        selection.refuse_lists(name)
-        return _source(ArrayRows(_as_array(source), name), name=name, missing=missing)
-    paths = files.find(locations)
-    name = str(paths[0]) + (f" with {len(paths) - 1} more files" if paths[1:] else "")
-    names = tuple(path.name for path in paths)
-    if paths[0].suffix == ".npy":
-        selection.refuse_lists(name)
-        return _source(npy.read(paths, name), name=name, missing=missing, files=names)
-    tiles, labels, report = read_panels(paths, selection)
-    return _source(tiles, name=name, missing=missing, files=names, labels=labels, report=report)
+    if isinstance(genotypes, Source):
+        return filter_markers([_select(genotypes, reading)], reading)[0]
+    given = genotypes if isinstance(genotypes, list | tuple) else [genotypes]
+    locations = [location for location in given if isinstance(location, str | os.PathLike)]
+    if locations and len(locations) == len(given):
+        source = _read_files(files.find(locations), reading)
+    else:
+        source = _select(_read_array(_as_array(genotypes), reading), reading)
+    # Aligning leaves out the markers that are listed twice, and counts them.
+    if source.labels.markers and not (reading.allow_duplicate_markers or reading.align):
+        duplicates.refuse_repeated_markers(source.name, source.labels.markers)
+    return filter_markers([source], reading)[0]
 
 
 def describe(report: dict[str, int]) -> str:
     return ", ".join(f"{what.replace('_', ' ')} {count:,}" for what, count in report.items())
 
 
-def _source(rows: ArrayRows | Tiles, **facts: Any) -> Source:
-    return Source(samples=rows.samples, markers=rows.markers, read=rows.packed, **facts)
+def _read_files(paths: list[Path], reading: Reading) -> Source:
+    name = str(paths[0]) + (f" with {len(paths) - 1} more files" if paths[1:] else "")
+    arrays = paths[0].suffix == ".npy"
+    rows, labels, steps = (
+        (npy.read(paths, name), SourceLabels(), []) if arrays else read_panels(paths, name, reading)
+    )
+    source = Source(
+        name=name,
+        samples=rows.samples,
+        markers=rows.markers,
+        read=rows.packed,
+        missing=reading.missing,
+        labels=labels,
+        files=tuple(path.name for path in paths),
+        report={what: count for step in steps for what, count in step.counts.items()},
+        steps=tuple(steps),
+    )
+    return _select(source.after("read", short_name(paths), {}), reading) if arrays else source
 
 
-def _as_array(rows: Any) -> Any:
+def _read_array(array: Matrix, reading: Reading) -> Source:
+    frame = frames.read(array)
+    if not reading.allow_duplicate_ids:
+        duplicates.refuse_duplicate_ids(frame.name, frame.labels)
+    rows = ArrayRows(frame.rows, frame.name, transposed=frame.transposed)
+    return Source(
+        name=frame.name,
+        samples=rows.samples,
+        markers=rows.markers,
+        read=rows.packed,
+        missing=reading.missing,
+        labels=frame.labels,
+        axes=frame.axes,
+    ).after("read", frame.name, {})
+
+
+def _select(source: Source, reading: Reading) -> Source:
+    """Applies to any other source what `read_panels` applies to files, or refuses. No option is ignored."""
+    samples, markers = source.labels.samples, source.labels.markers or []
+    for option, asked, possible, needed in (
+        ("--keep", reading.keep is not None, samples, "sample IDs"),
+        ("--extract", reading.extract is not None, markers, "marker names"),
+        ("--autosomes", reading.autosomes, markers and markers[0].chromosome, "chromosomes"),
+    ):
+        if asked and not possible:
+            raise Refused("bad-input", f"{option} needs {needed}, and {source.name} names none; slice it")
+    if not reading.filters:
+        return source
+    selection = Selection(reading)
+    rows = selection.choose_samples(samples, source.labels.families, source.name) if samples else None
+    columns = selection.choose_markers(markers, {}, source.name)
+    source = source.noting(selection.steps(source.samples, source.markers))
+    if rows is not None and len(rows) < source.samples:
+        source = source.take_samples(rows)
+    if len(columns) < len(markers):
+        source = source.take(columns)
+    if markers:
+        selection.refuse_losses(source.name)
+    return source
+
+
+def _as_array(rows: object) -> Matrix:
     try:
-        return rows if hasattr(rows, "shape") else np.asarray(rows)
-    except ValueError as error:
+        return cast(Matrix, rows) if hasattr(rows, "shape") else np.asarray(rows)
+    except (ValueError, TypeError) as error:
         raise Refused(
             "bad-input", f"a cohort is a path or a matrix of samples by markers: {error}"
         ) from error

@@ -1,17 +1,32 @@
 """Exact products of packed genotypes. Each call uses one core and lets other threads run."""
 
-from kinmul.kernel.chosen import combine, count_codes, invert, name, product, recombine, reduce, sketch
-from kinmul.kernel.operand import Lens, Packed, Rows, Share, Singular, Stop, Stopped, residue_type
+from kinmul.kernel.chosen import combine, count_codes, invert, name, product, recombine, reduce, sum_terms
+from kinmul.kernel.operand import (
+    Entries,
+    GenotypeCoding,
+    Packed,
+    Residues,
+    Rows,
+    Share,
+    Singular,
+    Stop,
+    Stopped,
+    Terms,
+    residue_type,
+)
 from kinmul.kernel.trial import WrongAnswer, prove, rate
 
 __all__ = [
-    "Lens",
+    "Entries",
+    "GenotypeCoding",
     "Packed",
+    "Residues",
     "Rows",
     "Share",
     "Singular",
     "Stop",
     "Stopped",
+    "Terms",
     "WrongAnswer",
     "combine",
     "count_codes",
@@ -23,5 +38,5 @@ __all__ = [
     "recombine",
     "reduce",
     "residue_type",
-    "sketch",
+    "sum_terms",
 ]

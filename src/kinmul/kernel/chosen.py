@@ -8,7 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.kernel import library, native, portable
-from kinmul.kernel.operand import Lens, Packed, Rows, Share, Stop
+from kinmul.kernel.forms import Form
+from kinmul.kernel.operand import Entries, Packed, Residues, Rows, Share, Stop, Terms
 
 
 class Kernel(Protocol):
@@ -16,18 +17,24 @@ class Kernel(Protocol):
 
     def name(self) -> str: ...
     def product(
-        self, left: Share, right: Share, markers: int, prime: int, stop: Stop | None = None
-    ) -> NDArray: ...
-    def sketch(
-        self, rows: Rows, lens: Lens, weights: NDArray[np.uint8], markers: int
-    ) -> NDArray[np.int32]: ...
-    def combine(self, matrix: NDArray[np.int64], pieces: Sequence[NDArray], prime: int) -> NDArray: ...
+        self,
+        left: Share,
+        right: Share,
+        markers: int,
+        prime: int,
+        stop: Stop | None = None,
+        prefer: Form | None = None,
+    ) -> Residues: ...
+    def sum_terms(
+        self, left: Rows, right: Sequence[Rows], terms: Sequence[Terms], stop: Stop | None = None
+    ) -> NDArray[np.int64]: ...
+    def combine(self, matrix: NDArray[np.int64], pieces: Sequence[Residues], prime: int) -> Residues: ...
     def count_codes(self, packed: Packed) -> NDArray[np.int64]: ...
     def invert(self, matrix: NDArray[np.int64], prime: int) -> NDArray[np.int64]: ...
     def recombine(
-        self, residues: Sequence[NDArray], primes: Sequence[int], low: int, out: NDArray[np.int32]
+        self, residues: Sequence[Residues], primes: Sequence[int], low: int, out: Entries
     ) -> None: ...
-    def reduce(self, residues: NDArray, modulus: int, prime: int) -> NDArray: ...
+    def reduce(self, residues: Residues, modulus: int, prime: int) -> Residues: ...
 
 
 def usable() -> list[Kernel]:
@@ -44,6 +51,5 @@ def choose() -> Kernel:
 
 
 _chosen = choose()
-name, product = _chosen.name, _chosen.product
-sketch, count_codes = _chosen.sketch, _chosen.count_codes
+name, product, sum_terms, count_codes = _chosen.name, _chosen.product, _chosen.sum_terms, _chosen.count_codes
 invert, combine, recombine, reduce = _chosen.invert, _chosen.combine, _chosen.recombine, _chosen.reduce

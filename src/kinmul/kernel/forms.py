@@ -1,12 +1,10 @@
 """The C kernel's ways of multiplying: which can take two factors, and how long their sums may run."""
 
+import math
 from dataclasses import dataclass
 from enum import IntEnum
 
-import numpy as np
-from numpy.typing import NDArray
-
-from kinmul.kernel.operand import Lens
+from kinmul.kernel.operand import GenotypeCoding, Share
 
 REDUCTION = 6  # takes about as long as this many steps
 _ROOM = (1 << 31) - (1 << 17)  # in a 32-bit sum that starts from a loosely reduced 16-bit residue
@@ -20,27 +18,53 @@ class Form(IntEnum):
     """As `enum form` in c/kernel.h."""
 
     LISTS = 0
-    QUADS = 1
-    BYTES = 2
-    WORDS = 3
-    SPLIT = 4
+    DIFFERENCES = 1
+    QUADS = 2
+    SMALL = 3
+    BYTES = 4
+    WORDS = 5
+    SPLIT = 6
 
 
 @dataclass(frozen=True)
 class Arithmetic:
     form: Form
     prime: int
-    run: int = 0  # steps of four bytes or two words between reductions; LISTS and QUADS reduce only once
+    run: int = 0  # steps of four bytes or two words between reductions; the first three forms have no runs
 
 
-def suits_genotypes(lenses: tuple[Lens, Lens], markers: int, prime: int) -> bool:
-    """Whether LISTS and QUADS can multiply raw blocks seen through these lenses."""
-    return all(max(lens) - min(lens) <= 2 for lens in lenses) and markers <= _MOST_MARKERS and prime < 1 << 31
+def suits_genotypes(codings: tuple[GenotypeCoding, GenotypeCoding], markers: int, prime: int) -> bool:
+    """Whether LISTS and QUADS can multiply raw blocks seen through these genotype codings."""
+    return (
+        all(max(coding) - min(coding) <= 2 for coding in codings)
+        and markers <= _MOST_MARKERS
+        and prime < 1 << 31
+    )
 
 
-def listings(lens: Lens) -> NDArray[np.int64]:
-    """How many times a marker with each code stands in a list: the u of c/side.h."""
-    return np.abs(np.array(lens) - (max(lens) if lens[0] == max(lens) else min(lens)))
+def suits_integers(left: Share, right: Share, markers: int, prime: int) -> bool:
+    """Whether both shares fit a byte, and their product over the integers 32 bits. Its terms may wrap."""
+    sizes = left.size(prime), right.size(prime)
+    return (
+        suits_genotypes((left.coding, right.coding), markers, prime)
+        and max(*sizes, len(left.blocks), len(right.blocks)) <= 127
+        and 4 * sizes[0] * sizes[1] * markers < 1 << 31
+    )
+
+
+def suits_differences(left: Share, right: Share, prime: int) -> bool:
+    """Given `suits_integers`: whether the left is one block less another, and the right takes three bits."""
+    return sorted(left.centred_weights(prime)) == [-1, 1] and right.size(prime) <= 3
+
+
+def for_small(sizes: tuple[int, int], prime: int, *, exact_bytes: bool) -> Arithmetic | None:
+    """Given `suits_integers`; None if even one step could overflow.
+
+    One side's bytes are from 0 to twice its size, and the other's within ± its size. Without VNNI a step adds
+    two of their products to a 16-bit sum.
+    """
+    run = _LONGEST_RUN if exact_bytes else min(_LONGEST_RUN, ((1 << 15) - 1) // max(1, 4 * math.prod(sizes)))
+    return Arithmetic(Form.SMALL, prime, run) if run else None
 
 
 def for_residues(

@@ -5,14 +5,15 @@ import importlib.util
 from collections.abc import Sequence
 from ctypes import c_int8, c_int32, c_int64, c_void_p
 from functools import cache
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.kernel.operand import Lens, Rows, Singular, Stopped
+from kinmul.kernel.operand import GenotypeCoding, Packed, Residues, Rows, Singular, Stopped
 
 _STOPPED, _NO_MEMORY, _SINGULAR = 1, 2, 3
-Argument = ctypes.Structure | ctypes.Array | NDArray | int
+Argument: TypeAlias = "ctypes.Structure | ctypes.Array[CResidues] | NDArray[np.generic] | int"
 _OVERREAD = 128  # rows that the kernel may read past a share's last
 
 
@@ -28,7 +29,7 @@ class CShare(ctypes.Structure):
         ("blocks", c_int64),
         ("limbs", c_int64),
         ("width", c_int64),
-        ("lens", c_int8 * 4),
+        ("coding", c_int8 * 4),
     ]
 
 
@@ -46,7 +47,7 @@ class AddressedRows:
     def __init__(self, blocks: Sequence[Rows], markers: int) -> None:
         self.width = (markers + 3) // 4
         self._zeros = np.full(self.width, 0xFF, np.uint8)
-        self._copies: list[NDArray] = []
+        self._copies: list[Packed] = []
         segments = [self._segment(part) for block in blocks for part in block]
         firsts, strides, counts = np.array(segments, np.int64).reshape(-1, 3).T
         tops = np.cumsum(counts) - counts
@@ -56,12 +57,14 @@ class AddressedRows:
         across = rows.reshape(len(blocks), -1).T.ravel()
         self._table = np.concatenate([across, np.full(_OVERREAD, address(self._zeros))])
 
-    def share(self, top: int, bottom: int, blocks: int, limbs: NDArray[np.uint8], lens: Lens) -> CShare:
+    def share(
+        self, top: int, bottom: int, blocks: int, limbs: NDArray[np.uint8], coding: GenotypeCoding
+    ) -> CShare:
         """Rows `top` to `bottom` of the table read as (height, blocks). `limbs` comes from `padded`."""
         rows = address(self._table[top * blocks :])
-        return CShare(rows, address(limbs), bottom - top, blocks, len(limbs), self.width, lens)
+        return CShare(rows, address(limbs), bottom - top, blocks, len(limbs), self.width, coding)
 
-    def _segment(self, part: NDArray | int) -> tuple[int, int, int]:
+    def _segment(self, part: Packed | int) -> tuple[int, int, int]:
         if isinstance(part, int):
             return address(self._zeros), 0, part
         if part.dtype != np.uint8 or part.shape[1] < self.width:
@@ -72,22 +75,22 @@ class AddressedRows:
         return address(part), part.strides[0], len(part)
 
 
-def padded(limbs: NDArray) -> NDArray[np.uint8]:
+def padded(limbs: NDArray[np.integer]) -> NDArray[np.uint8]:
     """(limbs, blocks) weights as bytes, with zeros up to a multiple of four blocks."""
     out = np.zeros((len(limbs), (limbs.shape[1] + 3) // 4 * 4), np.uint8)
     out[:, : limbs.shape[1]] = limbs
     return out
 
 
-def address(array: NDArray) -> int:
+def address(array: NDArray[np.generic]) -> int:
     return array.ctypes.data
 
 
-def residues_of(array: NDArray) -> CResidues:
+def residues_of(array: NDArray[np.integer]) -> CResidues:
     return CResidues(address(array), array.strides[0], array.itemsize)
 
 
-def several(arrays: Sequence[NDArray]) -> ctypes.Array:
+def several(arrays: Sequence[Residues]) -> "ctypes.Array[CResidues]":
     return (CResidues * len(arrays))(*map(residues_of, arrays))
 
 

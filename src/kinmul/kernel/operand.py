@@ -4,20 +4,28 @@ A packed row holds four markers a byte: marker m is bits 2·(m % 4) and up of by
 count alleles. Code 3 is a missing call, and also fills the last byte.
 """
 
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import reduce
 
 import numpy as np
 from numpy.typing import NDArray
 
 Packed = NDArray[np.uint8]  # (rows, ceil(markers / 4)), C-contiguous
+Entries = NDArray[np.signedinteger]  # of an exact product: 32 bits, or 64 for sums of terms
+Residues = NDArray[np.unsignedinteger]  # of the width that `residue_type` gives for their prime
 
 # The number that each of the four codes stands for, from -1 to 2. The last is always 0.
-Lens = tuple[int, int, int, int]
-DOSAGE: Lens = (0, 1, 2, 0)
-CALLED: Lens = (1, 1, 1, 0)
-HETEROZYGOUS: Lens = (0, 1, 0, 0)
-CENTRED: Lens = (-1, 0, 1, 0)
+GenotypeCoding = tuple[int, int, int, int]
+DOSAGE: GenotypeCoding = (0, 1, 2, 0)
+CALLED: GenotypeCoding = (1, 1, 1, 0)
+HETEROZYGOUS: GenotypeCoding = (0, 1, 0, 0)
+CENTRED: GenotypeCoding = (-1, 0, 1, 0)
+
+# A number for each marker and each pair of genotypes: (markers, 3, 3). With a missing call it is always 0.
+Terms = NDArray[np.signedinteger]
+MOST_REACH = 1 << 44  # `term_reach` must stay under this, so that every kernel is exact
 
 # Rows that lie in several chunks, top to bottom. An int stands for that many rows of zeros.
 Rows = Sequence[Packed | int]
@@ -27,13 +35,24 @@ def height(rows: Rows) -> int:
     return sum(part if isinstance(part, int) else len(part) for part in rows)
 
 
+def term_reach(terms: Sequence[Terms]) -> NDArray[np.int64]:
+    """For each marker, the sum over these blocks of the size of the largest term."""
+    reach = np.zeros(len(terms[0]), np.int64)
+    for each in terms:
+        nine = each.reshape(-1, 9).T
+        reach += np.maximum(reduce(np.maximum, nine), -reduce(np.minimum, nine).astype(np.int64))
+    if reach.max(initial=0) >= MOST_REACH:
+        raise ValueError(f"terms that add up to {reach.max():,} at one marker would overflow")
+    return reach
+
+
 @dataclass(frozen=True)
 class Share:
-    """The matrix Σ weights[i] · lens(blocks[i]), which a kernel builds a slab of markers at a time."""
+    """The matrix Σ weights[i] · coding(blocks[i]), which a kernel builds a slab of markers at a time."""
 
     blocks: Sequence[Rows]  # all of one height
     weights: Sequence[int]  # from 0 to the prime - 1
-    lens: Lens = DOSAGE
+    coding: GenotypeCoding = DOSAGE
 
     def __post_init__(self) -> None:
         if len(self.blocks) != len(self.weights) or len({height(block) for block in self.blocks}) != 1:
@@ -52,9 +71,13 @@ class Share:
         """The numbers nearest to zero that the weights stand for."""
         return [int(weight) - prime * (2 * int(weight) > prime) for weight in self.weights]
 
+    def size(self, prime: int) -> int:
+        """Σ|weight|, of the centred weights."""
+        return sum(map(abs, self.centred_weights(prime)))
+
     def reach(self, prime: int) -> int:
         """How far from zero its entries can be, once they are centred on it."""
-        return 2 if self.raw else min(prime // 2, 2 * sum(map(abs, self.centred_weights(prime))))
+        return 2 if self.raw else min(prime // 2, 2 * self.size(prime))
 
 
 class Stopped(Exception):
@@ -66,15 +89,23 @@ class Singular(ArithmeticError):
 
 
 class Stop:
-    """A flag that another thread raises to end a product early."""
+    """A flag by which another thread ends a product early, or pauses it."""
+
+    _GO, _STOP, _PAUSE = range(3)  # as in c/kernel.h
 
     def __init__(self) -> None:
         self.flag = np.zeros(1, np.int32)
 
     def set(self) -> None:
-        self.flag[0] = 1
+        self.flag[0] = self._STOP
+
+    def pause(self, paused: bool) -> None:
+        if self.flag[0] != self._STOP:
+            self.flag[0] = self._PAUSE if paused else self._GO
 
     def check(self) -> None:
+        while self.flag[0] == self._PAUSE:
+            time.sleep(0.002)
         if self.flag[0]:
             raise Stopped
 

@@ -9,7 +9,7 @@ __all__ = ["Ledger"]
 
 
 def __getattr__(name: str) -> Any:
-    # Supervisors import this package only to register, and must not pay for numpy.
+    # The nodes' supervisors use parts of this package, and should not have to import numpy.
     if name == "Ledger":
         from kinmul.ledger.ledger import Ledger
 

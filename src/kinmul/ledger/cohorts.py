@@ -2,15 +2,18 @@
 
 import secrets
 from datetime import datetime
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
-from kinmul.config import Policy
+from kinmul.config import PolicySettings
 from kinmul.errors import Refused
+from kinmul.ledger.audit import LOG, log_read
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
-from kinmul.scheduling.plan import Cohort
+from kinmul.ledger.room import CAPACITY, FREE, RESERVING, UPLOAD_FITS, store_full
+from kinmul.ledger.sharing import is_shared, newest_shared, record_names, shared_with
+from kinmul.planning.plan import CohortFacts
 
 OPEN_UPLOADS = 1000  # for each user
 LISTED = 10_000
@@ -29,11 +32,13 @@ class UploadRecord(msgspec.Struct, frozen=True):
     state: Literal["staging", "ready"]
     samples: int
     markers: int
+    parent: str | None = None
+    borrowed_from: str | None = None
     fresh: bool = False  # made by this very call
 
 
 class CohortRecord(msgspec.Struct, frozen=True):
-    facts: Cohort
+    facts: CohortFacts
     user: str
     name: str | None
     shared: bool
@@ -41,61 +46,186 @@ class CohortRecord(msgspec.Struct, frozen=True):
     label_digests: dict[str, str]
     created_at: datetime
     revision: int
+    source: str | None
+    shared_with: list[str]
+    parent: str | None  # the cohort that it was derived from
+    borrowed_from: str | None  # another user's that it descends from
 
 
-_RECORD = (
-    "facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at, revision"
-)
-VISIBLE = "state = 'ready' AND (user_name = %(user)s OR shared)"
+def readable_by(user: str) -> str:
+    """The condition that a cohort is this user's own, or shared with them."""
+    return f"state = 'ready' AND (user_name = {user} OR shared OR {is_shared('id', user)})"
+
+
+_RECORD = f"""facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at,
+    revision, source, parent, borrowed_from, {shared_with("id")}"""
+_UPLOAD = "id, state, samples, markers, parent, borrowed_from"
+# What was derived from another user's cohort is hidden from the moment that the original is.
+_NOT_WITHDRAWN = f"""(borrowed_from IS NULL OR EXISTS (
+    SELECT FROM cohorts original WHERE original.id = cohorts.borrowed_from AND {readable_by("%(user)s")}
+    OFFSET 0))"""
+VISIBLE = f"{readable_by('%(user)s')} AND {_NOT_WITHDRAWN}"
 _OWN = "id = %(id)s AND user_name = %(user)s"
 _OPEN = "(SELECT count(*) FROM cohorts WHERE user_name = %(user)s AND state = 'staging')"
+_ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free"
 
 _BEGIN = f"""
 {ONE_AT_A_TIME}
+{RESERVING}
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
-INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes)
-SELECT %(id)s, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s
-WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} ON CONFLICT DO NOTHING;
-SELECT id, state, samples, markers, id = %(id)s AS fresh FROM cohorts
+INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from)
+SELECT %(id)s, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s
+WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING;
+SELECT {_UPLOAD}, id = %(id)s AS fresh FROM cohorts
 WHERE user_name = %(user)s AND key = %(key)s
 """
 
-_COMPLETE = f"""
-WITH completed AS (
-    UPDATE cohorts SET state = 'ready', name = %(name)s, shared = %(shared)s, facts = %(facts)s,
-        label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
-        size_bytes = size_bytes + %(label_bytes)s,
-        touched_at = clock_timestamp(), shared_at = clock_timestamp()
-    WHERE {_OWN} AND state = 'staging' RETURNING id
+_STAGING = f"EXISTS (SELECT FROM cohorts WHERE {_OWN} AND state = 'staging')"
+_GIVEN = "unnest(%(chunks)s::int[], %(digests)s::text[]) AS given (chunk, digest)"
+_REPLACED = (
+    "upload_id = %(id)s AND upload_chunks.chunk = given.chunk AND upload_chunks.digest <> given.digest"
 )
-INSERT INTO graves SELECT 'staging/' || id FROM completed ON CONFLICT DO NOTHING;
+
+_NOTE_CHUNKS = f"""
+{ONE_AT_A_TIME}
+INSERT INTO upload_chunks SELECT %(id)s, chunk, digest FROM {_GIVEN} WHERE {_STAGING} ON CONFLICT DO NOTHING;
+SELECT count(*) AS replaced, {_STAGING} AS staging FROM upload_chunks, {_GIVEN} WHERE {_REPLACED}
+"""
+
+_REPLACE_CHUNKS = f"""
+{ONE_AT_A_TIME}
+{RESERVING}
+WITH changed AS (
+    UPDATE upload_chunks SET digest = given.digest FROM {_GIVEN}
+    WHERE {_REPLACED} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} RETURNING 1
+)
+UPDATE cohorts SET size_bytes = size_bytes + %(each)s * (SELECT count(*) FROM changed)
+WHERE {_OWN} AND state = 'staging';
+SELECT count(*) AS refused, {_STAGING} AS staging, {WITHIN_QUOTA} AS fits,
+    stored_bytes(%(user)s) AS stored, {_ROOM_LEFT}
+FROM upload_chunks, {_GIVEN} WHERE {_REPLACED}
+"""
+
+
+def _naming(condition: str, changes: str) -> str:
+    """Changes a cohort that meets the condition. Another of the user's that bears its new name loses it.
+
+    Both are locked in the order of their IDs, as when a job is accepted.
+    """
+    namesake = "user_name = %(user)s AND name = %(name)s AND state = 'ready' AND id <> %(id)s"
+    return f"""
+        {ONE_AT_A_TIME}
+        SELECT FROM cohorts WHERE ({_OWN}) OR ({namesake}) ORDER BY id FOR NO KEY UPDATE;
+        UPDATE cohorts SET name = NULL, revision = revision + 1
+        WHERE {namesake} AND EXISTS (SELECT FROM cohorts WHERE {_OWN} AND {condition});
+        WITH changed AS (UPDATE cohorts SET {changes} WHERE {_OWN} AND {condition} RETURNING *),
+        used AS (
+            INSERT INTO used_names SELECT user_name, name FROM changed WHERE name IS NOT NULL
+            ON CONFLICT DO NOTHING
+        ), published AS (
+            INSERT INTO shared_names SELECT name, user_name FROM changed WHERE name IS NOT NULL AND shared
+            ON CONFLICT DO NOTHING
+        ), logged AS (
+            {LOG} SELECT %(user)s, action, id, %(user)s, detail
+            FROM changed JOIN cohorts old USING (id), LATERAL (VALUES
+                ('upload', NULL, old.state = 'staging'),
+                ('share', '*', changed.shared AND NOT old.shared),
+                ('unshare', '*', old.shared AND NOT changed.shared)) AS entries (action, detail, happened)
+            WHERE happened
+        )"""
+
+
+_COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %(facts)s,
+    first_chunk = %(first_chunk)s, source = coalesce(
+        (SELECT left(coalesce(p.name, p.source), 200) || ' (filtered)'
+         FROM cohorts p WHERE p.id = cohorts.parent),
+        %(source)s),
+    label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
+    size_bytes = size_bytes + %(label_bytes)s, touched_at = clock_timestamp()"""
+_COMPLETE = f"""
+{_naming("state = 'staging'", _COMPLETED)}
+INSERT INTO tombstones SELECT 'staging/' || id FROM changed ON CONFLICT DO NOTHING;
+DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {_STAGING};
 SELECT {_RECORD} FROM cohorts WHERE {_OWN} AND state = 'ready'
 """
 
-# What looks like an ID is never taken for a name. One's own cohorts outrank the shared, and the first to
-# share a name keeps it. Otherwise anybody could slip their genotypes into other people's scripts.
-_FIND = f"""
-SELECT found.*, reference FROM unnest(%(references)s::text[]) AS reference, LATERAL (
-    SELECT {_RECORD} FROM cohorts
-    WHERE {VISIBLE} AND (id = reference OR (name = reference AND reference !~ '^c-[0-9a-f]{{20}}$'))
-    ORDER BY user_name = %(user)s DESC, min(shared_at) OVER (PARTITION BY user_name), touched_at DESC
-    LIMIT 1) AS found
+_CHANGED = "name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared), revision = revision + 1"
+_CHANGE = f"""
+{_naming("state = 'ready' AND revision = coalesce(%(revision)s, revision)", _CHANGED)},
+received AS ({record_names("subject = %(id)s", "changed")})
+SELECT {_RECORD} FROM changed
+"""
+
+# Filtering leaves copies that nobody has named, and whoever deletes a cohort means those too. They are locked
+# in the order of their IDs, as when a job is accepted. `garbage` deletes what other users have derived.
+_DELETE = f"""
+WITH RECURSIVE family AS (
+    SELECT id FROM cohorts WHERE {_OWN} AND state IN ('staging', 'ready')
+    UNION SELECT child.id FROM family JOIN cohorts child ON child.parent = family.id
+    WHERE child.user_name = %(user)s AND child.name IS NULL AND child.state IN ('staging', 'ready')
+), deleted AS (
+    UPDATE cohorts SET state = 'deleted', key = NULL WHERE id = ANY (ARRAY(
+        SELECT id FROM cohorts WHERE id = ANY (ARRAY(SELECT id FROM family)) AND state IN ('staging', 'ready')
+        ORDER BY id FOR NO KEY UPDATE))
+    RETURNING id, user_name
+) {LOG} SELECT %(user)s, 'delete', id, user_name, NULL FROM deleted RETURNING 1
+"""
+
+# The cohorts that each reference could mean, the user's own first. No name has the form of an ID.
+_CANDIDATES = f"""
+SELECT found.*, reference,
+    EXISTS (SELECT FROM used_names WHERE user_name = %(user)s AND name = reference) AS used,
+    ARRAY(SELECT user_name FROM shared_names WHERE name = reference
+        UNION SELECT owner FROM received_names WHERE user_name = %(user)s AND name = reference)
+        AS first_sharers
+FROM unnest(%(references)s::text[]) AS reference, LATERAL (
+    SELECT {_RECORD} FROM cohorts WHERE {VISIBLE} AND (id = reference OR name = reference)
+    ORDER BY user_name = %(user)s DESC, touched_at LIMIT 5) AS found
+ORDER BY found.user = %(user)s DESC, created_at
 """
 
 
+def _resolve(user: str, reference: str, rows: list[dict[str, Any]]) -> CohortRecord:
+    """A name must never come to mean another user's cohort, or anybody could slip theirs into a script."""
+    candidates = msgspec.convert(rows, list[CohortRecord])
+    first = candidates[0]
+    if first.facts.id == reference or first.user == user:
+        return first
+    if rows[0]["used"]:
+        why = "you have had a cohort of that name, and others share one"
+    elif len(candidates) > 1:
+        why = "several users share a cohort of that name"
+    elif set(rows[0]["first_sharers"]) - {first.user}:
+        why = "another user shared a cohort of that name before"
+    else:
+        return first
+    choices = ", ".join(f"{cohort.facts.id} ({cohort.user}'s)" for cohort in candidates)
+    raise Refused("bad-input", f"the name {reference!r} is ambiguous: {why}; give an ID instead: {choices}")
+
+
 class Cohorts:
-    def __init__(self, database: Database, policy: Policy) -> None:
+    def __init__(self, database: Database, policy: PolicySettings, room: int) -> None:
         self._database = database
         self._policy = policy
+        self._room = room
 
-    async def begin(self, user: str, key: str, samples: int, markers: int, size: int) -> UploadRecord:
+    async def begin(
+        self, user: str, key: str, samples: int, markers: int, size: int, parent: CohortRecord | None = None
+    ) -> UploadRecord:
         """The user's upload with this key, which is made if there is none."""
         quota = self._policy.quota_bytes
         values = {"user": user, "key": key, "samples": samples, "markers": markers, "size": size}
-        values |= {"id": f"c-{secrets.token_hex(10)}", "quota": quota}
+        values |= {"id": f"c-{secrets.token_hex(10)}", "quota": quota, "room": self._room}
+        values |= {"parent": None, "borrowed_from": None}
+        if parent:
+            original = parent.borrowed_from if parent.user == user else parent.facts.id
+            values |= {"parent": parent.facts.id, "borrowed_from": original}
         for upload in await self._database.read(UploadRecord, _BEGIN, values):
             return upload
-        [row] = await self._database.run(f"SELECT stored_bytes(%(user)s) AS stored, {_OPEN} AS open", values)
+        sql = f"SELECT stored_bytes(%(user)s) AS stored, {_OPEN} AS open, {_ROOM_LEFT}"
+        [row] = await self._database.run(f"{sql}, {WITHIN_QUOTA} AS fits", values)
+        if row["fits"] and row["open"] < OPEN_UPLOADS:
+            raise store_full("cohort", size, row["capacity"], row["free"])
         if quota and row["open"] < OPEN_UPLOADS:
             raise over_quota("cohort", size, row["stored"], quota)
         raise Refused(
@@ -109,11 +239,38 @@ class Cohorts:
         sql = f"""
             UPDATE cohorts SET touched_at = now()
             WHERE {_OWN} AND state = 'staging' AND touched_at < now() - interval '1 s';
-            SELECT id, state, samples, markers FROM cohorts WHERE {_OWN} AND state IN ('staging', 'ready')"""
+            SELECT {_UPLOAD} FROM cohorts WHERE {_OWN} AND state IN ('staging', 'ready')"""
         return next(iter(await self._database.read(UploadRecord, sql, {"user": user, "id": upload_id})), None)
 
+    async def reserve_chunks(self, user: str, upload_id: str, digests: dict[int, str], each: int) -> bool:
+        """Whether these chunks may be stored. They may not if the upload has ended meanwhile.
+
+        The upload has room for one of each number. Any that replaces another takes `each` bytes more.
+        """
+        quota = self._policy.quota_bytes
+        if not (quota or self._room):
+            return True
+        values = {"user": user, "id": upload_id, "chunks": list(digests), "digests": list(digests.values())}
+        [row] = await self._database.run(_NOTE_CHUNKS, values)
+        if size := row["replaced"] * each:
+            limits = {"each": each, "size": size, "quota": quota, "room": self._room}
+            [row] = await self._database.run(_REPLACE_CHUNKS, values | limits)
+            what = "change to chunks that were sent before"
+            if row["refused"] and row["fits"]:
+                raise store_full(what, size, row["capacity"], row["free"])
+            if row["refused"]:
+                raise over_quota(what, size, row["stored"], quota)
+        return bool(row["staging"])
+
     async def complete(
-        self, user: str, facts: Cohort, labels: PackedLabels, name: str | None, shared: bool
+        self,
+        user: str,
+        facts: CohortFacts,
+        labels: PackedLabels,
+        name: str | None,
+        shared: bool,
+        first_chunk: str | None = None,
+        source: str | None = None,
     ) -> CohortRecord | None:
         """The cohort as the first completion left it, or None if the upload was dropped meanwhile."""
         values = {
@@ -122,6 +279,8 @@ class Cohorts:
             "name": name,
             "shared": shared,
             "facts": as_json(facts),
+            "first_chunk": first_chunk,
+            "source": source,
             "digests": as_json(labels.label_digests),
             "samples": labels.sample_labels,
             "markers": labels.marker_labels,
@@ -129,37 +288,54 @@ class Cohorts:
         }
         return next(iter(await self._database.read(CohortRecord, _COMPLETE, values)), None)
 
+    async def beginning_with(self, user: str, first_chunk: str) -> CohortRecord | None:
+        """The newest of the user's own cohorts whose first chunk has this digest."""
+        sql = f"""
+            SELECT {_RECORD} FROM cohorts
+            WHERE user_name = %(user)s AND first_chunk = %(first)s AND state = 'ready'
+                AND borrowed_from IS NULL
+            ORDER BY touched_at DESC LIMIT 1"""
+        values = {"user": user, "first": first_chunk}
+        return next(iter(await self._database.read(CohortRecord, sql, values)), None)
+
     async def find(self, user: str, *references: str) -> dict[str, CohortRecord]:
-        """The cohort that each ID or name means to this user, where it means one."""
-        rows = await self._database.run(_FIND, {"user": user, "references": list(references)})
-        return {row["reference"]: msgspec.convert(row, CohortRecord) for row in rows}
+        """The cohort that each ID or name means to this user, if any. An ambiguous name is refused."""
+        rows = await self._database.run(_CANDIDATES, {"user": user, "references": list(set(references))})
+        found = {each: [row for row in rows if row["reference"] == each] for each in references}
+        return {each: _resolve(user, each, candidates) for each, candidates in found.items() if candidates}
 
     async def visible(self, user: str) -> list[CohortRecord]:
-        sql = f"SELECT {_RECORD} FROM cohorts WHERE {VISIBLE} ORDER BY touched_at DESC LIMIT {LISTED}"
+        """Newest first. If there are too many, others' cohorts are left out before the user's own."""
+        newest = f"SELECT {_RECORD} FROM cohorts WHERE state = 'ready' AND {{}} ORDER BY touched_at DESC"
+        given = f"NOT shared AND user_name <> %(user)s AND id = ANY ({newest_shared('cohort', str(LISTED))})"
+        sql = f"""WITH own AS ({newest.format(f"user_name = %(user)s AND {_NOT_WITHDRAWN}")} LIMIT {LISTED}),
+            given AS ({newest.format(given)} LIMIT {LISTED} - (SELECT count(*) FROM own))
+            TABLE own UNION ALL TABLE given UNION ALL (
+                {newest.format("shared AND user_name <> %(user)s")}
+                LIMIT {LISTED} - (SELECT count(*) FROM own) - (SELECT count(*) FROM given))
+            ORDER BY created_at DESC"""
         return await self._database.read(CohortRecord, sql, {"user": user})
 
     async def labels(self, user: str, cohort_id: str) -> PackedLabels | None:
-        sql = (
-            f"SELECT label_digests, sample_labels, marker_labels FROM cohorts WHERE id = %(id)s AND {VISIBLE}"
-        )
+        """The audit log records the read."""
+        readable = f"id = %(id)s AND {VISIBLE}"
+        sql = f"""WITH logged AS ({log_read("cohorts", readable)})
+            SELECT label_digests, sample_labels, marker_labels FROM cohorts WHERE {readable}"""
         return next(iter(await self._database.read(PackedLabels, sql, {"user": user, "id": cohort_id})), None)
+
+    async def record_read(self, user: str, cohort_id: str) -> bool:
+        """Notes in the audit log that workers read the cohort for this user. False if the user may not."""
+        readable = f"id = %(id)s AND {VISIBLE}"
+        sql = f"WITH logged AS ({log_read('cohorts', readable)}) SELECT 1 FROM cohorts WHERE {readable}"
+        return bool(await self._database.run(sql, {"user": user, "id": cohort_id}))
 
     async def change(
         self, user: str, cohort_id: str, name: str | None, shared: bool | None, revision: int | None = None
     ) -> CohortRecord | None:
         """None also if a `revision` is given and the cohort is no longer at it."""
-        sql = f"""
-            UPDATE cohorts SET name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared),
-                shared_at = CASE WHEN %(name)s IS NULL AND shared THEN shared_at ELSE clock_timestamp() END,
-                revision = revision + 1
-            WHERE {_OWN} AND state = 'ready' AND revision = coalesce(%(revision)s, revision)
-            RETURNING {_RECORD}"""
         values = {"user": user, "id": cohort_id, "name": name, "shared": shared, "revision": revision}
-        return next(iter(await self._database.read(CohortRecord, sql, values)), None)
+        return next(iter(await self._database.read(CohortRecord, _CHANGE, values)), None)
 
     async def delete(self, user: str, cohort_id: str) -> bool:
-        """Hides a cohort or an upload at once. Its chunks go when no unfinished job needs them."""
-        sql = f"""
-            UPDATE cohorts SET state = 'deleted', key = NULL
-            WHERE {_OWN} AND state IN ('staging', 'ready') RETURNING 1"""
-        return bool(await self._database.run(sql, {"user": user, "id": cohort_id}))
+        """Hides a cohort or an upload at once. Its chunks go when no job or unarchived table needs them."""
+        return bool(await self._database.run(_DELETE, {"user": user, "id": cohort_id}))

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from functools import cache
 from typing import Any
 
-from psycopg import AsyncConnection, Connection
+from psycopg import AsyncConnection, Connection, Error
 from psycopg.conninfo import make_conninfo
 from psycopg.errors import Diagnostic
 
@@ -64,15 +64,22 @@ def _tls_options(config: Config) -> dict[str, str]:
 
 
 @contextlib.contextmanager
-def briefly(conninfo: str, deadline_s: float) -> Iterator[Connection[Any]]:
-    """An autocommit connection that is cut at the deadline, with an `OperationalError`.
+def with_deadline(conninfo: str, deadline_s: float) -> Iterator[Connection[Any]]:
+    """An autocommit connection that is cut at the deadline."""
+    with (
+        Connection.connect(conninfo, autocommit=True, connect_timeout=2) as connection,
+        cut_after(connection, deadline_s),
+    ):
+        yield connection
+
+
+@contextlib.contextmanager
+def cut_after(connection: Connection[Any], deadline_s: float) -> Iterator[None]:
+    """Cuts the connection, with an `OperationalError`, unless the block has ended by then.
 
     No TCP timeout ends a wait on a frozen server, whose kernel still acknowledges every packet.
     """
-    with (
-        Connection.connect(conninfo, autocommit=True, connect_timeout=2) as connection,
-        socket.socket(fileno=os.dup(connection.fileno())) as wire,
-    ):
+    with socket.socket(fileno=os.dup(connection.fileno())) as wire:
 
         def cut() -> None:
             with contextlib.suppress(OSError):
@@ -82,10 +89,23 @@ def briefly(conninfo: str, deadline_s: float) -> Iterator[Connection[Any]]:
         timer.daemon = True
         timer.start()
         try:
-            yield connection
+            yield
         finally:
             timer.cancel()
             timer.join()
+
+
+@contextlib.contextmanager
+def short_connection(config: Config, deadline_s: float = 4) -> Iterator[Connection[Any]]:
+    """A synchronous connection in autocommit mode, for nodes and commands that must not each hold one open.
+
+    Any failure is `Unavailable`, also tables that are not there yet.
+    """
+    try:
+        with with_deadline(dsn(config), deadline_s) as connection:
+            yield connection
+    except Error as error:
+        raise Unavailable(f"the ledger did not answer: {' '.join(str(error).split())}") from None
 
 
 def is_replicated(config: Config) -> bool:

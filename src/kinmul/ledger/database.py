@@ -25,9 +25,18 @@ T = TypeVar("T")
 Row = dict[str, Any]
 Connection = psycopg.AsyncConnection[Row]
 
-_OUTAGES = (psycopg.OperationalError, psycopg.InterfaceError, psycopg.errors.ReadOnlySqlTransaction)
-# Compiling a query costs far more than any of ours takes.
-_SESSION = "SET jit = off; SET idle_in_transaction_session_timeout = '2s'"
+_OUTAGES = (
+    psycopg.OperationalError,
+    psycopg.InterfaceError,
+    psycopg.errors.ReadOnlySqlTransaction,
+    psycopg.errors.IdleInTransactionSessionTimeout,  # this process was paused
+)
+# Compiling a query costs far more than any of ours takes. And none of ours is to read a whole table, as the
+# planner does when it expects an early match: then finding that no job uses some cohort reads every job.
+SESSION = "SET jit = off; SET enable_seqscan = off; SET idle_in_transaction_session_timeout = '2s'"
+
+# Before a query for one page. PostgreSQL could otherwise expect few matches, and fetch them all to sort them.
+IN_INDEX_ORDER = "SET LOCAL enable_sort = off;"
 
 
 def as_json(value: object) -> str:
@@ -59,7 +68,9 @@ class Database:
         except TimeoutError:
             self.close()
             raise Unavailable(f"the ledger did not answer within {deadline_s:g} s") from None
-        except _OUTAGES as error:
+        except psycopg.Error as error:
+            if not _is_outage(error):
+                raise
             self.close()
             why = str(error).partition("\n")[0]
             raise Unavailable(f"the ledger is unavailable: {why}") from None
@@ -137,6 +148,11 @@ class Database:
                 task.add_done_callback(lambda done: done.cancelled() or done.exception())
 
 
+def _is_outage(error: psycopg.Error) -> bool:
+    """Any other error counts against the job that met it. libpq's own errors have no SQLSTATE to sort by."""
+    return isinstance(error, _OUTAGES) or type(error) is psycopg.DatabaseError
+
+
 def _addresses(dsn: str) -> list[dict[str, Any]]:
     settings = conninfo_to_dict(dsn)
     hosts, ports = (str(settings.get(name, "")).split(",") for name in ("host", "port"))
@@ -156,7 +172,7 @@ async def _open(dsn: str, address: dict[str, Any]) -> Connection:
         **address,
     )
     try:
-        await connection.execute(_SESSION)
+        await connection.execute(SESSION)
     except BaseException:
         await connection.close()
         raise

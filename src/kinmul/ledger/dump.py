@@ -1,6 +1,6 @@
 """The ledger's rows as files, one a table, in PostgreSQL's COPY text. Any server version reads them."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -10,28 +10,43 @@ from psycopg import sql
 
 from kinmul.config import MIB, Config
 from kinmul.errors import Refused
-from kinmul.ledger.visit import visit
+from kinmul.ledger import garbage, schema
+from kinmul.ledger.connect import short_connection
+
+Connection = psycopg.Connection[Any]
 
 _DEADLINE_S = 1800
+_SCRATCH = "kinmul_restore"  # a schema that exists only inside a restore's transaction
 
-# In the order of their making, which is that of their references. The others describe the running cluster.
+# In the order of their making, which is that of their references. The others describe the running cluster,
+# or are derived.
 _TABLES = """
 SELECT relname FROM pg_class WHERE relnamespace = current_schema()::regnamespace AND relkind = 'r'
-    AND relname NOT IN ('members', 'head', 'migrations') ORDER BY oid
+    AND relname NOT IN ('members', 'migrations', 'snapshots', 'store_room', 'totals') ORDER BY oid
+"""
+
+_COLUMNS = """
+SELECT attname FROM pg_attribute
+WHERE attrelid = quote_ident(%s)::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 """
 
 _COHORTS = """
-SELECT id, facts->>'digest' FROM cohorts c
-WHERE state = 'ready' OR (state = 'deleted' AND EXISTS (SELECT FROM jobs WHERE active AND c.id IN (a, b)))
+SELECT id, facts->>'digest' FROM cohorts
+WHERE state = 'ready' OR (state = 'deleted' AND id IN (SELECT id FROM pinned_cohorts))
 """
 
-_CHUNKS = """
-SELECT job_id, digest FROM chunks WHERE good AND job_id IN (
+# A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
+_TILES = """
+SELECT job_id, digest FROM tiles WHERE good = %s AND digest IS NOT NULL AND job_id IN (
     SELECT table_id FROM jobs WHERE NOT deleted AND state NOT IN ('failed', 'cancelled'))
+    AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_tiles)
 """
 
-_OCCUPANTS = """
-SELECT (SELECT count(*) FROM cohorts), (SELECT count(*) FROM jobs), (SELECT count(*) - 1 FROM users)
+# Loading rows does not advance the sequence that numbers them.
+_CONTINUE_AUDIT = "SELECT setval(pg_get_serial_sequence('audit', 'id'), max(id)) FROM audit"
+
+_CONTENTS = """
+SELECT (SELECT count(*) - 1 FROM users), (SELECT count(*) FROM cohorts), (SELECT count(*) FROM jobs)
 """
 
 
@@ -40,50 +55,129 @@ class Dump:
     migrations: list[str]
     files: list[Path]  # in the order in which to load them
     cohorts: list[tuple[str, str]]  # ID, and the digest of its index
-    chunks: list[tuple[str, str]]  # job ID and digest, for every table that can be read or is under way
+    tiles: list[tuple[str, str]]  # job ID and digest, for every table that can be read or is under way
+    lost_tiles: list[tuple[str, str]]  # likewise, where the ledger knows that the store has lost them
+    counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
+    history: list[str]  # the snapshots that this ledger wrote or descends from, oldest first
+
+
+def begin_snapshot(config: Config, name: str) -> None:
+    """Records that the snapshot of this name, if it is ever finished, was written from this ledger."""
+    with short_connection(config) as connection:
+        if _migrations(connection) != list(schema.scripts()):
+            raise Refused(
+                "bad-input",
+                "the cluster runs another version of kinmul, or is still starting; back it up with the "
+                "version that it runs",
+            )
+        connection.execute("INSERT INTO snapshots (name, own) VALUES (%s, true)", [name])
+
+
+def own_snapshots(config: Config) -> list[str]:
+    """The snapshots that were written from this very ledger, oldest first."""
+    with short_connection(config) as connection:
+        return _names(connection, "SELECT name FROM snapshots WHERE own ORDER BY position")
 
 
 def write(config: Config, folder: Path) -> Dump:
     """All of it as of one moment. It holds up nobody."""
-    with visit(config, _DEADLINE_S) as connection, connection.transaction():
+    with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY")
-        files = [folder / f"{name}.rows" for (name,) in connection.execute(_TABLES)]
+        files = [folder / f"{table}.rows" for table in _names(connection, _TABLES)]
         for path in files:
-            with path.open("wb") as file, connection.cursor().copy(_on("COPY {} TO STDOUT", path)) as rows:
+            statement = _on("COPY {} TO STDOUT", path.stem)
+            with path.open("wb") as file, connection.cursor().copy(statement) as rows:
                 file.writelines(rows)
-        migrations = [name for (name,) in connection.execute("SELECT name FROM migrations ORDER BY name")]
-        cohorts, chunks = (connection.execute(query).fetchall() for query in (_COHORTS, _CHUNKS))
-        return Dump(migrations, files, cohorts, chunks)
+        [counts] = connection.execute(_CONTENTS)
+        return Dump(
+            migrations=_migrations(connection),
+            files=files,
+            cohorts=connection.execute(_COHORTS).fetchall(),
+            tiles=connection.execute(_TILES, [True]).fetchall(),
+            lost_tiles=connection.execute(_TILES, [False]).fetchall(),
+            counts=counts,
+            history=_names(connection, "SELECT name FROM snapshots ORDER BY position"),
+        )
 
 
 def require_fresh(config: Config) -> None:
-    with visit(config) as connection:
+    with short_connection(config) as connection:
         _require_fresh(connection)
 
 
-def load(config: Config, files: Sequence[Path]) -> None:
-    """Fills a fresh ledger, wholly or not at all."""
-    with visit(config, _DEADLINE_S) as connection, connection.transaction():
+def load(config: Config, files: Sequence[Path], migrations: Collection[str], history: Sequence[str]) -> None:
+    """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`."""
+    with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
         connection.execute("LOCK users IN EXCLUSIVE MODE")  # every cohort and job refers to a user
         _require_fresh(connection)
-        for path in reversed(files):
-            connection.execute(_on("DELETE FROM {}", path))
-        for path in files:
-            with path.open("rb") as file, connection.cursor().copy(_on("COPY {} FROM STDIN", path)) as rows:
-                while block := file.read(MIB):
-                    rows.write(block)
-            connection.execute(_on("ANALYZE {}", path))
+        if set(migrations) == set(schema.scripts()):
+            _copy_in(connection, files)
+        else:
+            _copy_in_and_upgrade(connection, files, migrations)
+        connection.execute(garbage.SUM_UP_TOTALS)
+        connection.execute(_CONTINUE_AUDIT)
+        connection.execute("DELETE FROM snapshots")
+        inherit = "INSERT INTO snapshots (name, own) VALUES (%s, false)"
+        connection.cursor().executemany(inherit, [[name] for name in history])
+        for table in _names(connection, _TABLES):
+            connection.execute(_on("ANALYZE {}", table))
 
 
-def _require_fresh(connection: psycopg.Connection[Any]) -> None:
-    [(cohorts, jobs, users)] = connection.execute(_OCCUPANTS)
+def _copy_in(connection: Connection, files: Sequence[Path]) -> None:
+    _empty(connection)
+    for path in files:
+        with path.open("rb") as file, connection.cursor().copy(_on("COPY {} FROM STDIN", path.stem)) as rows:
+            while block := file.read(MIB):
+                rows.write(block)
+
+
+def _copy_in_and_upgrade(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
+    """Rebuilds the older ledger in a schema of its own, migrates it there, and copies its rows over."""
+    [(home,)] = connection.execute("SELECT current_schema()")
+    connection.execute(_on("CREATE SCHEMA {0}; SET LOCAL search_path = {0}", _SCRATCH))
+    scripts = schema.scripts()
+    for name in sorted(migrations):
+        connection.execute(scripts.pop(name).encode())
+    _copy_in(connection, files)
+    for script in scripts.values():
+        connection.execute(script.encode())
+    connection.execute(_on("SET LOCAL search_path = {}", home))
+    _empty(connection)
+    for table in _names(connection, _TABLES):
+        columns = sql.SQL(", ").join(map(sql.Identifier, _names(connection, _COLUMNS, table)))
+        copy = sql.SQL("INSERT INTO {0} ({1}) OVERRIDING SYSTEM VALUE SELECT {1} FROM {2}")
+        connection.execute(copy.format(sql.Identifier(table), columns, sql.Identifier(_SCRATCH, table)))
+    connection.execute(_on("DROP SCHEMA {} CASCADE", _SCRATCH))
+
+
+def _empty(connection: Connection) -> None:
+    for table in reversed(_names(connection, _TABLES)):
+        connection.execute(_on("DELETE FROM {}", table))
+
+
+def _require_fresh(connection: Connection) -> None:
+    [(users, cohorts, jobs)] = connection.execute(_CONTENTS)
     if cohorts or jobs or users:
         raise Refused(
             "bad-input",
             f"this cluster already has {cohorts} cohorts, {jobs} jobs and {users} users; a backup is "
             "restored only into a fresh one",
         )
+    if connection.execute("SELECT FROM tombstones LIMIT 1").rowcount:
+        raise Refused(
+            "bad-input",
+            "cohorts or jobs were deleted from this cluster, and it would delete them again as they are "
+            "restored; a backup is restored only into a fresh one",
+        )
 
 
-def _on(statement: str, file: Path) -> sql.Composed:
-    return sql.SQL(statement).format(sql.Identifier(file.stem))
+def _migrations(connection: Connection) -> list[str]:
+    return sorted(_names(connection, "SELECT name FROM migrations"))
+
+
+def _names(connection: Connection, query: str, *values: str) -> list[str]:
+    return [name for (name,) in connection.execute(query.encode(), values)]
+
+
+def _on(statement: str, name: str) -> sql.Composed:
+    return sql.SQL(statement).format(sql.Identifier(name))

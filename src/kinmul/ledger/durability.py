@@ -11,8 +11,7 @@ import psycopg
 from kinmul import disks
 from kinmul.config import Config
 from kinmul.errors import Unavailable
-from kinmul.ledger.connect import is_replicated
-from kinmul.ledger.visit import visit
+from kinmul.ledger.connect import is_replicated, short_connection
 
 # A bundled node puts its file system's type into this setting, since SQL has no way to ask for it.
 FILESYSTEM_SETTING = "kinmul.filesystem"
@@ -27,7 +26,7 @@ _AT_RISK = {
 def problems(config: Config) -> list[str]:
     """One sentence for each way in which confirmed data could be lost; none if all is well."""
     try:
-        with visit(config) as connection:
+        with short_connection(config) as connection:
             return [*_of_settings(connection), *_of_disk(connection), *_of_standbys(config, connection)]
     except Unavailable as error:
         return [f"the ledger's durability is unknown: {error}"]

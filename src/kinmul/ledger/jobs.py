@@ -7,23 +7,32 @@ from typing import Any
 
 import msgspec
 
-from kinmul.config import Policy
+from kinmul.config import PolicySettings
 from kinmul.errors import Refused, Unavailable
+from kinmul.ledger.audit import LOG
 from kinmul.ledger.cohorts import VISIBLE
-from kinmul.ledger.database import Database, as_json
-from kinmul.ledger.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
-from kinmul.ledger.ownership import Progress
-from kinmul.scheduling.plan import Plan
-from kinmul.wire import State
+from kinmul.ledger.database import IN_INDEX_ORDER, Database, as_json
+from kinmul.ledger.limits import BACKLOG_BYTES, ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
+from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.room import LARGEST_TABLE, ROOM, TABLE_CAN_FIT, fits, needed, store_too_small
+from kinmul.ledger.sharing import is_shared, newest_shared, shared_with
+from kinmul.planning.plan import Plan
+from kinmul.protocol.models import TIMELINE_PAGE, State
+
+SEARCHED = 50_000  # jobs that one search looks at, so that it does not slow down as the ledger grows
 
 
-class Order(msgspec.Struct, frozen=True, kw_only=True):
-    """A request, with the digests that the migration describes."""
+class JobRequest(msgspec.Struct, frozen=True, kw_only=True):
+    """What a user asked for.
+
+    `request_hash` is of the request as it was written, and `resolved_hash` of the same with the cohorts'
+    contents in place of their names. `content` is a hash of all that decides the table's entries.
+    """
 
     user: str
     key: str | None
-    worded: str
-    meant: str
+    request_hash: str
+    resolved_hash: str
     content: str
     a: str
     b: str
@@ -38,9 +47,10 @@ class Work(msgspec.Struct, frozen=True, kw_only=True):
     table_bytes: int
     size_class: int
     rank: float
+    forecast_s: float | None = None
 
 
-class Stored(msgspec.Struct, frozen=True):
+class StoredTable(msgspec.Struct, frozen=True):
     """A finished job whose table another might reuse."""
 
     id: str
@@ -53,18 +63,23 @@ class Precedents(msgspec.Struct, frozen=True):
     """What a user's earlier jobs mean for the next."""
 
     key_taken: bool
-    stored: list[Stored]
+    stored: list[StoredTable]
     unfinished: list[float]  # multiply-adds of each
+    in_service: tuple[float, float] | None  # the rank and multiply-adds of anybody's most urgent running job
+    served: list[tuple[float, float]]  # the same of the user's latest that came after that one, and are done
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     id: str
     user: str
     key: str | None
-    worded: str
-    meant: str
+    request_hash: str
+    resolved_hash: str
     a: str
     b: str
+    a_name: str | None
+    b_name: str | None
+    shared_with: list[str]
     state: State
     plan: Plan  # of the stored table, so with its sides exchanged if `transposed`
     transposed: bool
@@ -74,9 +89,22 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     owner: str | None
     epoch: int
     lapsed: bool  # it has work left, and its owner's lease has run out
-    progress: Progress | None
+    progress: JobProgress | None
+    forecast_s: float | None
     place: int | None
     at_limit: bool  # its user has as many jobs of its size running as one may
+    tiles_total: int
+    tiles_committed: int
+    tiles_decoded: int
+    tiles_repeated: int
+    tiles_unarchived: int
+    no_room: str | None  # why the store refuses its tiles
+    table_id: str
+    computed: bool  # it waits only for the archive
+    backlog_bytes: int  # of the whole archive, if the job is queued
+    short_of_bytes: (
+        int | None
+    )  # how many more the store must have free, if the job is queued for want of them
     repairing: bool
     error: str | None
     table_bytes: int
@@ -87,7 +115,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 
 # `t` is the job that computed the table. The subqueries run only if some job in the answer is queued.
-_RECORDS = """
+_ANYBODYS = f"""
 WITH places AS (
     SELECT json_object_agg(id, place)::jsonb AS of_job FROM (
         SELECT id, row_number() OVER (ORDER BY rank) AS place FROM jobs WHERE active AND state = 'queued'
@@ -95,16 +123,27 @@ WITH places AS (
 ), limits AS (
     SELECT user_name, size_class FROM jobs WHERE active AND state <> 'queued'
     GROUP BY 1, 2 HAVING count(*) >= %(per_user)s
-)
-SELECT j.id, j.user_name AS user, j.key, j.worded, j.meant, j.a, j.b, j.state, j.plan, j.transposed,
-    j.id <> t.id AS reused, j.stripes, j.needs, j.owner, j.epoch, j.progress, t.repairing, t.error,
+), {ROOM}
+SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
+    j.a_name, j.b_name, {shared_with("j.id")},
+    j.a, j.b, j.state, j.plan, j.transposed,
+    j.id <> t.id AS reused, j.stripes, j.needs, j.owner, j.epoch, j.progress, j.forecast_s,
+    t.repairing, t.error,
     t.table_bytes, j.accepted_at, j.started_at, j.ended_at, j.expires_at,
-    coalesce(j.active AND j.lease_until < now(), false) AS lapsed,
+    CASE WHEN t.triangle THEN t.grid_rows::bigint * (t.grid_rows + 1) / 2
+        ELSE t.grid_rows::bigint * t.grid_columns END AS tiles_total,
+    t.tiles_committed, t.tiles_decoded, t.tiles_repeated, t.tiles_unarchived, t.no_room, j.table_id,
+    j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
+    CASE WHEN j.state <> 'queued' THEN NULL WHEN NOT {fits("j.table_bytes")}
+        THEN {needed("j.table_bytes")} - (SELECT free FROM room) END AS short_of_bytes,
+    coalesce(j.active AND NOT j.computed AND j.lease_until < now(), false) AS lapsed,
     CASE j.state WHEN 'queued' THEN ((SELECT of_job FROM places) ->> j.id)::int END AS place,
     j.state = 'queued' AND (j.user_name, j.size_class) IN (SELECT * FROM limits) AS at_limit
 FROM jobs j JOIN jobs t ON t.id = j.table_id
-WHERE NOT j.deleted AND (%(user)s IS NULL OR j.user_name = %(user)s)
+WHERE NOT j.deleted
 """
+_RECORDS = f"{_ANYBODYS} AND (%(user)s IS NULL OR j.user_name = %(user)s)"
+_VISIBLE = f"j.id = %(id)s AND (%(user)s IS NULL OR j.user_name = %(user)s OR {is_shared('j.id')})"
 _ONE = f"{_RECORDS} AND j.id = %(id)s"
 _ACCEPTED = f"{_RECORDS} AND (j.id = %(id)s OR j.key = %(key)s)"
 _MINE = "id = %(id)s AND NOT deleted AND (%(user)s IS NULL OR user_name = %(user)s)"
@@ -116,45 +155,80 @@ _REUSABLE = """
         AND NOT t.repairing AND t.error IS NULL
 """
 
+# A popular table has thousands of jobs, so only the newest few with each content are looked at.
 _PRECEDENTS = f"""
+WITH first AS (
+    SELECT rank, work, accepted_at FROM jobs WHERE active AND state = 'running' AND NOT computed
+    ORDER BY rank LIMIT 1)
 SELECT {_KEY_TAKEN} AS key_taken,
     (SELECT coalesce(json_agg(work), '[]') {_UNFINISHED}) AS unfinished,
+    (SELECT json_build_array(rank, work) FROM first) AS in_service,
+    (SELECT coalesce(json_agg(json_build_array(rank, work)), '[]') FROM (
+        SELECT rank, work, state FROM jobs WHERE user_name = %(user)s AND NOT deleted
+            AND accepted_at > (SELECT accepted_at FROM first)
+        ORDER BY accepted_at DESC LIMIT 20) AS latest WHERE state = 'done') AS served,
     (SELECT coalesce(json_agg(found), '[]') FROM (
-        SELECT DISTINCT ON (t.id) j.id, t.content, t.plan, t.table_bytes {_REUSABLE}
-            AND j.content = ANY (%(contents)s::text[]) LIMIT 20) AS found) AS stored
+        SELECT DISTINCT ON (table_id) recent.* FROM unnest(%(contents)s::text[]) AS wanted, LATERAL (
+            SELECT j.id, j.table_id, t.content, t.plan, t.table_bytes {_REUSABLE} AND j.content = wanted
+            ORDER BY j.accepted_at DESC LIMIT 50) AS recent
+        LIMIT 20) AS found) AS stored
 """
 
 # Whoever deletes a cohort waits for this lock, so the collector sees the new job before the cohort's end.
+# OFFSET makes PostgreSQL find them by their IDs, and not among all the cohorts that are ready.
 _COHORTS_HELD = f"""
     (SELECT count(*) FROM (
-        SELECT FROM cohorts WHERE id IN (%(a)s, %(b)s) AND {VISIBLE} ORDER BY id FOR SHARE) AS held)
+        SELECT * FROM cohorts WHERE id IN (%(a)s, %(b)s) ORDER BY id OFFSET 0 FOR SHARE) AS cohorts
+    WHERE {VISIBLE})
     = CASE WHEN %(a)s = %(b)s THEN 1 ELSE 2 END"""
-_ORDER = "id, user_name, key, worded, meant, content, a, b, version, keep_s"
-_ORDERED = (
-    "%(id)s, %(user)s, %(key)s, %(worded)s, %(meant)s, %(content)s, %(a)s, %(b)s, %(version)s, %(keep_s)s"
-)
-_HOW = "table_id, transposed, plan, stripes, needs, work, size_class, rank, table_bytes, state"
+_REQUEST = "id, user_name, key, request_hash, resolved_hash, content, a, b, version, keep_s, a_name, b_name"
+_CALLED = "(SELECT coalesce(name, source) FROM cohorts WHERE id = {})"
+_REQUESTED = f"""%(id)s, %(user)s, %(key)s, %(request_hash)s, %(resolved_hash)s, %(content)s, %(a)s, %(b)s,
+    %(version)s, %(keep_s)s, {_CALLED.format("%(a)s")}, {_CALLED.format("%(b)s")}"""
+_GRID = "grid_rows, grid_columns, triangle"
+_HOW = f"table_id, transposed, plan, {_GRID}, stripes, needs, work, size_class, rank, table_bytes, state"
+
+# The time tells a job that this transaction has stored from one that an earlier try of the same call did.
+# A copy of a colleague's cohort is still their data, so their log shows its use too.
+_LOG_USE = f"""
+{LOG} SELECT j.user_name, 'use', c.id, c.user_name, j.id FROM jobs j JOIN cohorts c ON c.id = ANY (ARRAY(
+    SELECT unnest(ARRAY[id, borrowed_from]) FROM cohorts WHERE id IN (%(a)s, %(b)s)))
+WHERE j.id = %(id)s AND j.accepted_at >= now();"""
 
 _ACCEPT = f"""
 {ONE_AT_A_TIME}
-WITH accepted AS (
-    INSERT INTO jobs ({_ORDER}, {_HOW})
-    SELECT {_ORDERED}, %(id)s, false, %(plan)s, %(stripes)s, %(needs)s, %(work)s, %(size_class)s, %(rank)s,
-        %(size)s, 'queued'
-    WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
-    ON CONFLICT DO NOTHING RETURNING id
-)
-INSERT INTO chunks (job_id, chunk) SELECT id, unnest(%(chunks)s::int[]) FROM accepted;
+INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s)
+SELECT {_REQUESTED}, %(id)s, false, %(plan)s, %(grid_rows)s, %(grid_columns)s, %(triangle)s, %(stripes)s,
+    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s
+WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
+    AND {TABLE_CAN_FIT}
+ON CONFLICT DO NOTHING;
+{_LOG_USE}
 {_ACCEPTED}
 """
 
 _REUSE = f"""
 WITH source AS (SELECT t.* {_REUSABLE} AND j.id = %(source)s FOR SHARE OF j)
-INSERT INTO jobs ({_ORDER}, {_HOW}, ended_at, expires_at)
-SELECT {_ORDERED}, id, content <> %(content)s, plan, stripes, needs, 0, 0, 0, 0, 'done',
+INSERT INTO jobs ({_REQUEST}, {_HOW}, ended_at, expires_at)
+SELECT {_REQUESTED}, id, content <> %(content)s, plan, {_GRID}, stripes, needs, 0, 0, 0, 0, 'done',
     clock_timestamp(), clock_timestamp() + make_interval(secs => %(keep_s)s)
 FROM source WHERE {_COHORTS_HELD} ON CONFLICT DO NOTHING;
+{_LOG_USE}
 {_ACCEPTED}
+"""
+
+# The parts that a page lies in, or a single row of nulls for a job that has none.
+_TIMELINE = f"""
+WITH numbered AS (
+    SELECT epoch, first_row, row_count, sum(row_count) OVER (ORDER BY epoch, first_row) - row_count AS before,
+        greatest(0, %(start)s::bigint + CASE WHEN %(start)s < 0 THEN sum(row_count) OVER () ELSE 0 END)
+            AS start
+    FROM timeline_parts WHERE job_id = %(id)s)
+SELECT page.* FROM jobs j LEFT JOIN LATERAL (
+    SELECT spans, before, start - before AS skipped
+    FROM numbered JOIN timeline_parts USING (epoch, first_row, row_count)
+    WHERE job_id = %(id)s AND before + row_count > start AND before < start + {TIMELINE_PAGE}) AS page ON true
+WHERE NOT deleted AND {_VISIBLE} ORDER BY before
 """
 
 _CANCEL = f"""
@@ -163,12 +237,37 @@ WHERE {_MINE} AND state IN ('queued', 'running');
 """
 
 
+def _among(ids: str) -> str:
+    """The newest records of the jobs in this array.
+
+    OFFSET 0 keeps PostgreSQL from walking all jobs by time.
+    """
+    return f"""SELECT * FROM ({_ANYBODYS} AND j.id = ANY ({ids}) OFFSET 0) AS found
+        ORDER BY accepted_at DESC LIMIT %(limit)s"""
+
+
+def _search(condition: str, of_one_user: bool) -> str:
+    """A query for the IDs of jobs that have each word of %(search)s in their cohorts' names.
+
+    The user is given as a range, so that only the index of their own jobs can serve the order.
+    """
+    return f"""SELECT id FROM (
+            SELECT id, a, b, key, user_name, lower(concat(a_name, ' ', b_name)) AS names FROM jobs j
+            WHERE NOT deleted AND (%(user)s IS NULL OR user_name BETWEEN %(user)s AND %(user)s)
+                AND {condition}
+            ORDER BY {"user_name DESC, " * of_one_user}accepted_at DESC LIMIT {SEARCHED}) AS recent
+        WHERE %(search)s IN (id, a, b, key, user_name) OR NOT EXISTS (
+            SELECT FROM unnest(string_to_array(lower(%(search)s), ' ')) AS word WHERE strpos(names, word) = 0)
+        LIMIT %(limit)s"""
+
+
 class Jobs:
     """Where `user` may be None, that means anybody's job, and is for administrators."""
 
-    def __init__(self, database: Database, policy: Policy) -> None:
+    def __init__(self, database: Database, policy: PolicySettings, room: int) -> None:
         self._database = database
         self._policy = policy
+        self._room = room
 
     async def precedents(self, user: str, key: str | None, contents: list[str]) -> Precedents:
         """Advice only: `accept` and `reuse` check again under their locks."""
@@ -176,84 +275,104 @@ class Jobs:
         [row] = await self._database.run(_PRECEDENTS, values, confirm=False)
         return msgspec.convert(row, Precedents)
 
-    async def accept(self, order: Order, work: Work) -> JobRecord:
+    async def accept(self, request: JobRequest, work: Work) -> JobRecord:
         """Stores the job with its plan, unless its key has a job already: then that one is returned."""
         plan = work.plan
-        values = self._values_of(order) | {
+        values = self._values_of(request) | {
             "plan": as_json(plan),
-            "stripes": len(plan.stripes),
-            "chunks": list(plan.chunks),
+            "stripes": plan.stripe_count,
+            "grid_rows": plan.grid[0],
+            "grid_columns": plan.grid[1],
+            "triangle": plan.symmetric,
             "needs": max(2, plan.needed) if plan.pinned else 2,
             "work": work.multiply_adds,
             "size_class": work.size_class,
             "rank": work.rank,
+            "forecast_s": work.forecast_s,
             "size": work.table_bytes,
             "quota": self._policy.quota_bytes,
+            "room": self._room,
             "queued": self._policy.queued_jobs_per_user,
         }
         for job in await self._records(_ACCEPT, values):
             return job
         raise await self._why_not(values)
 
-    async def reuse(self, order: Order, source_id: str) -> JobRecord | None:
+    async def reuse(self, request: JobRequest, source_id: str) -> JobRecord | None:
         """A job that is done from the start, or None if the source or a cohort has just gone."""
-        return next(iter(await self._records(_REUSE, self._values_of(order) | {"source": source_id})), None)
+        return next(iter(await self._records(_REUSE, self._values_of(request) | {"source": source_id})), None)
 
     async def get(self, user: str | None, job_id: str) -> JobRecord | None:
-        return next(iter(await self._records(_ONE, {"user": user, "id": job_id})), None)
+        """One of the user's jobs, or one that was shared with them."""
+        return next(
+            iter(await self._records(f"{_ANYBODYS} AND {_VISIBLE}", {"user": user, "id": job_id})), None
+        )
 
     async def with_key(self, user: str, key: str | None) -> JobRecord | None:
         return next(iter(await self._records(_ACCEPTED, {"user": user, "key": key, "id": None})), None)
 
     async def newest(
-        self, user: str | None, state: State | None, before: str | None, limit: int
+        self, user: str | None, state: State | None, before: str | None, limit: int, search: str = ""
     ) -> list[JobRecord]:
-        sql = f"""{_RECORDS} AND (%(state)s IS NULL OR j.state = %(state)s)
-            AND (%(id)s IS NULL OR j.accepted_at < (SELECT accepted_at FROM jobs WHERE {_MINE}))
-            ORDER BY j.accepted_at DESC LIMIT %(limit)s"""
-        return await self._records(sql, {"user": user, "state": state, "id": before, "limit": limit})
+        listed = f"""(%(state)s IS NULL OR j.state = %(state)s)
+            AND (%(id)s IS NULL OR j.accepted_at < (SELECT accepted_at FROM jobs WHERE {_MINE}))"""
+        sql = f"{_RECORDS} AND {listed} ORDER BY j.accepted_at DESC LIMIT %(limit)s"
+        if search:
+            sql = IN_INDEX_ORDER + _among(f"ARRAY({_search(listed, user is not None)})")
+        values = {"user": user, "state": state, "id": before, "limit": limit, "search": search}
+        return await self._records(sql, values)
+
+    async def shared_with(self, user: str, before: str | None, limit: int) -> list[JobRecord]:
+        """The jobs that are shared with the user or their groups, newest first."""
+        older = f"(%(id)s IS NULL OR created_at < (SELECT accepted_at FROM jobs j WHERE {_VISIBLE}))"
+        sql = _among(newest_shared("job", "%(limit)s", older))
+        return await self._records(sql, {"user": user, "id": before, "limit": limit})
 
     async def queue(self, user: str | None, limit: int) -> list[JobRecord]:
         sql = f"{_RECORDS} AND j.active ORDER BY j.state = 'queued', j.rank LIMIT %(limit)s"
         return await self._records(sql, {"user": user, "limit": limit})
 
-    async def timeline(self, user: str | None, job_id: str) -> list[list[Any]] | None:
-        sql = f"SELECT coalesce(timeline, '[]') AS timeline FROM jobs WHERE {_MINE}"
-        rows = await self._database.run(sql, {"user": user, "id": job_id})
-        return rows[0]["timeline"] if rows else None
+    async def timeline(self, user: str | None, job_id: str, start: int = 0) -> list[list[Any]] | None:
+        """A page of rows from number `start`, which counts from the end if it is negative."""
+        values = {"user": user, "id": job_id, "start": start}
+        if not (parts := await self._database.run(_TIMELINE, values)):
+            return None
+        rows = [row for part in parts for row in part["spans"] or ()]
+        return rows[parts[0]["skipped"] or 0 :][:TIMELINE_PAGE]
 
     async def cancel(self, user: str | None, job_id: str) -> JobRecord | None:
         return next(iter(await self._records(_CANCEL + _ONE, {"user": user, "id": job_id})), None)
 
     async def delete(self, user: str, job_id: str) -> bool:
         """Hides the job at once. Its table goes when no other job shares it."""
-        sql = f"{_CANCEL} UPDATE jobs SET deleted_at = now() WHERE {_MINE} RETURNING 1"
+        sql = f"""{_CANCEL} WITH deleted AS (UPDATE jobs SET deleted_at = now() WHERE {_MINE} RETURNING id)
+            {LOG} SELECT %(user)s, 'delete', id, %(user)s, NULL FROM deleted RETURNING 1"""
         return bool(await self._database.run(sql, {"user": user, "id": job_id}))
 
     async def counts(self) -> dict[str, int]:
         """Jobs in each state."""
-        sql = "SELECT state, count(*) FROM jobs WHERE NOT deleted GROUP BY state"
+        sql = "SELECT state, sum(jobs)::bigint AS count FROM totals WHERE state IS NOT NULL GROUP BY state"
         return {row["state"]: row["count"] for row in await self._database.run(sql, confirm=False)}
 
     async def endings(self) -> AsyncIterator[tuple[str, str]]:
-        """The ID and state of each job as it ends, on any coordinator, until the connection is lost."""
+        """The ID and state of each job as it ends or is 'archived', until the connection is lost."""
         async for payload in self._database.listen("ended"):
             job_id, _, state = payload.partition(" ")
             yield job_id, state
 
-    def _values_of(self, order: Order) -> dict[str, Any]:
+    def _values_of(self, request: JobRequest) -> dict[str, Any]:
         made = {"id": f"j-{secrets.token_hex(10)}", "keep_s": self._policy.keep_tables_s or None}
-        return msgspec.structs.asdict(order) | made
+        return msgspec.structs.asdict(request) | made
 
     async def _records(self, sql: str, values: dict[str, Any]) -> list[JobRecord]:
-        return await self._database.read(
-            JobRecord, sql, values | {"per_user": self._policy.running_jobs_per_user}
-        )
+        limits = {"per_user": self._policy.running_jobs_per_user, "room": self._room}
+        return await self._database.read(JobRecord, sql, values | limits)
 
     async def _why_not(self, values: dict[str, Any]) -> Exception:
         sql = f"""SELECT (SELECT count(*) {_UNFINISHED}) AS unfinished,
             CASE WHEN %(quota)s > 0 THEN stored_bytes(%(user)s) END AS stored,
-            {WITHIN_QUOTA} AS fits, {_COHORTS_HELD} AS there, {_KEY_TAKEN} AS key_taken"""
+            {WITHIN_QUOTA} AS fits, {_COHORTS_HELD} AS there, {_KEY_TAKEN} AS key_taken,
+            {LARGEST_TABLE} AS largest, {TABLE_CAN_FIT} AS can_fit"""
         [row] = await self._database.run(sql, values)
         if row["key_taken"]:
             return key_spent(values["key"])
@@ -261,6 +380,8 @@ class Jobs:
             return Refused("not-found", "a cohort was deleted while the job was being submitted")
         if not row["fits"]:
             return over_quota("table", values["size"], row["stored"], values["quota"])
+        if not row["can_fit"]:
+            return store_too_small(values["size"], row["largest"])
         if row["unfinished"] >= values["queued"]:
             return too_many(row["unfinished"])
         return Unavailable("there was no room for the job a moment ago, but now there is; submit it again")

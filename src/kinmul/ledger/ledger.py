@@ -1,13 +1,17 @@
 """A coordinator's view of the ledger. Every call has a deadline, and raises `Unavailable` past it."""
 
 from kinmul.config import Config
-from kinmul.ledger import schema
+from kinmul.ledger import room, schema
+from kinmul.ledger.archive import Archive
+from kinmul.ledger.audit import Audit
 from kinmul.ledger.cohorts import Cohorts
 from kinmul.ledger.database import Database
+from kinmul.ledger.erasure import Erasure
 from kinmul.ledger.garbage import Garbage
 from kinmul.ledger.jobs import Jobs
+from kinmul.ledger.members import Members
 from kinmul.ledger.ownership import Ownership
-from kinmul.ledger.roster import Members
+from kinmul.ledger.sharing import Sharing
 from kinmul.ledger.tables import Tables
 from kinmul.ledger.users import Users
 
@@ -16,12 +20,16 @@ class Ledger:
     def __init__(self, config: Config) -> None:
         # Running jobs have connections of their own, so that a flood of requests cannot cost a lease.
         self._requests, self._running = Database(config, size=8), Database(config, size=6)
-        self.users = Users(self._requests)
-        self.cohorts = Cohorts(self._requests, config.policy)
-        self.jobs = Jobs(self._requests, config.policy)
+        self.users = Users(self._requests, config.policy)
+        self.sharing = Sharing(self._requests)
+        self.audit = Audit(self._requests)
+        self.erasure = Erasure(self._requests)
+        self.cohorts = Cohorts(self._requests, config.policy, room.configured_bytes(config))
+        self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config))
         self.tables = Tables(self._requests)
         self.garbage = Garbage(self._requests, config.policy)
-        self.ownership = Ownership(self._running)
+        self.ownership = Ownership(self._running, config)
+        self.archive = Archive(self._requests)
         self.members = Members(self._running)
 
     async def migrate(self) -> None:

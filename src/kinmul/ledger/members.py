@@ -1,52 +1,68 @@
-"""The workers that have registered. Whether one is alive is for each coordinator to find out."""
+"""The workers that have joined the pool. Whether one is alive is for each coordinator to find out."""
+
+from collections.abc import Sequence
 
 import msgspec
 from psycopg.rows import dict_row
 
 from kinmul.config import Config
-from kinmul.ledger.visit import visit
+from kinmul.ledger.connect import short_connection
+from kinmul.ledger.database import Database
+from kinmul.ledger.idempotency import once
+from kinmul.protocol.members import Member
 
-
-class Member(msgspec.Struct, frozen=True, kw_only=True):
-    name: str
-    machine: str
-    host: str
-    port: int
-    actor: str
-    version: str
-    protocol: int
-    cores: float
-    rate: float  # byte multiply-adds a second, over all its cores
-    memory_bytes: int
-    kernel: str
-    quarantined: str | None = None  # the reason
-    draining: bool = False
-
-
-_REGISTER = """
-INSERT INTO members (name, machine, host, port, actor, version, protocol, cores, rate, memory_bytes, kernel)
-VALUES (%(name)s, %(machine)s, %(host)s, %(port)s, %(actor)s, %(version)s, %(protocol)s, %(cores)s, %(rate)s,
-        %(memory_bytes)s, %(kernel)s)
+_ALL = "SELECT * FROM members ORDER BY name"
+_TOLD = [name for name in Member.__struct_fields__ if name not in ("quarantined", "draining")]
+_REGISTER = f"""
+INSERT INTO members ({", ".join(_TOLD)})
+SELECT {", ".join(_TOLD)} FROM json_populate_recordset(NULL::members, %(members)s::json) ORDER BY name
 ON CONFLICT (name) DO UPDATE
-SET machine = excluded.machine, host = excluded.host, port = excluded.port, actor = excluded.actor,
-    version = excluded.version, protocol = excluded.protocol, cores = excluded.cores, rate = excluded.rate,
-    memory_bytes = excluded.memory_bytes, kernel = excluded.kernel, registered_at = now(),
-    draining = members.draining AND NOT %(restarted)s
+SET {", ".join(f"{name} = excluded.{name}" for name in _TOLD)}, registered_at = now(),
+    draining = members.draining AND members.node_start = excluded.node_start
 """
 
 
-def register(config: Config, member: Member, *, restarted: bool) -> None:
-    """Records where a worker is. Restarting its node ends its draining, but never its quarantine."""
-    with visit(config) as connection:
-        connection.execute(_REGISTER, {**msgspec.structs.asdict(member), "restarted": restarted})
+class Members:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def all(self) -> list[Member]:
+        return msgspec.convert(await self._database.run(_ALL, confirm=False), list[Member])
+
+    async def register(self, members: Sequence[Member]) -> None:
+        """Restarting a worker's node ends its draining, but never its quarantine."""
+        await self._database.run(_REGISTER, {"members": msgspec.json.encode(members).decode()})
+
+    async def remove(self, actors: list[str]) -> None:
+        statement = "DELETE FROM members WHERE actor = ANY(%(actors)s) AND quarantined IS NULL"
+        await self._database.run(statement, {"actors": actors})
+
+    async def quarantine(self, name: str, reason: str, job_id: str | None) -> None:
+        """The first reason stands until an administrator releases the worker."""
+        await self._database.run(
+            "UPDATE members SET quarantined = coalesce(quarantined, %(reason)s) WHERE name = %(name)s",
+            {"name": name, "reason": (f"{reason} (job {job_id})" if job_id else reason).replace("\0", "")},
+        )
+
+    async def release(self, name: str, key: str | None = None) -> bool:
+        return await self._change("UPDATE members SET quarantined = NULL, draining = false", name, key)
+
+    async def drain(self, name: str, key: str | None = None) -> bool:
+        return await self._change("UPDATE members SET draining = true", name, key)
+
+    async def forget(self, name: str, key: str | None = None) -> bool:
+        return await self._change("DELETE FROM members", name, key)
+
+    async def _change(self, change: str, name: str, key: str | None) -> bool:
+        """False if there is no such worker. Nothing changes if `key` was used before."""
+        values = {"name": name, "key": key}
+        if not await self._database.run("SELECT 1 FROM members WHERE name = %(name)s", values):
+            return False
+        await self._database.run(once(f"{change} WHERE name = %(name)s"), values)
+        return True
 
 
 def registered(config: Config) -> list[Member]:
-    with visit(config) as connection:
-        rows = connection.cursor(row_factory=dict_row).execute("SELECT * FROM members ORDER BY name")
-        return msgspec.convert(rows.fetchall(), list[Member])
-
-
-def leave(config: Config, member: Member) -> None:
-    with visit(config) as connection:
-        connection.execute("DELETE FROM members WHERE actor = %s AND quarantined IS NULL", [member.actor])
+    """For a process that is not a coordinator."""
+    with short_connection(config) as connection:
+        return msgspec.convert(connection.cursor(row_factory=dict_row).execute(_ALL).fetchall(), list[Member])

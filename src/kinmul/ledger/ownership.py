@@ -5,12 +5,26 @@ from typing import Any
 
 import msgspec
 
+from kinmul.config import Config
 from kinmul.errors import KinmulError
 from kinmul.ledger.database import Database, as_json
-from kinmul.scheduling.plan import Plan
+from kinmul.ledger.limits import BACKLOG_BYTES, backlog_limit, outgrown
+from kinmul.ledger.room import (
+    CAPACITY,
+    GRID_SIZE,
+    RESERVED,
+    RESERVING,
+    ROOM,
+    STORE_REFUSES,
+    configured_bytes,
+    fits,
+)
+from kinmul.planning.plan import Plan
+from kinmul.protocol.tiles import VerifiedTile
 
-MAX_TIMELINE = 20_000  # rows
 GIVE_WAY_S = 3
+MAX_FAILURES = 3  # of a job's owners, with no tile committed in between
+RETRY_AFTER_S = 1
 
 
 class Fenced(KinmulError):
@@ -23,17 +37,22 @@ class Claim(msgspec.Struct, frozen=True):
     epoch: int
     plan: Plan
     rank: float
-    done: dict[int, str]  # the digest of each committed chunk
+    done: dict[int, str]  # the digest of each committed tile
+    forecast_s: float | None = None
+    running_s: float = 0  # since the job was first claimed
 
 
-class Progress(msgspec.Struct, frozen=True):
+class JobProgress(msgspec.Struct, frozen=True):
     workers: list[str] = []
     stripes_done: int = 0
     waiting_for: str | None = None
     quarantined: list[str] = []
     cpu_s: dict[str, float] = {}
-    # Rows of (worker, kind, stripe, start_s, end_s, outcome). None leaves the stored ones as they are.
+    seconds_left: float | None = None
+    slow_because: str | None = None
+    # New rows of (worker, kind, stripe, start_s, end_s, outcome), and how many this epoch has before them.
     timeline: list[tuple[Any, ...]] | None = None
+    timeline_from: int = 0
 
 
 _FREE = "coalesce(lease_until, '-infinity') < clock_timestamp()"
@@ -42,18 +61,25 @@ _FREE = "coalesce(lease_until, '-infinity') < clock_timestamp()"
 # and are taken over whatever the pool looks like, so that somebody says what they wait for. Arrays
 # stand in for joins, which turn quadratic when a burst arrives while the statistics show nothing active.
 # A coordinator with too few workers leaves a lapsed job to the others for a while: it may be cut off.
+# A job starts only if the store has room for its table, beside those of the jobs that start with it.
 _CLAIM = f"""
-SELECT pg_advisory_xact_lock(hashtext('kinmul claims'));
-WITH startable AS (
-    SELECT id, state, rank, lease_until,
+{RESERVING}
+WITH {ROOM}, startable AS (
+    SELECT id, state, rank, lease_until, table_bytes,
         row_number() OVER (PARTITION BY user_name, size_class ORDER BY state = 'queued', rank) AS nth
-    FROM jobs WHERE active AND (state <> 'queued' OR needs <= %(live_workers)s) AND (
+    FROM jobs WHERE active AND NOT computed AND (
+        state <> 'queued' OR (
+            needs <= %(live_workers)s AND {BACKLOG_BYTES} <= %(backlog_limit)s AND {fits("table_bytes")})
+    ) AND (
         %(live_workers)s >= 2 OR coalesce(lease_until, '-infinity') < now() - interval '{GIVE_WAY_S} s')
+), due AS (
+    SELECT *, sum(table_bytes) OVER (PARTITION BY state = 'queued' ORDER BY rank, id) - table_bytes AS ahead
+    FROM startable WHERE {_FREE} AND (state <> 'queued' OR nth <= %(per_user)s)
 ), chosen AS (
-    SELECT id FROM startable WHERE {_FREE} AND (state <> 'queued' OR nth <= %(per_user)s)
+    SELECT id FROM due WHERE state <> 'queued' OR {fits("table_bytes", after="ahead")}
     ORDER BY state = 'queued', rank LIMIT %(limit)s
 ), locked AS (
-    SELECT id FROM jobs WHERE id = ANY (ARRAY(SELECT id FROM chosen)) AND active AND {_FREE}
+    SELECT id FROM jobs WHERE id = ANY (ARRAY(SELECT id FROM chosen)) AND active AND NOT computed AND {_FREE}
     FOR NO KEY UPDATE SKIP LOCKED
 )
 UPDATE jobs SET owner = %(owner)s, epoch = epoch + 1, started_at = coalesce(started_at, clock_timestamp()),
@@ -63,10 +89,13 @@ WHERE id = ANY (ARRAY(SELECT id FROM locked))
 RETURNING id, epoch
 """
 
-# Apart from the claim, since its answer can be large.
+# Apart from the claim, since its answer can be large. A repair gets the plan with its own cohorts' IDs.
 _CLAIMED = """
-SELECT id AS job_id, user_name AS user, epoch, plan, rank,
-    (SELECT coalesce(json_object_agg(chunk, digest), '{}') FROM chunks WHERE job_id = id AND good) AS done
+SELECT id AS job_id, user_name AS user, epoch, rank, forecast_s,
+    CASE epoch WHEN 1 THEN 0 ELSE extract(epoch FROM clock_timestamp() - started_at)::float8 END AS running_s,
+    jsonb_set(jsonb_set(plan::jsonb, '{a,id}', coalesce(to_jsonb(repair_a), plan::jsonb #> '{a,id}')),
+        '{b,id}', coalesce(to_jsonb(repair_b), plan::jsonb #> '{b,id}')) AS plan,
+    (SELECT coalesce(json_object_agg(tile, digest), '{}') FROM tiles WHERE job_id = id AND good) AS done
 FROM jobs JOIN unnest(%(ids)s::text[], %(epochs)s::int[]) AS held (id, epoch) USING (id, epoch)
 WHERE active ORDER BY rank
 """
@@ -80,32 +109,114 @@ RETURNING jobs.id
 
 _HELD = "id = %(id)s AND epoch = %(epoch)s AND active"
 
-# The first statement locks the job's row, so the fence cannot move under the others.
-_COMMIT = f"""
-UPDATE jobs SET timeline = coalesce(%(timeline)s::json, timeline),
-    progress = CASE WHEN repairing THEN progress ELSE %(progress)s::json END
-WHERE {_HELD};
-UPDATE chunks SET good = true, digest = new.digest, size_bytes = new.size, checked_at = now()
-FROM unnest(%(chunks)s::int[], %(digests)s::text[], %(sizes)s::bigint[]) AS new (chunk, digest, size)
-WHERE job_id = %(id)s AND chunks.chunk = new.chunk AND NOT good AND EXISTS (SELECT FROM jobs WHERE {_HELD});
-UPDATE jobs SET state = 'done', repairing = false, lease_until = NULL,
+_IN_GRID = """tile >= 0 AND tile / grid_columns < grid_rows
+    AND (NOT triangle OR tile / grid_columns <= mod(tile, grid_columns))"""
+
+LOCK_JOB = "SELECT FROM jobs WHERE id = %(id)s FOR NO KEY UPDATE;"  # always before any of its tiles
+
+# A job is done when every tile is in the store, or else on two machines while the store takes tiles.
+FINISH = f"""
+UPDATE jobs SET state = 'done', repairing = false, computed = false,
     ended_at = coalesce(ended_at, clock_timestamp()),
     expires_at = coalesce(expires_at, clock_timestamp() + make_interval(secs => keep_s)),
-    table_bytes = (SELECT sum(size_bytes) FROM chunks WHERE job_id = id)
-WHERE {_HELD} AND %(finished)s AND NOT EXISTS (SELECT FROM chunks WHERE job_id = id AND NOT good);
-SELECT active, state = 'done' AND error IS NULL AS whole FROM jobs WHERE id = %(id)s AND epoch = %(epoch)s
+    table_bytes = (SELECT sum(size_bytes) FROM tiles WHERE job_id = id)
+WHERE id = %(id)s AND active AND computed
+    AND NOT EXISTS (SELECT FROM unarchived_tiles WHERE job_id = %(id)s AND awaited)
+    AND (tiles_unarchived = 0 OR repairing OR NOT {STORE_REFUSES})
 """
 
-_FAIL = f"""
+_SAME_TILE = "job_id = %(id)s AND tile = given.tile OFFSET 0"  # looked up, so that no other tile is read
+
+# `new` has the tiles that are not good yet. One that was computed before must have the same entries again.
+_ADD_TILES = f"""
+WITH new AS (
+    SELECT DISTINCT ON (given.tile) given.*, before.tile IS NOT NULL AS again, waiting.size_bytes AS replaced,
+        before.entries_hash <> given.entries_hash AS differs
+    FROM (
+        SELECT given.* FROM jobs, json_to_recordset(%(tiles)s::json) AS given (tile int, digest text,
+            size bigint, entries_hash text, holders text[], decoded boolean, repeated boolean)
+        WHERE {_HELD} AND {_IN_GRID}) AS given
+    LEFT JOIN LATERAL (SELECT * FROM tiles WHERE {_SAME_TILE}) AS before ON true
+    LEFT JOIN LATERAL (SELECT * FROM unarchived_tiles WHERE {_SAME_TILE}) AS waiting ON true
+    WHERE before.good IS NOT true
+), sound AS (
+    SELECT * FROM new WHERE differs IS NOT true
+), added AS (
+    INSERT INTO tiles (job_id, tile, good, digest, size_bytes, entries_hash, checked_at)
+    SELECT %(id)s, tile, true, digest, size, entries_hash, now() FROM sound
+    ON CONFLICT (job_id, tile) DO UPDATE SET good = true, digest = excluded.digest,
+        size_bytes = excluded.size_bytes, entries_hash = excluded.entries_hash, checked_at = now()
+), held AS (
+    INSERT INTO unarchived_tiles
+    SELECT %(id)s, tile, %(epoch)s, digest, size, holders,
+        %(wait_for_archive)s OR (SELECT count(DISTINCT machine) FROM members WHERE name = ANY (holders)) < 2
+    FROM sound
+    ON CONFLICT (job_id, tile) DO UPDATE SET epoch = excluded.epoch, digest = excluded.digest,
+        size_bytes = excluded.size_bytes, holders = excluded.holders, awaited = excluded.awaited
+)
+UPDATE jobs SET failed_epochs = '{{}}',
+    (tiles_committed, tiles_decoded, tiles_repeated) = (
+        SELECT tiles_committed + count(*), tiles_decoded + count(*) FILTER (WHERE decoded),
+            tiles_repeated + count(*) FILTER (WHERE repeated) FROM sound WHERE NOT again),
+    (tiles_unarchived, unarchived_bytes) = (
+        SELECT tiles_unarchived + count(*) - count(replaced),
+            unarchived_bytes + sum(size - coalesce(replaced, 0)) FROM sound)
+WHERE {_HELD} AND EXISTS (SELECT FROM sound)
+"""
+
+FAIL = """
 UPDATE jobs SET state = CASE WHEN repairing THEN state ELSE 'failed' END, repairing = false,
-    error = %(reason)s, lease_until = NULL, ended_at = coalesce(ended_at, clock_timestamp())
-WHERE {_HELD}
+    error = %(reason)s, lease_until = NULL, ended_at = coalesce(ended_at, clock_timestamp()),
+    failed_epochs = '{}', computed = false
+"""
+
+# The size of a sparse answer is not known when it is accepted. Its reservation grows with it, while
+# there is room.
+_SPARSE = f"{_HELD} AND state = 'running' AND plan -> 'reducer' ->> 'minimum' IS NOT NULL"
+_SIZE = "(SELECT sum(size_bytes) FROM tiles WHERE job_id = %(id)s)"
+_GROW = f"""
+UPDATE jobs SET table_bytes = {_SIZE} WHERE CASE WHEN {_SPARSE} THEN table_bytes < {_SIZE} END AND {_HELD};
+{FAIL} WHERE CASE WHEN {_SPARSE} THEN table_bytes = {_SIZE} END AND {_HELD}
+    AND ((%(quota)s > 0 AND stored_bytes(user_name) > %(quota)s) OR {RESERVED} > {CAPACITY})
+"""
+
+# A part that is sent again may have grown meanwhile, and the two may arrive in either order.
+_ADD_TIMELINE = f"""
+INSERT INTO timeline_parts AS part
+SELECT id, epoch, %(first_row)s, %(row_count)s, %(timeline)s::json
+FROM jobs WHERE {_HELD} AND %(row_count)s > 0
+ON CONFLICT (job_id, epoch, first_row) DO UPDATE SET row_count = excluded.row_count, spans = excluded.spans
+    WHERE excluded.row_count > part.row_count
+"""
+
+# The first statement locks the job's row, so the fence cannot move under the others.
+_COMMIT = f"""
+UPDATE jobs SET progress = CASE WHEN repairing THEN progress ELSE %(progress)s::json END WHERE {_HELD};
+{_ADD_TIMELINE};
+{_ADD_TILES};
+{_GROW};
+UPDATE jobs SET computed = true, lease_until = NULL
+WHERE {_HELD} AND %(finished)s AND (SELECT count(*) FROM tiles WHERE job_id = id AND good) = {GRID_SIZE};
+{FINISH};
+SELECT active AND NOT computed AS open, (active AND computed) OR (state = 'done' AND error IS NULL) AS whole,
+    (SELECT min(tile) FROM tiles WHERE job_id = id AND NOT good AND tile = ANY (%(numbers)s::int[]))
+        AS differs
+FROM jobs WHERE id = %(id)s AND epoch = %(epoch)s
+"""
+
+# A crash is reported after a restart, when the job may have a new owner. So an earlier epoch counts too.
+_OWNER_FAILED = f"""
+UPDATE jobs SET failed_epochs = failed_epochs || %(epoch)s::int,
+    lease_until = CASE epoch WHEN %(epoch)s THEN now() + interval '{RETRY_AFTER_S} s' ELSE lease_until END
+WHERE id = %(id)s AND active AND %(epoch)s <> ALL (failed_epochs);
+{FAIL} WHERE id = %(id)s AND active AND cardinality(failed_epochs) >= {MAX_FAILURES}
 """
 
 
 class Ownership:
-    def __init__(self, database: Database) -> None:
+    def __init__(self, database: Database, config: Config) -> None:
         self._database = database
+        self._config = config
 
     async def claim(
         self, owner: str, *, lease_s: float, limit: int, per_user: int, live_workers: int
@@ -117,12 +228,20 @@ class Ownership:
             "limit": max(0, limit),
             "per_user": per_user,
             "live_workers": live_workers,
+            "backlog_limit": backlog_limit(self._config, live_workers),
+            "room": configured_bytes(self._config),
         }
         taken = await self._database.run(_CLAIM, values, confirm=False)  # the next call confirms both
         if not taken:
             return []
         held = {"ids": [row["id"] for row in taken], "epochs": [row["epoch"] for row in taken]}
-        return msgspec.convert(await self._database.run(_CLAIMED, held), list[Claim], str_keys=True)
+        claims = []
+        for row in await self._database.run(_CLAIMED, held):
+            try:
+                claims.append(msgspec.convert(row, Claim, str_keys=True))
+            except msgspec.ValidationError as error:
+                await self.owner_failed(row["job_id"], row["epoch"], f"its plan cannot be read: {error}")
+        return claims
 
     async def renew(self, owner: str, held: Mapping[str, int], lease_s: float) -> set[str]:
         """The jobs that are still the caller's. A lapsed lease that nobody has taken is renewed too."""
@@ -135,27 +254,38 @@ class Ownership:
         self,
         job_id: str,
         epoch: int,
-        chunks: Sequence[tuple[int, str, int]],
-        progress: Progress,
+        tiles: Sequence[VerifiedTile],
+        progress: JobProgress,
         *,
         finished: bool,
     ) -> None:
-        """Records (chunk, digest, size) of stored chunks. Safe to repeat, also with `finished`."""
-        timeline = progress.timeline
+        """Records checked tiles. Safe to repeat, also with `finished`, after which the job needs no owner."""
+        timeline = progress.timeline or []
         values = {
             "id": job_id,
             "epoch": epoch,
-            "chunks": [chunk for chunk, _, _ in chunks],
-            "digests": [digest for _, digest, _ in chunks],
-            "sizes": [size for _, _, size in chunks],
+            "tiles": as_json(tiles),
+            "numbers": [each.tile for each in tiles],
+            "wait_for_archive": self._config.policy.wait_for_archive,
             "progress": as_json(msgspec.structs.replace(progress, timeline=None)),
-            "timeline": None if timeline is None else as_json(timeline[-MAX_TIMELINE:]),
+            "timeline": as_json(timeline),
+            "first_row": progress.timeline_from,
+            "row_count": len(timeline),
             "finished": finished,
+            "quota": (quota := self._config.policy.quota_bytes),
+            "room": (room := configured_bytes(self._config)),
+            "reason": outgrown(quota, room),
         }
         match await self._database.run(_COMMIT, values):
-            case [{"active": True}] if finished:
-                raise ValueError(f"job {job_id} cannot finish: some of its chunks were never committed")
-            case [{"active": True}]:
+            case [{"open": True, "differs": int(tile)}]:
+                reason = (
+                    f"tile {tile} was lost, and computing it again gave other entries than the first time; "
+                    "this is a bug in kinmul, so please report it, and do not rely on the table"
+                )
+                await self.fail(job_id, epoch, reason)
+            case [{"open": True}] if finished:
+                raise ValueError(f"job {job_id} cannot finish: some of its tiles were never committed")
+            case [{"open": True}]:
                 return
             case [{"whole": True}] if finished:
                 return
@@ -163,4 +293,18 @@ class Ownership:
 
     async def fail(self, job_id: str, epoch: int, reason: str) -> None:
         """Does nothing if the job is no longer the caller's. A failed repair leaves the job done."""
-        await self._database.run(_FAIL, {"id": job_id, "epoch": epoch, "reason": reason.replace("\0", "")})
+        values = {"id": job_id, "epoch": epoch, "reason": _storable(reason)}
+        await self._database.run(f"{FAIL} WHERE {_HELD}", values)
+
+    async def owner_failed(self, job_id: str, epoch: int, cause: str) -> None:
+        """The job is tried again, or fails if this keeps happening. A lapsed lease alone never counts."""
+        reason = (
+            f"the job's owner failed {MAX_FAILURES} times without making progress, last because {cause}; "
+            "this is a bug in kinmul, so please report it with the coordinators' logs"
+        )
+        await self._database.run(_OWNER_FAILED, {"id": job_id, "epoch": epoch, "reason": _storable(reason)})
+
+
+def _storable(text: str) -> str:
+    """PostgreSQL takes neither NUL nor broken Unicode."""
+    return text.replace("\0", "").encode(errors="replace").decode()

@@ -1,6 +1,8 @@
 """How far each replica's log reaches, asked of PostgreSQL itself."""
 
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
+from typing import Any
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
@@ -8,26 +10,25 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from kinmul.config import Config, Node
 from kinmul.ledger import connect
 
-# A file in the node's folder, from its start until it has caught up: its disk may be an old one.
+# A file in the folder of a node whose disk may be an old copy, until that node has caught up.
 SUSPECT = "suspect"
-
-_DEADLINE_S = 3
 
 _STANDBY = f"""
 SELECT (pg_stat_file('../{SUSPECT}', true)).size IS NOT NULL,
+       wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'),
        current_setting('primary_conninfo'),
        (SELECT concat(sender_host, ':', sender_port) FROM pg_stat_wal_receiver),
        (pg_last_wal_replay_lsn() - '0/0')::bigint
-FROM pg_stat_activity
-WHERE backend_type = 'startup' AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')
+FROM pg_stat_activity WHERE backend_type = 'startup'
 """
 
-# A file of log is named by its timeline, the upper half of its position, and its number within that.
-_PROGRESS = """
+# A WAL segment is named by its timeline, the upper half of its position, and its number within that.
+_PRIMARY = """
 SELECT (SELECT min((('x' || substr(name, 9, 8))::bit(32)::bigint << 32)
                    + ('x' || substr(name, 17, 8))::bit(32)::bigint
                    * pg_size_bytes(current_setting('wal_segment_size')))
         FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'),
+       ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int,
        (pg_current_wal_flush_lsn() - '0/0')::bigint,
        coalesce(max(replay_lsn - '0/0'), 0)::bigint
 FROM pg_stat_replication WHERE application_name = %s
@@ -35,50 +36,53 @@ FROM pg_stat_replication WHERE application_name = %s
 
 
 @dataclass(frozen=True)
-class Progress:
-    """Positions in the primary's log, in bytes."""
-
-    oldest: int  # that the primary still holds
-    written: int
-    replayed: int  # by one standby; 0 unless it is streaming
+class Standby:
+    position: tuple[int, int]  # timeline, then bytes of log replayed
+    suspect: bool
+    idle: bool = True  # it has replayed all that it holds
+    sources: frozenset[str] = frozenset()  # the HOST:PORT that it streams from, or will
 
 
 @dataclass(frozen=True)
-class Standby:
-    position: tuple[int, int]  # timeline, then bytes of log
-    suspect: bool
-    sources: frozenset[str]  # the HOST:PORT that it streams from, or will
+class ReplicationProgress:
+    """Positions in the primary's log, in bytes."""
+
+    oldest: int  # that the primary still holds
+    end: tuple[int, int]  # with its timeline first
+    replayed: int  # by one standby; 0 unless it is streaming
+    stranded: bool  # the log that this standby needs next is gone
 
 
 def standby(config: Config, node: Node) -> Standby | None:
-    """None unless the node answers, is a standby, and has replayed all that it holds."""
+    """None unless the node answers and is a standby."""
     try:
-        with connect.briefly(
-            _dsn(config, node, replication="database", target_session_attrs="any"), _DEADLINE_S
-        ) as link:
-            row = link.execute(_STANDBY).fetchone()
-            identity = link.execute("IDENTIFY_SYSTEM").fetchone()
+        with _connect(config, node, replication="database", target_session_attrs="any") as connection:
+            row = connection.execute(_STANDBY).fetchone()
+            identity = connection.execute("IDENTIFY_SYSTEM").fetchone()
     except psycopg.Error:
         return None
     if row is None or identity is None:
         return None
-    suspect, conninfo, sender, replayed = row
+    suspect, idle, conninfo, sender, replayed = row
     wanted = conninfo_to_dict(conninfo)
     sources = {sender, f"{wanted['host']}:{wanted['port']}" if wanted else None}
-    return Standby((int(identity[1]), replayed), suspect, frozenset(filter(None, sources)))
+    return Standby((int(identity[1]), replayed), suspect, bool(idle), frozenset(filter(None, sources)))
 
 
-def progress(config: Config, primary: Node, node: Node) -> Progress | None:
-    """As the primary sees it; None if it is no primary."""
+def progress(config: Config, primary: Node, node: Node) -> ReplicationProgress | None:
+    """How far `node` has followed `primary`; None if that is no primary."""
     try:
-        with connect.briefly(_dsn(config, primary), _DEADLINE_S) as link:
-            row = link.execute(_PROGRESS, [node.name]).fetchone()
+        with _connect(config, primary) as connection:
+            [(oldest, timeline, written, acknowledged)] = connection.execute(_PRIMARY, [node.name])
     except psycopg.Error:
         return None
-    return Progress(*row) if row else None
+    # The primary may still list a connection from before the node lost power, so the node must agree.
+    if node == primary or not (own := standby(config, node)):
+        return ReplicationProgress(oldest, (timeline, written), 0, stranded=False)
+    stranded = not acknowledged and own.idle and own.position[1] < oldest
+    return ReplicationProgress(oldest, (timeline, written), min(acknowledged, own.position[1]), stranded)
 
 
-def _dsn(config: Config, node: Node, **options: str) -> str:
-    return make_conninfo(
-        connect.dsn_of(config, (node,)), user=connect.SUPERUSER, dbname="postgres", **options
-    )
+def _connect(config: Config, node: Node, **options: str) -> AbstractContextManager[psycopg.Connection[Any]]:
+    dsn = connect.dsn_of(config, (node,))
+    return connect.with_deadline(make_conninfo(dsn, user=connect.SUPERUSER, dbname="postgres", **options), 3)

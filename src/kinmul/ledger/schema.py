@@ -12,6 +12,7 @@ from kinmul.ledger.database import Database
 MIGRATION_S = 600  # a script may rewrite a long history
 
 _LOCK = "SELECT pg_advisory_xact_lock(hashtext('kinmul migrations'));"
+_WHOLE_TABLES = "SET LOCAL enable_seqscan = on;"
 _APPLIED = f"""{_LOCK}
     CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, applied_at timestamptz DEFAULT now());
     SELECT name FROM migrations"""
@@ -36,4 +37,4 @@ async def migrate(database: Database) -> None:
         if name not in applied:
             with contextlib.suppress(UniqueViolation):  # another coordinator was first
                 record = f"INSERT INTO migrations VALUES ({sql.quote(name)});"
-                await database.run(f"{_LOCK} {record}\n{script}", deadline_s=MIGRATION_S)
+                await database.run(f"{_LOCK} {_WHOLE_TABLES} {record}\n{script}", deadline_s=MIGRATION_S)

@@ -1,1 +1,1 @@
-"""Pure decisions: plans, costs, the job's state machine and fair shares. No I/O and no clock."""
+"""Pure decisions: a job's state machine, placement and fair shares. No I/O and no clock."""

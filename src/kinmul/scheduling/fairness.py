@@ -1,17 +1,39 @@
 """One number orders every queue, on coordinators and workers alike, with no talk between them.
 
-A job's rank is the time at which it would end if its researcher had a fixed share of the pool to themselves
-(Zhang's virtual clock). A small job's is soon. Each job of a sweep has a later one than the last, so other
-researchers pass it. A large job's is far off, but it is fixed while the clock moves on, so its turn comes.
+This is fair queuing by researcher. A job's rank is the time at which it would end if its researcher had a
+fixed share of the pool to themselves. A small job's is soon. Each job of a batch has a later one than the
+last, so other researchers pass it. A large job's is far off, but it is fixed while the clock moves on, so its
+turn comes.
+
+The clock stands at the start of the job in service, as in start-time fair queuing. So researchers who all
+have work waiting get equal shares, however many jobs each has, and whoever had the pool alone owes nothing
+for it.
 """
 
 from collections.abc import Iterable
 
 RESEARCHERS = 40  # each is promised one part in this many of the pool
 SAME_SIZE = 4  # a job waits behind its researcher's others, unless they are this many times larger
+NOTICEABLE_S = 0.2  # of more urgent work on a worker. Less is lost in the time that a task is allowed anyway
+
+Ranked = tuple[float, float]  # a job's rank and its work
 
 
-def rank(now: float, work: float, own_unfinished: Iterable[float], pool_rate: float) -> float:
-    """Seconds since 1970; lower goes first. Work is in multiply-adds, and the rate in those a second."""
+def rank(
+    now: float,
+    work: float,
+    own_unfinished: Iterable[float],
+    pool_rate: float,
+    in_service: Ranked | None = None,
+    own_served: Iterable[Ranked] = (),
+) -> float:
+    """Seconds since 1970; lower goes first. Work is in multiply-adds, and the rate in those a second.
+
+    `in_service` is the most urgent running job, and `own_served` are this researcher's that have passed it.
+    """
+    work_s = RESEARCHERS / max(pool_rate, 1e9)
+    starts = [now, *(its_rank for its_rank, other in own_served if other <= SAME_SIZE * work)]
+    if in_service:
+        starts.append(in_service[0] - in_service[1] * work_s)
     ahead = sum(other for other in own_unfinished if other <= SAME_SIZE * work)
-    return now + RESEARCHERS * (ahead + work) / max(pool_rate, 1e9)
+    return max(starts) + (ahead + work) * work_s

@@ -1,201 +1,309 @@
-"""One job under one epoch, as a pure machine: events in, instructions out, and the time always given."""
+"""One job under one epoch, as a pure state machine: events in, instructions out, and the time always given.
 
+`state` names the states of workers, tasks and tiles. An event changes those, and marks the stripes and
+workers that it touched. `products` and `tiles` then give them whatever tasks they lack.
+"""
+
+import math
 from collections import Counter
-from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable
 
-from kinmul.scheduling import costs
-from kinmul.scheduling.chunks import Chunks, Verified
-from kinmul.scheduling.crew import Crew, Seat
-from kinmul.scheduling.memory import Budget
-from kinmul.scheduling.messages import Multiply, Outcome, Task
-from kinmul.scheduling.plan import Plan
-from kinmul.scheduling.pool import WorkerView
-from kinmul.scheduling.readers import Readers
-from kinmul.scheduling.stripes import Stripes
+from kinmul.planning import costs
+from kinmul.planning.memory import replies_held
+from kinmul.planning.plan import Plan
+from kinmul.planning.pool import WorkerView
+from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome, Task
+from kinmul.scheduling.events import (
+    Event,
+    Instructions,
+    Outranked,
+    PoolSeen,
+    TaskEnded,
+    TimePassed,
+    WorkerDown,
+    WorkerReleased,
+    WorkerUp,
+)
+from kinmul.scheduling.groups import Groups
+from kinmul.scheduling.judging import Judging
+from kinmul.scheduling.lateness import Lateness
+from kinmul.scheduling.products import Products
+from kinmul.scheduling.state import (
+    DEEPEST_QUEUE,
+    JobState,
+    Run,
+    RunState,
+    Slot,
+    SlotState,
+    Stripe,
+    TileState,
+)
+from kinmul.scheduling.tiles import Tiles
 
 REST_S = 1.0  # for a worker whose task ended in an error
 # A job fails once it has met nothing but errors, this many for this long, on several workers.
-FATAL_ERRORS = 10
-FATAL_AFTER_S = 15.0
+FATAL_ERRORS, FATAL_AFTER_S = 10, 15.0
+# A worker gathers outcomes for this share of the job's remaining time, so a job costs it a few reports.
+REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
+RELIEF_AFTER = 4  # times as long as a check takes. A spare that keeps up has at most so many in its queue
+ROUND_TRIP_S = 0.06  # from a report to the next assignment, when the driver is busy
 
 
-@dataclass(frozen=True)
-class Instructions:
-    changed: set[str]  # send these workers their orders
-    verified: list[Verified]  # commit these
-    quarantine: list[tuple[str, str]]  # who, and why
-
-
-class Job:
+class JobScheduler:
     def __init__(
-        self,
-        job_id: str,
-        epoch: int,
-        plan: Plan,
-        done: Collection[int],
-        workers: Sequence[WorkerView],
-        now: float,
+        self, job_id: str, epoch: int, plan: Plan, done: Collection[int], pool: list[WorkerView], now: float
     ) -> None:
-        self.id = job_id
-        self.epoch = epoch
-        self.plan = plan
-        self.crew = Crew(plan.teams, plan.workers, now)
+        """`pool` must have a live worker."""
+        self.id, self.epoch, self.plan = job_id, epoch, plan
+        self.state = state = JobState(plan, done, now)
         self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
-        self.barred: set[str] = set()  # those of them that have not been released since
         self.cpu_s: dict[str, float] = {}
         self.failure: str | None = None
-        todo = {index: {c for c in each.chunks if c not in done} for index, each in enumerate(plan.stripes)}
-        todo = {index: chunks for index, chunks in todo.items() if chunks}
-        product_s, chore_s = costs.first_guesses(plan, workers)
-        budget = Budget(workers[0].memory_bytes, workers[0].slots)
-        readers = Readers(plan, workers[0].link_bytes_s)
-        self._stripes = Stripes(plan, todo, self.crew, readers, budget, product_s)
-        self._chunks = Chunks(plan, todo, self.crew, self._stripes, chore_s)
-        self._errors: Counter[Seat] = Counter()
-        self._down: dict[int, None] = {}  # seats
+        self._errors: Counter[Slot] = Counter()
         self._first_error = 0.0
         self._trouble: str | None = None
-        self.recruit(workers, now)
+        self._stalled: dict[Stripe, None] = {}  # they lack a worker, and are tried again as time passes
+        live = [worker for worker in pool if worker.live]
+        timing = costs.timing(plan, live)
+        self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
+        self._check_s = timing.check_s
+        self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
+        self._products = Products(state, replies_held(plan, live[0]))
+        stripe_s = timing.product_s / live[0].threads
+        self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s)
+        self._tiles = Tiles(state)
+        self._judging = Judging(state, self._tiles)
+        self._groups.form(pool)
+        self._see(pool)
 
-    def recruit(self, workers: Sequence[WorkerView], now: float) -> None:
-        """Seats newcomers at the points that nobody serves."""
-        vacant = iter(self.crew.vacancies())
-        for worker in workers:
-            seat = self.crew.add(worker)
-            if place := next(vacant, None):
-                self.crew.move(*place, seat)
-            self._stripes.seat_up(seat, now)
-
-    def worker_down(self, name: str, now: float, *, for_good: bool = False) -> None:
-        """It has stopped answering. `for_good` says that all it held is gone, as after a restart."""
-        if seat := self.crew.by_name.get(name):
-            seat.up = False
-            self._down[seat.index] = None
-            self._stripes.seat_down(seat, now, for_good=for_good)
-            self._chunks.seat_down(seat, now, for_good=for_good)
-
-    def worker_up(self, name: str, now: float) -> None:
-        if (seat := self.crew.by_name.get(name)) and name not in self.barred:
-            seat.up = True
-            self._down.pop(seat.index, None)
-            self._stripes.seat_up(seat, now)
-
-    def release(self, name: str, now: float) -> None:
-        """An administrator has lifted its quarantine, so what it did before is no longer held against it."""
-        self.barred.remove(name)
-        self._chunks.pardon(self.crew.by_name[name])
-        self.worker_up(name, now)
-
-    def reported(self, name: str, outcome: Outcome, now: float) -> None:
-        seat = self.crew.by_name.get(name)
-        if seat is None or not self._is_current(outcome):
-            return
-        run = seat.products.get(outcome.task) or seat.chores.get(outcome.task)
-        if run is None:  # heard before, or called off
-            return
-        kind = type(run.task).__name__.lower()
-        self.cpu_s[kind] = self.cpu_s.get(kind, 0) + outcome.cpu_s
-        if outcome.status in ("unavailable", "error"):
-            self._note_trouble(seat, outcome, now)
-        if not isinstance(run.task, Multiply):
-            self._chunks.finished(run, outcome, now)
-        elif outcome.status == "done":
-            self._stripes.replied(run, now)
-        else:
-            self._stripes.failed(run, now)
-
-    def tick(self, now: float) -> None:
-        if vacant := self.crew.vacancies():
-            returned = (seat for seat in self.crew.seats if seat.up and seat.point is None)
-            for place, seat in zip(vacant, returned, strict=False):
-                self.crew.move(*place, seat)
-        self._stripes.tick(now)
-        self._chunks.tick(now)
-
-    def decide(self, now: float) -> Instructions:
-        """What the events since the last call add up to."""
-        quarantine = []
-        for seat, reason in self._chunks.accused:
-            if seat.name not in self.barred:
-                self.barred.add(seat.name)
-                self.quarantined[seat.name] = reason
-                self.worker_down(seat.name, now, for_good=True)
-                quarantine.append((seat.name, reason))
-        if self._chunks.verified:
-            self._errors.clear()
-            self._trouble = None
-        self._chunks.feed(now)
-        self._stripes.feed(now)
-        instructions = Instructions(self.crew.changed, self._chunks.verified, quarantine)
-        self.crew.changed = set()
-        self._chunks.verified, self._chunks.accused = [], []
+    def handle(self, events: Iterable[Event], now: float) -> Instructions:
+        state = self.state
+        state.now = now
+        reporters = set()
+        for event in events:
+            match event:
+                case TaskEnded(name, outcome):
+                    reporters.add(slot := state.by_name[name])
+                    self._task_ended(slot, outcome)
+                case TimePassed(lag_s):
+                    self._time_passed(lag_s)
+                case PoolSeen(workers):
+                    self._see(workers)
+                case Outranked(ahead_s):
+                    self._lateness.allow_for(ahead_s)
+                case WorkerDown(name, for_good):
+                    self._worker_down(state.by_name[name], for_good)
+                case WorkerUp(name) if state.by_name[name].state is SlotState.DOWN:
+                    self._worker_up(state.by_name[name])
+                case WorkerReleased(name) if state.by_name[name].state is SlotState.QUARANTINED:
+                    self._worker_up(state.by_name[name])
+        self._hand_out_tasks()
+        self._abandon_dropped()
+        state.instructions.send.update(slot.name for slot in reporters if slot.newest > slot.sent_up_to)
+        instructions, state.instructions = state.instructions, Instructions()
+        for slot in map(state.by_name.__getitem__, instructions.send):
+            slot.sent_up_to = slot.newest
         return instructions
 
     def tasks_of(self, name: str) -> tuple[Task, ...]:
-        seat = self.crew.by_name[name]
-        return tuple(run.task for runs in (seat.chores, seat.products) for run in runs.values())
+        slot = self.state.by_name[name]
+        return tuple(run.task for runs in (slot.products, slot.tile_tasks) for run in runs.values())
 
-    def absent_for(self, name: str) -> tuple[int, ...]:
-        """Seats that are down, and laggards whose points this worker has taken. It need not try them."""
-        seat = self.crew.by_name[name]
-        if not (seat.products or seat.chores):
-            return ()
-        points = {run.task.point for run in seat.products.values() if isinstance(run.task, Multiply)}
-        homes = (self.crew.home[seat.team][point] for point in sorted(points))
-        return (*self._down, *(home.index for home in homes if home and home is not seat and home.lagging))
+    def report_delay_s(self, name: str | None = None) -> float:
+        """How long a worker may collect outcomes before it reports them.
 
-    @property
-    def open_stripes(self) -> tuple[int, ...]:
-        return tuple(self._stripes.open)
+        A worker that has only its last products left may wait longer, since their checkers report them too.
+        """
+        delay_s = min(LONGEST_REPORT_DELAY_S, REPORT_SHARE * self.remaining_s)
+        slot = self.state.by_name.get(name or "")
+        if (
+            slot
+            and self.plan.systematic
+            and not slot.tile_tasks
+            and slot.group
+            and not slot.group.backlog(self.plan.needed)
+        ):
+            return max(delay_s, ROUND_TRIP_S)
+        return delay_s
 
     @property
     def finished(self) -> bool:
-        return not self._chunks.todo
+        return not self.state.stripes
 
     @property
     def stripes_done(self) -> int:
-        return len(self.plan.stripes) - len(self._chunks.todo)
-
-    @property
-    def vacancies(self) -> int:
-        """How many more workers it could use."""
-        if self._chunks.lacks_checker:
-            return 1
-        return self.plan.seats - sum(seat.up for seat in self.crew.seats) if self._stripes.unanswered else 0
+        return len(self.plan.stripes) - len(self.state.stripes)
 
     @property
     def remaining_s(self) -> float:
         """Roughly how long each of its workers still has to multiply."""
-        chunks = len(self.plan.chunks) * len(self._chunks.todo) / len(self.plan.stripes)
-        each = self._stripes.pace.usual(costs.price(self.plan, 0)) * self.plan.needed
-        return chunks * each / (self.plan.seats * self.crew.seats[0].slots)
+        products = (
+            self.state.tiles_left if self.plan.systematic else len(self.state.stripes) * self.plan.needed
+        )
+        slots = self.state.slots
+        return products * self._product_s / (len(slots) * slots[0].threads)
 
     @property
     def waiting_for(self) -> str | None:
-        up = sum(seat.up for seat in self.crew.seats)
+        slots = self.state.slots
+        up = sum(slot.up for slot in slots)
         if self.finished:
             return None
-        if self._chunks.lacks_checker:
-            return "a worker on another machine, to check what has been decoded"
         if not up:
-            return f"workers: none of its {len(self.crew.seats)} is answering, and the pool has no others"
-        if up < self.plan.needed and self._stripes.unanswered:
+            return f"workers: none of its {len(slots)} is answering, and the pool has no others"
+        if not self._trouble and all(map(self.state.has_room_for_tile_task, slots)):
+            for tile in (tile for stripe in self._stalled for tile in stripe.tiles.values()):
+                if tile.state is TileState.DISPUTED:
+                    return f"a worker on another machine, to settle why tile {tile.index} failed its check"
+                made = (each for each in tile.candidates if each.maker.available)
+                if any(not any(run.slot.up for run in each.reviews) for each in made):
+                    return "a worker on another machine, to check what has been computed"
+        if up < self.plan.needed:
             return f"workers: a stripe takes {self.plan.needed}; the {up} that answer share its points"
         return self._trouble
 
-    def _is_current(self, outcome: Outcome) -> bool:
-        return outcome.job == self.id and outcome.epoch == self.epoch
+    def _see(self, pool: Iterable[WorkerView]) -> None:
+        state, pool = self.state, list(pool)
+        machines = {worker.machine for worker in pool} | {slot.machine for slot in state.slots}
+        was_one, state.machines = state.on_one_machine, machines
+        if was_one != state.on_one_machine:  # who counts as independent has changed
+            for tile in (tile for stripe in state.stripes.values() for tile in stripe.tiles.values()):
+                for candidate in list(tile.candidates):
+                    self._tiles.discard(tile, candidate)
+            state.unsettled.update((stripe, None) for stripe in state.stripes.values() if stripe.replies)
+        for worker in pool:
+            if slot := state.by_name.get(worker.name):
+                slot.side = worker.side
+        free = (worker for worker in pool if worker.live and worker.name not in state.by_name)
+        state.reserve = sorted(free, key=lambda worker: (worker.slow, worker.backlog_s))
+        self._groups.fill_vacancies()
+        self._groups.grow(pool)
 
-    def _note_trouble(self, seat: Seat, outcome: Outcome, now: float) -> None:
-        seat.resting_until = now + REST_S
+    def _time_passed(self, lag_s: float) -> None:
+        state = self.state
+        # Workers still go by the delay of their last assignment, when the job had longer to go.
+        self._lateness.mark_late_runs(self.report_delay_s() * (1 + 2 * REPORT_SHARE) + lag_s)
+        self._groups.share()
+        self._tiles.relieve_checkers(RELIEF_AFTER * self._check_s + self.report_delay_s() + lag_s)
+        state.unsettled.update(self._stalled)
+        state.underfilled.update((slot, None) for slot in state.slots if len(slot.products) < slot.threads)
+
+    def _worker_up(self, slot: Slot) -> None:
+        slot.state = SlotState.LAGGING  # until it has finished something in time
+        self.state.underfilled[slot] = None
+        self.state.unsettled.update((run.stripe, None) for run in slot.held.values())
+
+    def _worker_down(self, slot: Slot, for_good: bool) -> None:
+        state = self.state
+        if slot.state is not SlotState.QUARANTINED:
+            slot.state = SlotState.DOWN
+        state.underfilled.update(dict.fromkeys(slot.group.present() if slot.group else ()))
+        for run in [*slot.products.values(), *slot.tile_tasks.values(), *slot.held.values()]:
+            state.unsettled[run.stripe] = None
+            if for_good or run.state is RunState.WAITING:
+                state.drop(run, "lost")
+            elif run.state is RunState.RUNNING:
+                state.mark_late(run)
+        if for_good:  # it may come back repaired and end a dispute, but without the tiles that it had synced
+            for stripe in state.stripes.values():
+                for tile in stripe.tiles.values():
+                    for candidate in list(tile.candidates):
+                        candidate.verdicts.withdraw(slot)
+                        state.unsettled[stripe] = None
+                        if candidate.failed_by is slot:
+                            self._tiles.discard(tile, candidate)
+
+    def _task_ended(self, slot: Slot, outcome: Outcome) -> None:
+        run = slot.products.get(outcome.task) or slot.tile_tasks.get(outcome.task)
+        if run is None or (outcome.job, outcome.epoch) != (self.id, self.epoch):
+            return  # a repeated report, or a task that was cancelled
+        self._count(run, outcome.cpu_s)
+        if outcome.status in ("unavailable", "error"):
+            self._note_trouble(slot, outcome)
+        elif outcome.status == "done":
+            self._lateness.observe(run)
+        if isinstance(run.task, Multiply):
+            self._product_ended(run, outcome)
+            return
+        if isinstance(run.task, Check) and outcome.status in ("done", "wrong"):
+            self._evidently_finished(run.needs[0], outcome.source_cpu_s)
+        self._judging.judge(run, run.task, outcome)
+        self._quarantine_accused()
+
+    def _product_ended(self, run: Run, outcome: Outcome) -> None:
+        if outcome.status != "done":
+            self.state.drop(run, "failed")
+            for tile in run.stripe.tiles.values():
+                tile.failures[run.slot] += 1
+            return
+        self.state.finish(run)
+        if run.point < self.plan.needed and outcome.wall_s and run.slot.state is SlotState.PROMPT:
+            self._product_s += (outcome.wall_s - self._product_s) / 16
+
+    def _evidently_finished(self, run: Run, cpu_s: float) -> None:
+        """Marks a run as finished because a checker has fetched its result.
+
+        Its own report is then not waited for, and neither are those of the replies that it decoded.
+        """
+        for each in (*(run.needs if len(run.needs) == self.plan.needed else ()), run):
+            if each.state not in (RunState.FINISHED, RunState.DROPPED):
+                self._count(each, cpu_s if each is run else 0)
+                self._lateness.observe(each)
+                self.state.finish(each)
+
+    def _count(self, run: Run, cpu_s: float) -> None:
+        kind = type(run.task).__name__.lower()
+        self.cpu_s[kind] = self.cpu_s.get(kind, 0) + cpu_s
+
+    def _quarantine_accused(self) -> None:
+        for slot, reason in self._judging.accused:
+            if slot.state is not SlotState.QUARANTINED:
+                slot.state, self.quarantined[slot.name] = SlotState.QUARANTINED, reason
+                self._worker_down(slot, for_good=True)
+                if self._errors.pop(slot, 0):  # what it reported says nothing about the job
+                    self._trouble = None
+                self.state.instructions.quarantine.append((slot.name, reason))
+        self._judging.accused.clear()
+
+    def _hand_out_tasks(self) -> None:
+        state = self.state
+        if state.instructions.commit:
+            self._errors.clear()
+            self._trouble = None
+        ahead_s = self.report_delay_s() + ROUND_TRIP_S
+        self._products.depth = min(DEEPEST_QUEUE, 1 + math.ceil(ahead_s / self._product_s))
+        while state.underfilled or state.unsettled:
+            self._products.deal()
+            for stripe in list(state.unsettled):
+                self._settle(stripe)
+                del state.unsettled[stripe]
+
+    def _abandon_dropped(self) -> None:
+        """Only once the stripes are settled: until then, a check could still accept a dropped run's tile."""
+        state, plan = self.state, self.plan
+        for run in state.dropped:
+            raw_tile = isinstance(run.task, Multiply) and plan.systematic and run.point < plan.needed
+            if (raw_tile or isinstance(run.task, Decode | Check)) and not run.copy_counts:
+                state.instructions.abandon.append((run.slot.name, run.task.id))
+        state.dropped.clear()
+
+    def _settle(self, stripe: Stripe) -> None:
+        self._stalled.pop(stripe, None)
+        for tile in stripe.tiles.values():
+            self._tiles.forget_lost(tile)
+        if stripe.tiles and not all([self._products.repeat_lost(stripe), self._tiles.staff(stripe)]):
+            self._stalled[stripe] = None
+
+    def _note_trouble(self, slot: Slot, outcome: Outcome) -> None:
+        now = self.state.now
+        slot.resting_until = now + REST_S
         self._trouble = outcome.detail
         if outcome.status == "error":
             if not self._errors:
                 self._first_error = now
-            self._errors[seat] += 1
-            widespread = (
+            self._errors[slot] += 1
+            several = (
                 len(self._errors) >= min(3, self.plan.workers - 1) and self._errors.total() >= FATAL_ERRORS
             )
-            if widespread and now - self._first_error > FATAL_AFTER_S:
+            if several and now - self._first_error > FATAL_AFTER_S:
                 self.failure = outcome.detail

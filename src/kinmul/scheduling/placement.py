@@ -1,82 +1,75 @@
-"""Which of the live workers a job gets."""
+"""Which of the live workers a job gets, and at which points."""
 
-from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Sequence
 
+import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
-from kinmul.scheduling import costs
-from kinmul.scheduling.plan import Cohort, Plan
-from kinmul.scheduling.pool import WorkerView
+from kinmul.planning.plan import Plan
+from kinmul.planning.pool import WorkerView
 
-SLOW_S = 3.0  # the price put on a worker that was short of CPU a moment ago
-BUSY_S = 2.0  # a longer backlog than this belongs to a large job, which others pass
-NEAR = 0.1  # of a fetch, what it costs to read a chunk that a neighbour has cached
-NEIGHBOUR_S = 5.0  # workers of one machine fail together, so a second one there is worth little as a spare
-
-
-def choose(
-    plan: Plan, pool: Iterable[WorkerView], count: int, crew: Collection[WorkerView] = ()
-) -> list[WorkerView]:
-    """Up to `count` more workers for a job, in the order in which they take points."""
-    seated = {worker.name for worker in crew}
-    live = [worker for worker in pool if worker.live and worker.name not in seated]
-    taken = Counter(worker.machine for worker in crew)
-    priced = []
-    for seconds, worker in sorted(zip(_delays(plan, live), live, strict=True), key=lambda pair: pair[0]):
-        priced.append((seconds + NEIGHBOUR_S * taken[worker.machine], worker))
-        taken[worker.machine] += 1
-    return _seated(plan, [worker for _, worker in sorted(priced, key=lambda pair: pair[0])[:count]])
+# Penalties that are subtracted from a worker's rendezvous hash, which lies between 0 and 1.
+SLOW = 3.0  # it was short of CPU a moment ago
+BUSY, BUSY_S = 2.0, 2.0  # at most, for a backlog of much more than so many seconds
+NEIGHBOUR = 5.0  # for each member of the group on its machine: they fail together and cannot check each other
 
 
-def _delays(plan: Plan, live: list[WorkerView]) -> list[float]:
-    """What each worker would cost this job. Ties go to the same machines at every coordinator."""
-    needs = [(costs.warm_names(plan, digest), size) for digest, size in costs.fetch_bytes(plan).items()]
-    home = _divided(plan)[0]
-    machines: dict[str, list[WorkerView]] = {}
-    for worker in live:
-        machines.setdefault(worker.machine, []).append(worker)
+def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[WorkerView | None]]:
+    """A live worker for each point of each group, or None where the pool has run out.
 
-    def cold_s(workers: list[WorkerView]) -> float:
-        cold = (size for names, size in needs if all(names.isdisjoint(each.cached) for each in workers))
-        return sum(cold) / workers[0].link_bytes_s
-
-    delays = {}
-    for machine, workers in machines.items():
-        shared_s = sum(worker.backlog_s * worker.cores for worker in workers if worker.cores < 1)
-        common_s = (1 - NEAR) * cold_s(workers) + _lot(home, "crew", machine) / 1000
-        for worker in workers:
-            backlog_s = worker.backlog_s + shared_s
-            delays[worker.name] = (
-                common_s
-                + NEAR * cold_s([worker])
-                + BUSY_S * backlog_s / (BUSY_S + backlog_s)
-                + SLOW_S * worker.slow
-                + _lot(home, "crew", worker.name) / 1e6
-            )
-    return [delays[worker.name] for worker in live]
-
-
-def _seated(plan: Plan, chosen: list[WorkerView]) -> list[WorkerView]:
-    """By their lots, machines get about the same rows of a cohort again, and find them in their caches."""
-    by_team, by_point = _divided(plan)
-    chosen = sorted(chosen, key=lambda worker: _lot(by_team, "rows", worker.machine))
-    teams = [chosen[first : first + plan.workers] for first in range(0, len(chosen), plan.workers)]
-    if len({worker.machine for worker in chosen}) < len(chosen):
-        # Dealt out in turn, a machine's workers go to different teams, and its fault costs each one spare.
-        teams = [chosen[first :: len(teams)] for first in range(len(teams))]
-    for team in teams:
-        team.sort(key=lambda worker: (worker.slow, _lot(by_point, "rows", worker.machine)))
-    return [team[point] for point in range(plan.workers) for team in teams if point < len(team)]
+    Rendezvous hashing on the larger cohort gives a machine the same rows of it each time, whatever the other
+    cohort is. So a popular panel stays resident on the pool, in slices. Places are first drawn as if all
+    workers were well, so that one that is not costs one cache, and does not displace a chain of others.
+    """
+    panel = panel_of(plan)
+    keys = np.array([xxhash.xxh3_64_intdigest(f"{panel}{each.name}".encode()) for each in pool], np.uint64)
+    machines = np.unique([each.machine for each in pool], return_inverse=True)[1]
+    refill_s = _refill_s(plan, groups, pool[0])
+    waiting = np.array([_waiting(each.backlog_s, refill_s) for each in pool])
+    impaired = np.array([SLOW * each.slow if each.live else np.inf for each in pool])
+    # Where the pool is short, it is the spares that are left out.
+    places = [(group, point) for point in range(plan.workers) for group in range(groups)]
+    places = places[: sum(each.live for each in pool)]
+    chosen: dict[tuple[int, int], int] = {}
+    for cost in waiting.copy(), waiting + impaired:
+        chosen = {place: at for place, at in chosen.items() if not impaired[at]}
+        neighbours = np.zeros((groups, machines.max() + 1))
+        # Spares choose first. Sharing a machine with each other costs less than sharing one with the grid.
+        for group, point in dict.fromkeys([*chosen, *places[::-1]]):
+            if (group, point) not in chosen:
+                score = (
+                    _hashes(keys, f"{groups}/{group}/{point}")
+                    - cost
+                    - NEIGHBOUR * neighbours[group, machines]
+                )
+                chosen[group, point] = int(np.argmax(score))
+            cost[at := chosen[group, point]] = np.inf
+            neighbours[group, machines[at]] += 1.5 if point >= plan.needed else 1
+    workers = {place: pool[at] for place, at in chosen.items()}
+    return [[workers.get((group, point)) for point in range(plan.workers)] for group in range(groups)]
 
 
-def _divided(plan: Plan) -> tuple[Cohort, Cohort]:
-    """The cohort whose rows are divided among the teams, and the one divided among a team's points."""
-    if plan.needed == 1:
-        larger = max(plan.a, plan.b, key=lambda cohort: cohort.samples)
-        return larger, larger
-    return (plan.a, plan.b) if plan.p <= plan.q else (plan.b, plan.a)
+def panel_of(plan: Plan) -> str:
+    """The digest of the larger cohort, which decides where the job runs."""
+    return max(plan.a, plan.b, key=lambda cohort: (cohort.samples, cohort.digest)).digest
 
 
-def _lot(cohort: Cohort, purpose: str, name: str) -> float:
-    return xxhash.xxh3_64_intdigest(f"{cohort.digest}{purpose}{name}".encode()) / 2**64
+def _hashes(keys: NDArray[np.uint64], place: str) -> NDArray[np.float64]:
+    """Each worker's rendezvous hash for this place, from 0 to 1."""
+    mixed = (keys ^ np.uint64(xxhash.xxh3_64_intdigest(place.encode()))) * np.uint64(0x9E3779B97F4A7C15)
+    mixed = (mixed ^ (mixed >> np.uint64(29))) * np.uint64(0xBF58476D1CE4E5B9)
+    hashes: NDArray[np.float64] = mixed / 2.0**64
+    return hashes
+
+
+def _refill_s(plan: Plan, groups: int, worker: WorkerView) -> float:
+    """Roughly how long another worker would take to fetch what the usual one has cached."""
+    rows = max(plan.a.samples, plan.b.samples) / groups**0.5 / max(plan.p, plan.q)
+    return float(rows * plan.markers / 4 / worker.link_bytes_s)
+
+
+def _waiting(backlog_s: float, refill_s: float) -> float:
+    """A backlog matters only as far as it exceeds the time that a warm cache saves."""
+    excess_s = max(0.0, backlog_s - refill_s)
+    return BUSY * excess_s / (BUSY_S + excess_s)

@@ -1,1 +1,1 @@
-"""Cohorts and tables. The only place that knows S3."""
+"""Storing cohorts and tables. The only place that knows S3."""

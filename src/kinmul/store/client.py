@@ -1,194 +1,321 @@
-"""The store as the service sees it: one bucket, however many independent nodes stand behind it.
+"""One bucket of any S3, behind one or more equivalent endpoints. Replication and repair are the store's job.
 
-Keys outside staging/ are written once: the same key always means the same bytes. So there are no versions to
-reconcile, any copy is as good as any other, and writing one again leaves a sound copy as it is.
+Outside staging/, a key ends in the digest of its bytes. So every write is safe to repeat, and there are no
+versions to reconcile.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar
+import hashlib
+import os
+import random
+import secrets
+import time
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from datetime import timedelta
+from functools import cache, partial
+from typing import TYPE_CHECKING, Literal, TypeVar
 
-from kinmul.config import Config
-from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.store import status
-from kinmul.store.gateway import Data, Gateway, Identity, Mismatch, Missing
-from kinmul.store.hedging import Hedger, Outcome, Suspects
-from kinmul.store.keys import is_staged
-from kinmul.store.placement import COPIES, ranking
+import obstore
+from obstore.exceptions import AlreadyExistsError, BaseError
+from obstore.store import S3Store
 
-__all__ = ["Mismatch", "Missing", "Store"]
+from kinmul.config import MIB, Config
+from kinmul.errors import Corrupt, Refused
+from kinmul.genotypes import chunks
+from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
+from kinmul.store import signatures
+from kinmul.store.keys import PROBES, digest_of, holds, is_staged
+
+if TYPE_CHECKING:
+    from obstore.store import ClientConfig
+
+# obstore otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
+os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 
 T = TypeVar("T")
+Data = bytes | bytearray | memoryview
+Mode = Literal["create", "overwrite"]
 
 DEADLINE_S = 60
-STAGED_DEADLINE_S = 5
-STRAGGLER_S = 2
-RETRY_S = 0.1
+MIN_HEDGE_DELAY_S = 0.1  # an idle store answers in tens of milliseconds
+# obstore cannot report a write's progress, so a write is given the time that it would take at this rate.
+# It is what 1 GB/s leaves each of the 16 writes that 1,000 workers may have in flight.
+SLOWEST_BYTES_S = 62_500
 DELETE_BATCH = 100
+_PROBE = f"{PROBES}health"
+# An uploader can add unsigned headers, such as an encryption key of their own. No retry gets past those.
+_UNREADABLE_UPLOAD = ("<Code>InvalidArgument<", "<Code>InvalidRequest<", "header contained non UTF-8")
+
+
+class Missing(Corrupt):
+    """Nothing is stored under the key."""
+
+
+class Mismatch(Corrupt):
+    """The store returned the object without an error, but it has another digest."""
+
+
+class _Broken(TryAgain):
+    """The endpoint reported an internal error, or cut the body short."""
 
 
 class Store:
-    """Use it from one event loop. Every call ends in bounded time, at worst with `Unavailable`."""
+    """Use it from one event loop. A call that makes no progress for `deadline_s` raises `Unavailable`."""
 
-    def __init__(self, config: Config, *, deadline_s: float = DEADLINE_S) -> None:
-        self._gateways = _gateways(config, "service")
-        self._uploaders = _gateways(config, "uploader")
-        self._deleters = _gateways(config, "keeper")
-        self._copies = min(COPIES, len(self._gateways))
-        self._deadline_s = deadline_s
-        suspects = Suspects()
-        self._puts = Hedger(suspects)
-        self._gets = Hedger(suspects)
+    def __init__(
+        self, config: Config, *, deadline_s: float = DEADLINE_S, endpoints: Sequence[str] = ()
+    ) -> None:
+        self.bytes_sent = 0  # the bodies of all writes that were begun, repeats included
+        self.bytes_confirmed = 0  # of those, each object once, when its `put` has succeeded
+        self._config, self._deadline_s = config, deadline_s
+        self._endpoints = list(endpoints or config.store_urls)
+        self._bucket = cache(partial(connect, config))
+        self._reads, self._writes, self._listings = (
+            Policy("endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S) for _ in range(3)
+        )
 
-    async def put(self, key: str, data: Data) -> None:
-        """Returns once two nodes, or the only one, have it on disk. Raises `Refused` if the store is full."""
-        gateways = self._ranked(key)
-        outcome = await self._puts.gather(
-            gateways, lambda gateway: gateway.add(key, data), self._copies, self._deadline_s
-        )
-        if len(outcome.values) >= self._copies:
-            return
-        if len(gateways) - len(outcome.refusals) < self._copies:
-            raise Refused(
-                "no-room",
-                f"the store has no room for {len(data):,} more bytes ({', '.join(sorted(outcome.refusals))} "
-                "full); delete cohorts or tables, or ask the operator for more space",
-            )
-        raise Unavailable(
-            f"{len(outcome.values)} of {self._copies} copies of {key} were stored in "
-            f"{self._deadline_s:.0f} s ({outcome.silence(gateways)})"
-        )
+    async def put(self, key: str, data: Data, *, check: bool = False) -> None:
+        """Returns once the store has confirmed the object. Raises `Refused` if the store is full.
+
+        An object that matches the digest in its key is left alone. So work that is repeated sends nothing
+        again, and a faulty writer cannot replace a sound object.
+
+        With `check` it also makes sure that these very bytes arrived, for a caller that will drop its own.
+        """
+        sent, sending = False, 0
+
+        async def write(bucket: S3Store, attempt: Attempt) -> None:
+            nonlocal sent, sending
+            if (mode := await _write_mode(bucket, attempt, key, data)) is None:
+                await _restore_folder(bucket, key)
+                return
+            slow = time.monotonic() - attempt.began > attempt.hedge_delay_s
+            while slow and sending:  # this endpoint is slow too, so wait for the attempt that is sending
+                await asyncio.sleep(POLL_S)
+            sending += 1
+            try:
+                if sent or self._writes.failed_at(attempt.endpoint):  # one byte shows if writes work again
+                    await obstore.put_async(bucket, _PROBE, b"?")
+                sent, self.bytes_sent = True, self.bytes_sent + len(data)
+                etag = await _write(bucket, key, data, mode)
+            finally:
+                sending -= 1
+            if check and not await _arrived(bucket, attempt, key, data, etag):
+                raise TryAgain(f"{key} was damaged on its way")  # the next attempt replaces it
+            if mode == "overwrite" and digest_of(key):
+                await _restore_folder(bucket, key)
+
+        await self._call(self._writes, key, write, len(data) / SLOWEST_BYTES_S)
+        self.bytes_confirmed += len(data) * sent
 
     async def get(self, key: str) -> bytes:
-        """Raises `Missing` only when every node says so, since one may have lost its disk."""
-        return await self._read(key, None)
+        return await self._call(self._reads, key, partial(self._read, key=key))
 
     async def get_checked(self, key: str, digest: str, size: int | None = None) -> bytes:
-        """The first copy with this digest. If there is none it raises `Corrupt`, `Mismatch` or `Missing`.
+        """Bytes that have this digest, or else `Corrupt`, `Mismatch` or `Missing`.
 
-        A copy of another `size` is not read at all: an S3 that ignores a signed length takes any.
+        An object larger than `size` is not read at all: an S3 that ignores a signed length takes any.
         """
-        return await self._read(key, digest, size)
+        return await self._call(self._reads, key, partial(self._read, key=key, digest=digest, size=size))
+
+    async def get_chunk(self, key: str, digest: str, size: int = chunks.LARGEST_CHUNK) -> chunks.Chunk:
+        """As `get_checked`, for an input chunk that is at most `size` bytes when it is expanded."""
+        stored = await self._call(self._reads, key, partial(self._read, key=key, size=size))
+        if chunk := await asyncio.to_thread(chunks.expand, stored, digest, size):
+            return chunk
+        raise Mismatch(f"the store's copy of {key} fails its hash")
 
     async def keys(self, prefix: str) -> list[str]:
-        """The whole keys under `prefix`, on the nodes that answer."""
+        async def listing(bucket: S3Store, attempt: Attempt) -> list[str]:
+            found: list[str] = []
+            async for page in obstore.list(bucket, prefix, chunk_size=1000):
+                found += (entry["path"] for entry in page)
+                attempt.progress(postpone_backup=True)
+            return sorted(found)
 
-        async def listing(gateway: Gateway) -> list[str]:
-            return [key async for page in gateway.pages(prefix) for key in page]
-
-        return sorted(set().union(*await self._everywhere(self._gateways, listing)))
-
-    async def prefixes(self, parent: str) -> list[str]:
-        """The prefixes directly under `parent`: 'tables/' gives ['tables/ID/', ...]."""
-        found = await self._everywhere(self._gateways, lambda gateway: gateway.prefixes(parent))
-        return sorted(set().union(*found))
+        return await self._call(self._listings, prefix, listing)
 
     async def delete_prefix(self, prefix: str) -> None:
-        """A node that is away keeps its copies, and `prefixes` shows them again once it is back."""
         if not prefix.strip("/"):
             raise ValueError("an empty prefix would delete the whole store")
 
-        advanced = True
+        async def delete(bucket: S3Store, attempt: Attempt) -> None:
+            async for page in obstore.list(bucket, prefix, chunk_size=DELETE_BATCH):
+                await obstore.delete_async(bucket, [entry["path"] for entry in page])
+                attempt.progress(postpone_backup=True)
+            await obstore.delete_async(bucket, [prefix.rstrip("/")])  # some stores list an empty folder
 
-        async def delete(gateway: Gateway) -> None:
-            nonlocal advanced
-            async for page in gateway.pages(prefix):
-                for at in range(0, len(page), DELETE_BATCH):
-                    await gateway.delete(page[at : at + DELETE_BATCH])
-                    advanced = True
-            await gateway.delete([prefix.rstrip("/")])  # SeaweedFS goes on listing an empty folder
-
-        while advanced:  # a round may be cut short, or a repair may have put a copy back
-            advanced = False
-            try:
-                await self._everywhere(self._deleters, delete)
-            except Unavailable:
-                if not advanced:
-                    raise
+        await self._call(self._listings, prefix, delete)
 
     async def download_urls(self, keys: Sequence[str], seconds: float) -> list[list[str]]:
-        """For each key a URL on every node, likeliest first. A reader goes on to the next on any failure."""
-        urls = {name: await one.download_urls(list(keys), seconds) for name, one in self._gateways.items()}
-        return _likeliest_first(keys, urls)
+        """For each key, a signed URL at every endpoint, in random order so that readers spread out."""
+        life = timedelta(seconds=seconds)
+        urls = [await obstore.sign_async(self._bucket(e), "GET", list(keys), life) for e in self._endpoints]
+        return [random.sample(each, len(each)) for each in zip(*urls, strict=True)]
 
     def upload_urls(self, sizes: Sequence[tuple[str, int]], seconds: float) -> list[list[str]]:
         """As `download_urls`. Each takes exactly the number of bytes that is given with its key."""
-        keys = [key for key, _ in sizes]
-        if not all(map(is_staged, keys)):
+        if not all(is_staged(key) for key, _ in sizes):
             raise ValueError("only staging keys may be written through a signed URL")
-        urls = {name: one.upload_urls(sizes, seconds) for name, one in self._uploaders.items()}
-        return _likeliest_first(keys, urls)
+        if not all(size for _, size in sizes):  # Ceph RGW 16 would let it copy a range of any object
+            raise ValueError("a signed upload must not be empty")
+        urls = [
+            signatures.upload_urls(self._config, endpoint, sizes, seconds) for endpoint in self._endpoints
+        ]
+        return [random.sample(each, len(each)) for each in zip(*urls, strict=True)]
 
-    def _ranked(self, key: str) -> list[Gateway]:
-        return [self._gateways[name] for name in ranking(key, self._gateways)]
+    async def _call(
+        self,
+        policy: Policy,
+        key: str,
+        operation: Callable[[S3Store, Attempt], Awaitable[T]],
+        extra_s: float = 0,
+    ) -> T:
+        async def send(attempt: Attempt) -> T:
+            with _translating(key, bundled=not self._config.external.store_urls):
+                return await operation(self._bucket(attempt.endpoint), attempt)
 
-    async def _read(self, key: str, digest: str | None, size: int | None = None) -> bytes:
-        gateways = self._ranked(key)
-        # A staged chunk has one copy and its uploader still has another: better sent again than waited for.
-        expendable = is_staged(key) and len(gateways) > 1
-        seconds = min(self._deadline_s, STAGED_DEADLINE_S) if expendable else self._deadline_s
-        outcome = await self._gets.gather(
-            gateways, lambda gateway: gateway.get(key, digest, size), 1, seconds
-        )
-        if len(outcome.refusals) == len(gateways) > COPIES and not expendable:
-            # A repair may have moved it from a node not yet asked to one already asked.
-            outcome = await self._gets.gather(
-                gateways, lambda gateway: gateway.get(key, digest, size), 1, seconds
-            )
-        if outcome.values:
-            return next(iter(outcome.values.values()))
-        silent = [gateway for gateway in gateways if gateway.name not in outcome.refusals]
-        if not silent or (expendable and outcome.refusals and await _all_away(silent)):
-            raise _worst_refusal(key, outcome)
-        raise Unavailable(f"{key} could not be read in {seconds:.0f} s ({outcome.silence(gateways)})")
+        # Each is listed twice, since a second attempt at one endpoint may reach another server behind it.
+        order = 2 * random.sample(self._endpoints, len(self._endpoints))
+        return await policy.call(order, send, timeout_s=self._deadline_s + extra_s)
 
-    async def _everywhere(
-        self, gateways: dict[str, Gateway], attempt: Callable[[Gateway], Awaitable[T]]
-    ) -> list[T]:
-        """Asks all nodes, but waits only briefly for the last, whose objects all have a copy elsewhere."""
-        values: list[T] = []
-        failure = "no reply"
-
-        async def ask(gateway: Gateway) -> None:
-            nonlocal failure
-            while True:
-                try:
-                    values.append(await attempt(gateway))
-                    if len(values) > len(gateways) - self._copies and not timer.expired():
-                        timer.reschedule(asyncio.get_running_loop().time() + STRAGGLER_S)
-                    return
-                except (Unavailable, Missing) as error:
-                    failure = str(error)
-                await asyncio.sleep(RETRY_S)
-                if values:
-                    return
-
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._deadline_s) as timer:
-                await asyncio.gather(*map(ask, gateways.values()))
-        if not values:
-            raise Unavailable(f"no store node answered in {self._deadline_s:.0f} s ({failure})")
-        return values
+    async def _read(
+        self, bucket: S3Store, attempt: Attempt, key: str, digest: str | None = None, size: int | None = None
+    ) -> bytes:
+        try:
+            data = await _download(bucket, attempt, key, size)
+        except _Broken:
+            if self._config.external.store_urls or len(self._config.store_urls) > 1:
+                raise  # a replica may be away, and a replicated store repairs its own objects
+            data = await _read_again(bucket, attempt, key, size)
+        if digest is not None and not holds(key, data, digest):
+            raise Mismatch(f"the store's copy of {key} fails its hash")
+        return data
 
 
-def _gateways(config: Config, identity: Identity) -> dict[str, Gateway]:
-    nodes = [None] if config.external.store_endpoint else config.nodes_of("store")
-    return {gateway.name: gateway for gateway in (Gateway(config, node, identity) for node in nodes)}
+def connect(config: Config, endpoint: str) -> S3Store:
+    """The bucket at one endpoint, with obstore's own retries and timeout out of the policy's way."""
+    options: ClientConfig = {
+        "allow_http": endpoint.startswith("http:"),
+        "timeout": timedelta(hours=1),
+        "pool_idle_timeout": timedelta(seconds=30),
+        "pool_max_idle_per_host": "4",
+        "default_content_type": "application/octet-stream",
+    }
+    if authority := config.external.store_authority or (config.tls and config.tls.authority):
+        options["root_certificate"] = authority
+    return S3Store(
+        config.bucket,
+        endpoint=endpoint,
+        region=config.external.store_region,
+        access_key_id=config.secrets.store_access_key,
+        secret_access_key=config.secrets.store_secret_key,
+        unsigned_payload=True,  # readers check BLAKE3, so SHA-256 at both ends would buy nothing
+        client_options=options,
+        retry_config={"max_retries": 0},
+    )
 
 
-async def _all_away(gateways: Sequence[Gateway]) -> bool:
-    """A node that is only busy still has what it was given, and sending that again would make it busier."""
-    return not any(await asyncio.gather(*map(status.read, gateways)))
+async def _write_mode(bucket: S3Store, attempt: Attempt, key: str, data: Data) -> Mode | None:
+    """None if what is stored should stay. Only bytes that match the key's digest may replace others."""
+    if not (digest := digest_of(key)):
+        return "overwrite"
+    try:
+        if holds(key, await _download(bucket, attempt, key), digest):
+            return None
+    except Missing:
+        return "create"
+    except _Broken:  # it may have rotted
+        return "overwrite" if holds(key, data, digest) else "create"
+    return "overwrite" if holds(key, data, digest) else None
 
 
-def _likeliest_first(keys: Sequence[str], urls: dict[str, list[str]]) -> list[list[str]]:
-    return [[urls[name][at] for name in ranking(key, urls)] for at, key in enumerate(keys)]
+async def _write(bucket: S3Store, key: str, data: Data, mode: Mode) -> str | None:
+    """Returns the object's ETag."""
+    try:
+        return (await obstore.put_async(bucket, key, data, mode=mode, use_multipart=False))["e_tag"]
+    except AlreadyExistsError:
+        raise TryAgain(f"{key} was being written by another") from None  # the next attempt reads it
+    except BaseError as error:
+        if mode == "overwrite" or "501 Not Implemented" not in str(error):
+            raise
+        return await _write(bucket, key, data, "overwrite")  # this S3 has no conditional writes
 
 
-def _worst_refusal(key: str, outcome: Outcome[bytes]) -> Corrupt:
-    damage = [refusal for refusal in outcome.refusals.values() if not isinstance(refusal, Missing)]
-    if not damage:
-        return Missing(f"the store does not hold {key}")
-    kind = Mismatch if all(isinstance(refusal, Mismatch) for refusal in damage) else Corrupt
-    return kind("; ".join(map(str, damage)))
+async def _restore_folder(bucket: S3Store, key: str) -> None:
+    """Completes an earlier write of this key, of which nobody may have had confirmation.
+
+    SeaweedFS records an object before its folder. If it is killed in between, the object can be read but is
+    in no listing, and its bytes are later erased as nameless. Any new object in the folder brings that back.
+    """
+    folder = key.rpartition("/")[0]
+    async for page in obstore.list(bucket, f"{folder}/", chunk_size=1):
+        if page:
+            return
+    await obstore.put_async(bucket, marker := f"{folder}/{secrets.token_hex(8)}", b"?")
+    await obstore.delete_async(bucket, marker)
+
+
+async def _arrived(bucket: S3Store, attempt: Attempt, key: str, data: Data, etag: str | None) -> bool:
+    """Most stores answer a write with the MD5 of what they got. From the others it is read back."""
+    md5 = await asyncio.to_thread(hashlib.md5, data, usedforsecurity=False)
+    return md5.hexdigest() == (etag or "").strip('"') or await _download(bucket, attempt, key) == data
+
+
+async def _download(bucket: S3Store, attempt: Attempt, key: str, size: int | None = None) -> bytes:
+    with _translating(key):
+        response = await obstore.get_async(bucket, key)
+        if size is not None and response.meta["size"] > size:
+            raise Corrupt(f"{key} has {response.meta['size']:,} bytes, which is over {size:,}")
+        parts = []
+        async for part in response.stream(MIB // 4):
+            parts.append(part)
+            attempt.progress()
+        return b"".join(parts)
+
+
+async def _read_again(bucket: S3Store, attempt: Attempt, key: str, size: int | None) -> bytes:
+    """Tells a rotted object from a passing fault, for which a single node gives the same error.
+
+    The object is at fault if it fails again while the node can write and read another, before and after.
+    """
+
+    async def prove_health() -> None:
+        with contextlib.suppress(Refused), _translating(_PROBE, bundled=True):  # a full store can still read
+            await obstore.put_async(bucket, _PROBE, b"?")
+        try:
+            await _download(bucket, attempt, _PROBE)
+        except Missing:
+            raise TryAgain(f"{key} could not be read") from None
+
+    await prove_health()
+    try:
+        return await _download(bucket, attempt, key, size)
+    except _Broken as error:
+        await prove_health()
+        raise Corrupt(f"the store cannot read its only copy of {key}") from error
+
+
+@contextlib.contextmanager
+def _translating(key: str, *, bundled: bool = False) -> Iterator[None]:
+    """obstore gives an error's status and S3 code only in its text."""
+    try:
+        yield
+    except FileNotFoundError as error:
+        if "NoSuchBucket" in str(error):  # it says nothing about the object
+            raise TryAgain("the bucket does not exist") from error
+        raise Missing(f"the store does not hold {key}") from error
+    except BaseError as error:
+        text, summary = str(error), str(error).partition("\n")[0][:300]
+        denied = bundled and "performing PUT" in text and "<Code>AccessDenied<" in text
+        if denied or "<Code>QuotaExceeded<" in text or "507 Insufficient Storage" in text:
+            advice = "delete cohorts or tables, or ask the operator for more space"
+            raise Refused("no-room", f"the store is full and has no room for {key}; {advice}") from error
+        if is_staged(key) and not key.endswith("/") and any(sign in text for sign in _UNREADABLE_UPLOAD):
+            raise Corrupt(f"{key} was uploaded with headers that make it unreadable") from error
+        if "kind: Connect" in text:
+            untrusted = "InvalidCertificate" in text
+            raise Unreachable("its certificate is not trusted" if untrusted else "no connection") from error
+        broken = "<Code>InternalError<" in text or "IncompleteBody" in text
+        raise (_Broken if broken else TryAgain)(summary) from error

@@ -1,59 +1,50 @@
-"""The start-up check: would what the store confirms survive a power cut, and the loss of a machine?"""
+"""Checks that the store works and is durable. S3 cannot tell that, so each bundled node stores a note."""
 
 import asyncio
+import contextlib
 import os
-from collections import Counter
 
 from kinmul.config import Config, Node
 from kinmul.errors import KinmulError
-from kinmul.store import status
+from kinmul.store import upload_guard
 from kinmul.store.client import Store
-from kinmul.store.gateway import Gateway
-from kinmul.store.keys import NODE
+from kinmul.store.keys import PROBES
 
 ROUND_TRIP_S = 10
 
 
 def problems(config: Config) -> list[str]:
-    """Each in a sentence with its remedy; none if all is well. It blocks for a few seconds at most."""
-    return asyncio.run(_external(config) if config.external.store_endpoint else _bundled(config))
+    """A sentence for each faulty endpoint or disk. It blocks for a few round trips at most."""
+
+    async def check_all() -> list[str]:
+        notes = (_note(config, node) for node in config.nodes_of("store"))
+        return await asyncio.gather(*notes, *(_problem(config, url) for url in config.store_urls))
+
+    return [problem for problem in asyncio.run(check_all()) if problem]
 
 
-async def _bundled(config: Config) -> list[str]:
-    nodes = config.nodes_of("store")
-    statuses = await asyncio.gather(*(status.read(Gateway(config, node)) for node in nodes))
-    found = [problem for node, told in zip(nodes, statuses, strict=True) for problem in _of_node(node, told)]
-    hosts = Counter(node.host for node in nodes)
-    if len(hosts) > 1:  # a cluster on one machine is a rehearsal, and its operator knows that
-        found += [
-            f"{count} store nodes share the machine {host}, which may hold both copies of an object; "
-            "run one store node a machine"
-            for host, count in hosts.items()
-            if count > 1
-        ]
-    if len(nodes) == 2:
-        found.append("with 2 store nodes, nothing can be stored while either is away; run 3 or more")
-    return found
+async def announce(config: Config, node: Node, unsynced: str | None) -> None:
+    """Stores, through this node's own gateway, why a power cut could lose what the node confirms."""
+    own = config.store_urls[config.nodes_of("store").index(node)]
+    note = f"{node.name} is not durable: {unsynced}" if unsynced else "\n"
+    await Store(config, deadline_s=ROUND_TRIP_S, endpoints=[own]).put(f"{PROBES}{node.name}", note.encode())
 
 
-def _of_node(node: Node, told: status.Status | None) -> list[str]:
-    if told is None:
-        return [f"{node.name} is down or still catching up, so its durability is unknown; see its log"]
-    found = [f"{node.name} is not durable: {told.unsynced}"] if told.unsynced else []
-    if told.full:
-        found.append(f"{node.name} is full; delete cohorts or tables, or give it more space")
-    return found
+async def _note(config: Config, node: Node) -> str:
+    with contextlib.suppress(KinmulError):  # `_problem` reports a store that cannot be read
+        return (await Store(config, deadline_s=ROUND_TRIP_S).get(f"{PROBES}{node.name}")).decode().strip()
+    return ""
 
 
-async def _external(config: Config) -> list[str]:
-    """S3 has no way to ask about disks, so this shows only that what is written can be read at once."""
-    store = Store(config, deadline_s=ROUND_TRIP_S)
-    probe = os.urandom(16)
-    prefix = f"{NODE}{probe.hex()}/"
+async def _problem(config: Config, url: str) -> str:
+    store, probe = Store(config, deadline_s=ROUND_TRIP_S, endpoints=[url]), os.urandom(16)
+    prefix = f"{PROBES}{probe.hex()}/"
     try:
         await store.put(f"{prefix}probe", probe)
         intact = await store.get(f"{prefix}probe") == probe
         await store.delete_prefix(prefix)
+        if unsafe := await upload_guard.problem(config, [url]):
+            return f"at {url}, {unsafe}"
     except KinmulError as error:
-        return [f"bucket '{config.bucket}' cannot be written, read and deleted from: {error}"]
-    return [] if intact else [f"{config.external.store_endpoint} returned other bytes than it was given"]
+        return f"bucket '{config.bucket}' at {url} cannot be written, read and deleted from: {error}"
+    return "" if intact else f"{url} returned other bytes than it was given"

@@ -2,10 +2,10 @@
 
 import re
 
+from kinmul.genotypes import chunks
+
 STAGING = "staging/"
-PARENTS = (STAGING, "cohorts/", "tables/")
-NODE = "node/"  # a store node's own objects
-STATUS = f"{NODE}status"
+PROBES = "probes/"  # a few bytes that show whether the store works
 
 
 def staging_of(cohort_id: str) -> str:
@@ -22,7 +22,7 @@ def cohort_chunk(cohort_id: str, digest: str) -> str:
     return f"cohorts/{cohort_id}/{digest}"
 
 
-def table_chunk(job_id: str, digest: str) -> str:
+def table_tile(job_id: str, digest: str) -> str:
     return f"tables/{job_id}/{digest}"
 
 
@@ -30,11 +30,14 @@ def is_staged(key: str) -> bool:
     return key.startswith(STAGING)
 
 
-def is_replicated(key: str) -> bool:
-    return not key.startswith((STAGING, NODE))
-
-
 def digest_of(key: str) -> str | None:
-    """The BLAKE3 digest of the bytes under `key`, if it is named by one."""
+    """The BLAKE3 digest of the bytes under `key`, if it is named by one. See `holds` for input chunks."""
     name = key.rpartition("/")[2]
     return name if re.fullmatch("[0-9a-f]{64}", name) else None
+
+
+def holds(key: str, data: chunks.Bytes, digest: str | None) -> bool:
+    """Whether an object has this digest. An input chunk's is that of its packed bytes."""
+    if digest and key.startswith("cohorts/"):
+        return chunks.expand(data, digest) is not None
+    return chunks.digest(data) == digest

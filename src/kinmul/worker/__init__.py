@@ -1,1 +1,1 @@
-"""The shell that fetches, multiplies, decodes and checks."""
+"""A worker: it fetches inputs, multiplies, decodes, checks, and archives tiles."""

@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable, Iterable
 from pathlib import Path
 from typing import Generic, TypeVar
 
+from kinmul.genotypes.chunks import Bytes, expand
 from kinmul.genotypes.chunks import digest as digest_of
 
 K = TypeVar("K", bound=Hashable)
@@ -38,7 +39,12 @@ class Recent(Generic[K, V]):
             self.discard(key)
             self._entries[key] = value, size, used_at or time.time()
             self._size += size
-            while self._size > self._limit:
+            self.resize(self._limit)
+
+    def resize(self, limit: int) -> None:
+        with self._lock:
+            self._limit = limit
+            while self._size > limit:
                 self._evict_oldest()
 
     def expire(self, age_s: float) -> None:
@@ -46,6 +52,14 @@ class Recent(Generic[K, V]):
         with self._lock:
             while self._entries and next(iter(self._entries.values()))[2] < time.time() - age_s:
                 self._evict_oldest()
+
+    def shrink(self, size: int) -> bool:
+        """Evicts at least so many bytes, or all. False if there was nothing to evict."""
+        with self._lock:
+            before = self._size
+            while self._entries and self._size > before - size:
+                self._evict_oldest()
+            return self._size < before
 
     def discard(self, key: K) -> None:
         with self._lock:
@@ -62,8 +76,15 @@ class Recent(Generic[K, V]):
         self._evicted(oldest)
 
 
+def stored_name(digest: str) -> str:
+    return f"{digest}.stored"
+
+
 class DiskCache:
     """Nothing here is synced or trusted: a file is hashed whenever it is read, and a bad one is a miss.
+
+    A chunk that this worker uses is kept packed, since a warm job would otherwise expand it again and again.
+    One that it serves is kept as it travels, under `stored_name`.
 
     `neighbours` names the other caches of this machine. A file of theirs is taken over as a hard link, so
     each worker keeps its own bound and its own expiry, and the disk and the page cache hold the bytes once.
@@ -82,19 +103,34 @@ class DiskCache:
         self._files.expire(age_s)
         self._neighbours = list(self._find_neighbours())
 
+    @property
+    def is_shared(self) -> bool:
+        return bool(self._neighbours)
+
+    def shrink(self, size: int) -> bool:
+        return self._files.shrink(size)
+
     def has(self, digest: str) -> bool:
         return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self._neighbours)
 
-    def read(self, digest: str) -> bytes | None:
-        if not self.has(digest):
-            return None
-        with contextlib.suppress(OSError):
-            data = (self._directory / digest).read_bytes()
-            if digest_of(data) == digest:
-                return data
-        self._files.discard(digest)
-        self._remove(digest)
+    def read(self, digest: str) -> Bytes | None:
+        """The packed bytes, from whichever form is here."""
+        if (data := self.read_unchecked(digest)) and digest_of(data) == digest:
+            return data
+        self._discard(digest)
+        if chunk := (data := self.read_unchecked(stored_name(digest))) and expand(data, digest):
+            self.write(digest, chunk.packed)
+            return chunk.packed
+        self._discard(stored_name(digest))
         return None
+
+    def read_unchecked(self, name: str) -> bytes | None:
+        """For a peer, which checks what it gets."""
+        try:
+            return (self._directory / name).read_bytes() if self.has(name) else None
+        except OSError:
+            self._discard(name)
+            return None
 
     def write(self, digest: str, data: bytes | bytearray | memoryview) -> None:
         """A full disk only means that the chunk will be fetched again."""
@@ -115,6 +151,10 @@ class DiskCache:
         except OSError:
             return False
         return True
+
+    def _discard(self, name: str) -> None:
+        self._files.discard(name)
+        self._remove(name)
 
     def _remove(self, digest: str) -> None:
         with contextlib.suppress(OSError):

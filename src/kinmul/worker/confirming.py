@@ -1,14 +1,16 @@
 """Turning an upload's staged chunks into a cohort's."""
 
 import asyncio
+import contextlib
 
 import numpy as np
 
 from kinmul import kernel
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes import chunks
-from kinmul.scheduling.messages import Confirm, Confirmed
+from kinmul.protocol.tasks import Confirm, Confirmed
 from kinmul.store import keys
+from kinmul.store.client import Store
 from kinmul.worker.cache import Recent
 from kinmul.worker.context import Equipment
 
@@ -41,45 +43,53 @@ class Confirmations:
 
 
 async def _confirm(equipment: Equipment, request: Confirm) -> Confirmed:
-    results = await asyncio.gather(
-        *(_confirm_chunk(equipment, request, *chunk) for chunk in request.chunks), return_exceptions=True
-    )
-    norm, missing, bad = 0, 0, []
-    for (index, _, _), result in zip(request.chunks, results, strict=True):
-        if isinstance(result, BadChunk):
-            bad.append((index, str(result)))
-        elif isinstance(result, Refused):
-            return Confirmed(no_room=str(result))
-        elif isinstance(result, Unavailable | Corrupt):
-            return Confirmed(unavailable=str(result))
-        elif isinstance(result, BaseException):
-            raise result
-        else:
-            norm, missing = max(norm, result[0]), missing + result[1]
-    return Confirmed(norm, missing, tuple(bad))
-
-
-async def _confirm_chunk(
-    equipment: Equipment, request: Confirm, index: int, digest: str, samples: int
-) -> tuple[int, int]:
-    """The very bytes that were hashed are stored, so nothing that is uploaded later can take their place."""
-    size = samples * chunks.row_bytes(request.markers)
     try:
-        data = await equipment.store.get_checked(keys.staged(request.cohort, index), digest, size)
-    except Corrupt as error:
-        raise BadChunk(f"is absent, or is not {size:,} bytes that match its hash") from error
-    figures = await asyncio.to_thread(_measure, data, samples, request.markers)
-    await equipment.store.put(keys.cohort_chunk(request.cohort, digest), data)
-    await equipment.store.get_checked(keys.cohort_chunk(request.cohort, digest), digest)
-    await equipment.inputs.keep(digest, data)
+        return Confirmed(*await _confirm_chunk(equipment, request))
+    except BadChunk as error:
+        return Confirmed(bad=str(error))
+    except Refused as error:
+        return Confirmed(no_room=str(error))
+    except (Unavailable, Corrupt) as error:
+        return Confirmed(unavailable=str(error))
+
+
+async def _confirm_chunk(equipment: Equipment, request: Confirm) -> tuple[int, int]:
+    """The very bytes that were hashed are stored, so nothing that is uploaded later can take their place."""
+    cohort, digest, store = request.cohort, request.digest, equipment.store
+    packed, stored = await _read(store, request)
+    figures = await asyncio.to_thread(_measure, packed, request.markers)
+    if stored is packed:
+        stored = await asyncio.to_thread(_compress, packed, request)
+    await store.put(keys.cohort_chunk(cohort, digest), stored, check=True)
+    await equipment.inputs.adopt(cohort, digest, stored, chunks.chunk_count(request.samples, request.markers))
     return figures
 
 
-def _measure(data: bytes, samples: int, markers: int) -> tuple[int, int]:
+async def _read(store: Store, request: Confirm) -> chunks.Chunk:
+    """Never from a worker's cache, which has other users' chunks too: knowing a digest must open nothing."""
+    size = chunks.chunk_bytes(request.samples, request.markers, request.index)
+    places = [keys.staged(request.cohort, request.index)]
+    places += [keys.cohort_chunk(request.earlier, request.digest)] if request.earlier else []
+    for key in places:
+        with contextlib.suppress(Corrupt):
+            if len((chunk := await store.get_chunk(key, request.digest, size)).packed) == size:
+                return chunk
+    raise BadChunk(f"is absent, or is not {size:,} bytes that match its hash")
+
+
+def _compress(packed: chunks.Bytes, request: Confirm) -> chunks.Bytes:
+    """This will be the only copy, so it is expanded once before anybody relies on it."""
+    stored = chunks.compress(packed, request.markers)
+    if chunks.expand(stored, request.digest, len(packed)) is None:
+        raise Corrupt(f"chunk {request.index:,} has changed while a worker compressed it")
+    return stored
+
+
+def _measure(data: chunks.Bytes, markers: int) -> tuple[int, int]:
     """The largest Σ genotype² of a row, and the number of missing calls."""
     width, filler = chunks.row_bytes(markers), -markers % 4
-    packed = np.frombuffer(data, np.uint8).reshape(samples, width)
+    packed = np.frombuffer(data, np.uint8).reshape(-1, width)
     if filler and (packed[:, -1] >> (8 - 2 * filler) != 4**filler - 1).any():
         raise BadChunk("has rows whose last byte is not filled up with code 3")
     counts = kernel.count_codes(packed)
-    return int((counts[:, 1] + 4 * counts[:, 2]).max()), int(counts[:, 3].sum()) - filler * samples
+    return int((counts[:, 1] + 4 * counts[:, 2]).max()), int(counts[:, 3].sum()) - filler * len(packed)

@@ -1,27 +1,31 @@
 """What a task has to work with: the worker's equipment, and the job that it belongs to."""
 
 import asyncio
-import math
 from collections import defaultdict
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from kinmul.coding.check import Sketch
-from kinmul.kernel import Lens
-from kinmul.mesh.lanes import Lanes
-from kinmul.scheduling.memory import Budget, chore_bytes, product_bytes
-from kinmul.scheduling.messages import Address, Brief
-from kinmul.scheduling.plan import Plan
-from kinmul.scheduling.replies import Tag
-from kinmul.scheduling.spreading import Trees
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.check.codings import Coding
+from kinmul.check.freivalds import Sketch
+from kinmul.planning.memory import MemoryBudget, product_bytes, tile_task_bytes
+from kinmul.planning.plan import Plan
+from kinmul.protocol.replies import WHOLE, Piece, Tag
+from kinmul.protocol.tasks import DECODED, Address, Fault, JobSpec
+from kinmul.reducers.centring import Centring
 from kinmul.store.client import Store
 from kinmul.worker.cache import Recent
 from kinmul.worker.drills import Drill
 from kinmul.worker.heap import Heap
 from kinmul.worker.held import Held
 from kinmul.worker.inputs import Input, Inputs
-from kinmul.worker.turns import Effort, Gate, Threads
+from kinmul.worker.peers import Peers
+from kinmul.worker.room import Room
+from kinmul.worker.tile_files import TileFiles
+from kinmul.worker.turns import Demand, Effort, Gate, Threads
 
 
 class SketchKey(NamedTuple):
@@ -29,56 +33,76 @@ class SketchKey(NamedTuple):
     epoch: int
     cohort: str  # its digest
     rows: range
-    lens: Lens
-    second: bool = False  # for a chunk that has these rows on both sides
+    codings: tuple[Coding, ...]
+    second: bool = False  # for a tile that has these rows on both sides
+
+
+class LimbKey(NamedTuple):
+    """For the check's own version of one limb of a job's terms."""
+
+    job: str
+    plan: str  # its digest
+    limb: int
 
 
 @dataclass(frozen=True)
 class Equipment:
     name: str
-    budget: Budget
+    budget: MemoryBudget
     heap: Heap
     store: Store
-    lanes: Lanes
+    peers: Peers
     inputs: Inputs
     held: Held
-    sketches: Recent[SketchKey, Sketch]
+    tiles: TileFiles
+    sketches: Recent[SketchKey | LimbKey, Sketch | NDArray[np.int32]]
     drill: Drill
-    # Chores have threads of their own, so that a stripe's end never waits for another's product.
+    demand: Demand
+    # Tile tasks have threads of their own, so that a stripe's end never waits for another's product.
     product_gate: Gate
     product_threads: Threads
-    chore_gate: Gate
-    chore_threads: Threads
+    passing_threads: Threads  # for a product that must not be slowed by the bytes of the jobs behind it
+    tile_gate: Gate
+    tile_threads: Threads
+    to_check: Room
+    to_decode: Room
+    unsynced: Room
 
 
 class JobContext:
-    def __init__(self, job: str, epoch: int, brief: Brief, equipment: Equipment) -> None:
+    def __init__(self, job: str, epoch: int, spec: JobSpec, equipment: Equipment) -> None:
         self.job = job
         self.epoch = epoch
-        self.plan: Plan = brief.plan
+        self.plan: Plan = spec.plan
         self.equipment = equipment
-        self.roster: tuple[Address, ...] = brief.roster
+        self.roster: tuple[Address, ...] = spec.roster
+        self.rank = 0.0
         # Checks that come together often want one sketch, which only the first should make.
         self.sketching: dict[SketchKey, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._trees = Trees(self.plan, brief.roster, equipment.name)
+        # Each piece that tasks are waiting for is fetched once: the fetch, and how many tasks want it.
+        self.arrivals: dict[Tag, tuple[asyncio.Task[Piece | Fault], int]] = {}
+        self.received: set[int] = set()  # tiles whose own replies have come to be checked
+        self.code_counts: dict[tuple[int, range], NDArray[np.int64]] = {}  # by side and band, for the reducer
+        self.centring: Centring | None = None  # for a reducer that centres
+        self.totals: dict[tuple[str, range], NDArray[np.int64]] = {}  # by cohort and band
+        self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
+        self.counting = asyncio.Lock()  # so that lost counts of the markers are made again only once
         self._sides: list[Input] = []
 
     async def sides(self) -> list[Input]:
         """A and B."""
         if not self._sides:
-            cohorts = self.plan.a, self.plan.b
-            self._sides = await asyncio.gather(
-                *(self.equipment.inputs.open(c, self._trees, side) for side, c in enumerate(cohorts))
-            )
+            self._sides = await asyncio.gather(*map(self.equipment.inputs.open, (self.plan.a, self.plan.b)))
         return self._sides
 
     def product_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
-        size = product_bytes(self.plan, *self.plan.stripe_bands) / self.equipment.budget.one_product
-        return self.equipment.product_gate.turn(effort.rank, math.ceil(size))
+        size = product_bytes(self.plan) / self.equipment.budget.one_product
+        return self.equipment.product_gate.turn(effort.rank, size)
 
-    def chore_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
-        size = chore_bytes(self.plan) / self.equipment.budget.one_chore
-        return self.equipment.chore_gate.turn(effort.rank, math.ceil(size))
+    def tile_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
+        size = tile_task_bytes(self.plan) / self.equipment.budget.one_tile_task
+        return self.equipment.tile_gate.turn(effort.rank, size)
 
-    def tag(self, stripe: int, chunk: int, point: int) -> Tag:
-        return Tag(self.job, self.plan.digest, self.epoch, stripe, chunk, point)
+    def tag(self, stripe: int, tile: int, point: int, task: int) -> Tag:
+        whole = self.plan.systematic and point != DECODED
+        return Tag(self.job, self.plan.digest, self.epoch, stripe, WHOLE if whole else tile, point, task)

@@ -1,12 +1,23 @@
-"""Faults on purpose. With KINMUL_DRILL set, a worker spoils its own work, for anyone to see it caught."""
+"""Faults on purpose. With KINMUL_DRILL set, a worker spoils its own work, for anyone to see it caught.
 
+KINMUL_HOLD names a folder. While that has a file named after a kind of task, such as `multiply` or `check`,
+the worker starts no task of that kind. It goes on answering, so a fault can be made to strike in mid-job.
+"""
+
+import asyncio
 import os
+from collections.abc import Sequence
+from pathlib import Path
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kinmul.scheduling.replies import Piece, seal
+from kinmul.kernel import Entries, Residues
+from kinmul.protocol.replies import Piece, seal
+from kinmul.protocol.tasks import Task
+
+HOLD_POLL_S = 0.2
 
 DRILLS = (
     "stale-epoch",
@@ -14,19 +25,39 @@ DRILLS = (
     "duplicate",
     "truncate",
     "miscompute",
-    "misdecode",  # a bit of a decoded chunk flips before it is hashed
+    "misdecode",  # a bit of a finished tile flips before it is hashed
     "misstore",  # and after
+    "misreduce",  # a bit of what a reducer returns flips, whether this worker makes the tile or checks it
     "misjudge",  # every check fails
+    "misread",  # some input rows are read wrongly, in products and checks alike
+    "mishear",  # every reply that it fetches is damaged on arrival
 )
 
 
 class Drill:
     def __init__(self) -> None:
         self.name = os.environ.get("KINMUL_DRILL", "")
+        self._holds = os.environ.get("KINMUL_HOLD", "")
         if self.name and self.name not in DRILLS:
             raise ValueError(f"KINMUL_DRILL is {self.name!r}, but must be one of {', '.join(DRILLS)}")
 
-    def residues(self, piece: NDArray, prime: int) -> NDArray:
+    async def wait_while_held(self, task: Task) -> None:
+        while self._holds and Path(self._holds, type(task).__name__.lower()).exists():
+            await asyncio.sleep(HOLD_POLL_S)
+
+    @property
+    def misreads(self) -> bool:
+        return self.name == "misread"
+
+    def read(self, packed: NDArray[np.uint8]) -> NDArray[np.uint8]:
+        """An input chunk. Misread, every seventh row has genotype 0 wherever it should have 1."""
+        if self.misreads:
+            packed = packed.copy()
+            rows = packed[::7]
+            rows ^= rows & ~(rows >> 1) & 0b01010101
+        return packed
+
+    def residues(self, piece: Residues, prime: int) -> Residues:
         if self.name == "miscompute":
             piece = piece.copy()
             piece[0, 0] = (int(piece[0, 0]) + 1) % prime
@@ -35,17 +66,32 @@ class Drill:
     def answer(self, piece: Piece) -> list[Piece]:
         tag = piece.tag
         if self.name == "stale-epoch":
-            return [seal(msgspec.structs.replace(tag, epoch=tag.epoch - 1), piece.data)]
+            return [replace(piece, tag=replace(tag, epoch=tag.epoch - 1))]
         if self.name == "wrong-point":
-            return [seal(msgspec.structs.replace(tag, point=tag.point ^ 1), piece.data)]
+            return [replace(piece, tag=replace(tag, point=tag.point ^ 1))]
         if self.name == "truncate":
-            return [seal(tag, piece.data[:-1])]
+            return [seal(tag, piece.data[:-1], piece.digest)]
         return [piece, piece] if self.name == "duplicate" else [piece]
 
-    def decoded(self, entries: NDArray[np.int32]) -> NDArray[np.int32]:
+    def heard(self, answer: Sequence[Piece]) -> Sequence[Piece]:
+        if self.name == "mishear":
+            return [replace(piece, checksum=piece.checksum ^ 1) for piece in answer]
+        return answer
+
+    def product(self, entries: Entries) -> Entries:
+        if self.name == "miscompute":
+            entries[0, 0] += 1
+        return entries
+
+    def decoded(self, entries: Entries) -> Entries:
         if self.name == "misdecode":
             entries[0, 0] ^= 1
         return entries
+
+    def reduced(self, laid_out: NDArray[np.generic]) -> NDArray[np.generic]:
+        if self.name == "misreduce":
+            laid_out.view(np.uint8).flat[-4] ^= 1
+        return laid_out
 
     def stored(self, data: bytes) -> bytes:
         return data[:-1] + bytes([data[-1] ^ 1]) if self.name == "misstore" else data

@@ -1,4 +1,7 @@
-"""What glibc does with freed memory: it keeps it for the next chunk, unless the worker is short of room."""
+"""What glibc does with freed memory: it keeps it for the next chunk, unless the worker is short of room.
+
+There is one heap for all threads, because of `engine.stock.WORKER_VARIABLES`.
+"""
 
 import ctypes
 import mmap
@@ -6,7 +9,7 @@ from pathlib import Path
 
 from kinmul.config import MIB
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _LIBC = ctypes.CDLL(None)
 TIGHT = 0.6  # of the worker's memory
 
@@ -21,7 +24,6 @@ class Heap:
         if mallopt := getattr(_LIBC, "mallopt", None):
             mallopt(_M_MMAP_THRESHOLD, min(32 * MIB, max(3 * MIB, memory_bytes // 64)))
             mallopt(_M_TRIM_THRESHOLD, min(96 * MIB, memory_bytes // 20))
-            mallopt(_M_ARENA_MAX, 1)
 
     def trim(self) -> None:
         """By itself glibc gives back only the heap's end, and never the holes between cached chunks."""

@@ -1,4 +1,4 @@
-"""A worker: it takes orders from coordinators and answers other workers."""
+"""A worker: it takes assignments from coordinators and answers other workers."""
 
 import asyncio
 import contextlib
@@ -6,44 +6,65 @@ import logging
 import os
 import resource
 import secrets
+import shutil
 import time
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
-from kinmul import kernel, tls
-from kinmul.config import Config, Node
-from kinmul.errors import KinmulError, Unavailable
-from kinmul.mesh import lanes, messages
-from kinmul.scheduling import costs
-from kinmul.scheduling.memory import Budget
-from kinmul.scheduling.messages import PROTOCOL, Brief, Confirm, JobOrders, Orders, Report
-from kinmul.scheduling.pool import slots_for
+from kinmul import __version__, kernel
+from kinmul.check import trial
+from kinmul.config import Config
+from kinmul.genotypes import chunks
+from kinmul.net import http, tls
+from kinmul.planning.memory import MemoryBudget
+from kinmul.planning.pool import threads_for
+from kinmul.protocol.members import Member
+from kinmul.protocol.tasks import (
+    PROTOCOL,
+    Address,
+    Adopt,
+    Assignment,
+    Confirm,
+    CountCalls,
+    Derive,
+    JobAssignment,
+    JobSpec,
+    Load,
+    Report,
+)
+from kinmul.protocol.tiles import Copy, ReadPart, Select
+from kinmul.scheduling.fairness import NOTICEABLE_S
+from kinmul.scheduling.spreading import Homes
 from kinmul.store.client import Store
-from kinmul.worker import confirming, gathering, requests
+from kinmul.worker import confirming, gathering, peers, selecting, watching
+from kinmul.worker.archiving import Copier
 from kinmul.worker.cache import DiskCache, Recent
 from kinmul.worker.context import Equipment, JobContext
+from kinmul.worker.deriving import Derivations
 from kinmul.worker.drills import Drill
-from kinmul.worker.fetching import Fetcher
 from kinmul.worker.heap import Heap
 from kinmul.worker.held import Held
 from kinmul.worker.inputs import Inputs
 from kinmul.worker.jobs import JobTasks
 from kinmul.worker.pulse import Pulse
-from kinmul.worker.turns import Gate, Threads
+from kinmul.worker.room import Room
+from kinmul.worker.tile_files import TileFiles
+from kinmul.worker.turns import NESTING, Cores, Demand, Gate, Threads, outranks
 
 log = logging.getLogger(__name__)
 
 ORPHAN_S = 30.0  # a coordinator that has been silent this long has lost its leases
 DRAIN_S = 5.0
+ARCHIVE_S = 4.0
+SHORT_JOB_S = 5.0  # archiving yields to jobs with less work left. A longer one would let the backlog grow
 STORE_DEADLINE_S = 45.0  # the bundled store takes 27 s to call an object rotten
-COHORTS_REPORTED = 64
 
-_decode_orders = msgspec.msgpack.Decoder(Orders).decode
+_decode_assignment = msgspec.msgpack.Decoder(Assignment).decode
+_decode_pool = msgspec.msgpack.Decoder(list[Address]).decode
 
 
 @dataclass
@@ -52,142 +73,213 @@ class Caller:
 
     sequence: int = -1
     called_at: float = 0
-    cached: tuple[str, ...] = ()  # what it was last told
+    report_by: float = 0  # even if no outcome is due
+    told: Report = field(default_factory=Report)  # the last that it was sent
     news: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def report_now(self) -> None:
+        self.report_by = 0
+        self.news.set()
+
+
+@dataclass(frozen=True)
+class Site:
+    """Where a worker runs."""
+
+    name: str
+    machine: str
+    node_start: str
+    host: str
+    port: int  # on which it serves other workers; 0 is any
+    directory: Path
+    cores: float
+    temporary: bool = False  # nobody else would remove its folder when it leaves
 
 
 class Worker:
-    def __init__(self, config: Config, node: Node, directory: Path, called: Callable[[], None]) -> None:
-        self.card = messages.Card(node.host, node.port, secrets.token_hex(6))
-        self._called = called
+    member: Member  # once it has started
+
+    def __init__(self, config: Config, site: Site) -> None:
         self._config = config
-        self._node = node
-        self._directory = directory
-        self._cores = config.worker.cores or len(os.sched_getaffinity(0))
+        self._site = site
         self._jobs: dict[str, JobTasks] = {}
         self._callers: dict[str, Caller] = {}
-        self._cohorts: Recent[str, bool] = Recent(config.worker.cache_bytes)
         self._draining = False
         self._pulse = Pulse()
 
     async def start(self) -> None:
         kernel.prove()
-        self._rate = kernel.rate() * self._cores
+        trial.prove()
+        site, rate = self._site, kernel.rate() * self._site.cores
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # two lanes for each peer
-        self._equipment = _equip(self._config, self._node, self._directory, slots_for(self._cores))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # a few for each peer
+        self._equipment = _equip(self._config, site)
         self._confirmations = confirming.Confirmations(self._equipment)
-        endpoint, key = (self._node.host, self._node.port), self._config.secrets.lane_key.encode()
-        self._server = await lanes.serve(endpoint, key, tls.server_context(self._config), self._answer)
+        self._derivations = Derivations(self._equipment)
+        self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
+        self._server = _server(self._config, self._equipment)
+        port = await self._server.start(site.host, site.port)
+        self._watch = watching.Watch(site.name, self._equipment.peers.probe)
+        self._watching = asyncio.create_task(self._look_for_news())
         self._beating = asyncio.create_task(self._pulse.beat())
-        self._sweeper = asyncio.create_task(self._sweep())
+        self._expiry = asyncio.create_task(self._expire())
+        self.member = Member(
+            name=site.name,
+            machine=site.machine,
+            host=site.host,
+            port=port,
+            pid=os.getpid(),
+            actor=f"{site.name}/{secrets.token_hex(6)}",
+            node_start=site.node_start,
+            version=__version__,
+            protocol=PROTOCOL,
+            cores=site.cores,
+            rate=rate,
+            memory_bytes=self._config.worker.memory_bytes,
+            kernel=kernel.name(),
+        )
 
-    def member_facts(self) -> dict[str, Any]:
-        return {
-            "rate": self._rate,
-            "memory_bytes": self._config.worker.memory_bytes,
-            "cores": self._cores,
-            "kernel": kernel.name(),
-            "protocol": PROTOCOL,
-        }
-
-    async def drain(self) -> None:
-        """Tells the coordinators to go round this worker, and serves its replies a little longer."""
+    async def archive(self) -> bool:
+        """Takes no more work, and copies its tiles to the store for a while. True if it should go on."""
         self._draining = True
         for caller in self._callers.values():
             caller.news.set()
+        return await self._copier.copy_all(ARCHIVE_S)
+
+    async def drain(self) -> None:
+        """After `archive`, serves its replies a little longer, and archives what it makes meanwhile."""
         deadline = time.monotonic() + DRAIN_S
         while any(job.busy for job in self._jobs.values()) and time.monotonic() < deadline:
             await asyncio.sleep(0.1)
-        await asyncio.sleep(0.5 if self._jobs else 0)
+        await asyncio.gather(asyncio.sleep(0.5 if self._jobs else 0), self._copier.copy_all(1))
+        if self._site.temporary:
+            # Tiles that could not be archived stay for the next worker on this machine, which takes its name.
+            keep = bool(self._equipment.tiles.unarchived())
+            shutil.rmtree(self._site.directory / ("cache" if keep else ""), ignore_errors=True)
 
-    async def _take(self, call: messages.Call) -> bytes:
-        if call.run != self.card.run:
-            return messages.failure(Unavailable(f"{self._node.name} has started again since"))
-        self._called()
-        try:
-            return messages.success(await self._handle(call.method, call.payload))
-        except KinmulError as error:
-            return messages.failure(error)
-        except Exception as error:
-            log.exception("the call %r failed", call.method)
-            return messages.failure(Unavailable(f"the worker failed at {call.method!r}: {error!r}"))
-
-    async def _handle(self, method: str, payload: bytes) -> bytes:
+    async def handle(self, method: str, payload: bytes) -> bytes:
         if method == "sync":
-            return requests.encode(await self._sync(_decode_orders(payload)))
+            return msgspec.msgpack.encode(await self._sync(_decode_assignment(payload)))
         if method == "confirm":
             request = msgspec.msgpack.decode(payload, type=Confirm)
-            return requests.encode(await self._confirmations.answer(request))
+            return msgspec.msgpack.encode(await self._confirmations.answer(request))
+        if method == "count":
+            return await self._derivations.count(msgspec.msgpack.decode(payload, type=CountCalls))
+        if method == "derive":
+            return await self._derivations.derive(msgspec.msgpack.decode(payload, type=Derive))
+        if method == "archive":
+            return msgspec.msgpack.encode(
+                await self._copier.answer(msgspec.msgpack.decode(payload, type=Copy))
+            )
+        if method == "read":
+            return await self._equipment.tiles.get_part(msgspec.msgpack.decode(payload, type=ReadPart))
+        if method == "select":
+            wanted = msgspec.msgpack.decode(payload, type=Select)
+            return msgspec.msgpack.encode(await selecting.select(self._equipment, wanted))
+        if method == "adopt":
+            new = msgspec.msgpack.decode(payload, type=Adopt)
+            await self._equipment.inputs.adopt(new.cohort, chunks.digest(new.index), new.index, new.chunks)
+            return b""
         raise ValueError(f"a worker has no method {method!r}")
 
-    async def _sync(self, orders: Orders) -> Report:
-        """Returns when there is an outcome to report, when newer orders come, or after `hold_s`."""
-        caller = self._callers.setdefault(orders.coordinator, Caller())
-        if orders.sequence <= caller.sequence:
+    async def _sync(self, assignment: Assignment) -> Report:
+        """Returns when there is an outcome to report, when a newer assignment comes, or after `hold_s`."""
+        caller = self._callers.setdefault(assignment.coordinator, Caller())
+        if assignment.pool:
+            self._equipment.inputs.homes = Homes(pool := _decode_pool(assignment.pool))
+            self._watch.see_pool(pool)
+        if assignment.sequence <= caller.sequence:
             return Report(draining=self._draining)
-        caller.sequence, caller.called_at = orders.sequence, time.monotonic()
+        caller.sequence, caller.called_at = assignment.sequence, time.monotonic()
+        caller.report_by = caller.called_at + assignment.hold_s
         caller.news.set()
         news = caller.news = asyncio.Event()
-        unbriefed = tuple(each.job for each in orders.jobs if not self._obey(orders.coordinator, each))
-        for job in self._jobs_of(orders.coordinator).keys() - {each.job for each in orders.jobs}:
+        for peer in assignment.absent:
+            self._equipment.peers.cool_down(peer)
+        for release in assignment.releases:
+            self._equipment.tiles.release(release)
+        needs_spec = tuple(
+            each.job for each in assignment.jobs if not self._apply(assignment.coordinator, each)
+        )
+        for job in self._jobs_of(assignment.coordinator).keys() - {each.job for each in assignment.jobs}:
             self._jobs.pop(job).drop()
-        if not unbriefed and not any(job.outcomes for job in self._jobs_of(orders.coordinator).values()):
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(orders.hold_s):
-                    await news.wait()
+        if not needs_spec:
+            await self._wait_for_news(assignment, news)
         outcomes = tuple(
-            o for job in self._jobs_of(orders.coordinator).values() for o in job.outcomes.values()
+            o for job in self._jobs_of(assignment.coordinator).values() for o in job.outcomes.values()
         )
-        backlog_s = sum(
-            job.remaining_s for job in self._jobs.values() if job.coordinator != orders.coordinator
-        )
+        caller.told, holdings = self._condition(assignment.coordinator), self._equipment.tiles.holdings()
+        return replace(caller.told, outcomes=outcomes, needs_spec=needs_spec, holdings=holdings)
+
+    def _condition(self, coordinator: str) -> Report:
+        """What a report says beside the outcomes of that coordinator's own tasks."""
+        others = (job for job in self._jobs.values() if job.coordinator != coordinator)
         return Report(
-            outcomes, unbriefed, backlog_s, self._cached_news(caller), self._draining, self._pulse.stalled
+            loads=tuple(Load(job.context.rank, job.remaining_s) for job in others if job.busy),
+            draining=self._draining,
+            stalled=self._pulse.stalled,
+            silent=self._watch.silent,
         )
 
-    def _obey(self, coordinator: str, orders: JobOrders) -> bool:
-        """False if this job's brief is needed first."""
-        job = self._jobs.get(orders.job)
-        if job and job.context.epoch > orders.epoch:
+    async def _look_for_news(self) -> None:
+        """A report that is being held back goes at once if it would change where new jobs are placed."""
+        while True:
+            await asyncio.sleep(watching.PROBE_EVERY_S)
+            await self._watch.look()
+            for name, caller in self._callers.items():
+                if watching.is_news(caller.told, self._condition(name)):
+                    caller.report_now()
+
+    async def _wait_for_news(self, assignment: Assignment, news: asyncio.Event) -> None:
+        """Until some job's outcomes are due, a newer assignment has come, or `hold_s` is over."""
+        caller, was_draining = self._callers[assignment.coordinator], self._draining
+        while caller.sequence == assignment.sequence and self._draining == was_draining:
+            jobs = self._jobs_of(assignment.coordinator).values()
+            due = min([caller.report_by, *(job.report_at for job in jobs)])
+            if (wait_s := due - time.monotonic()) <= 0:
+                break
+            news.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(wait_s):
+                    await news.wait()
+
+    def _apply(self, coordinator: str, assignment: JobAssignment) -> bool:
+        """False if the job spec is needed first."""
+        job = self._jobs.get(assignment.job)
+        if job and job.context.epoch > assignment.epoch:
             return True  # from an owner that has been replaced
-        if job and job.context.epoch < orders.epoch:
-            self._jobs.pop(orders.job).drop()
+        if job and job.context.epoch < assignment.epoch:
+            self._jobs.pop(assignment.job).drop()
             job = None
-        brief = msgspec.msgpack.decode(orders.brief, type=Brief) if orders.brief else None
+        spec = msgspec.msgpack.decode(assignment.spec, type=JobSpec) if assignment.spec else None
         if job is None:
-            if brief is None:
+            if spec is None:
                 return False
-            context = JobContext(orders.job, orders.epoch, brief, self._equipment)
+            context = JobContext(assignment.job, assignment.epoch, spec, self._equipment)
             job = JobTasks(context, coordinator, lambda: self._callers[coordinator].news.set())
-            self._jobs[orders.job] = job
-            for name, size in costs.kept(brief.plan).items():
-                self._cohorts.put(name, True, size)
-        elif brief:
-            job.context.roster = brief.roster
-        job.obey(orders)
+            self._jobs[assignment.job] = job
+            self._warn_outranked(coordinator, assignment)
+        elif spec:
+            job.context.roster = spec.roster
+        job.apply(assignment)
         return True
+
+    def _warn_outranked(self, coordinator: str, new: JobAssignment) -> None:
+        """The owners of the jobs that now have to wait would otherwise take this worker for a straggler."""
+        for job in self._jobs.values() if new.remaining_s > NOTICEABLE_S else ():
+            if job.busy and job.coordinator != coordinator and outranks(new.rank, job.context.rank):
+                self._callers[job.coordinator].report_now()
+
+    def _runs_short_job_besides(self, job_id: str) -> bool:
+        others = (job for name, job in self._jobs.items() if name != job_id)
+        return any(job.busy and job.remaining_s < SHORT_JOB_S for job in others)
 
     def _jobs_of(self, coordinator: str) -> dict[str, JobTasks]:
         return {name: job for name, job in self._jobs.items() if job.coordinator == coordinator}
 
-    def _cached_news(self, caller: Caller) -> tuple[str, ...] | None:
-        cached = tuple(sorted(self._cohorts.keys()[-COHORTS_REPORTED:]))
-        news, caller.cached = (None if cached == caller.cached else cached), cached
-        return news
-
-    def _answer(self, frame: bytearray) -> bytes | Awaitable[lanes.Bytes]:
-        want = requests.decode_request(frame)
-        if isinstance(want, messages.Call):
-            return self._take(want)
-        if isinstance(want, requests.WantPiece):
-            return requests.encode(gathering.own_answer(self._equipment, want.tag))
-        return self._equipment.inputs.answer(want)
-
-    async def _sweep(self) -> None:
+    async def _expire(self) -> None:
         while True:
             await asyncio.sleep(ORPHAN_S / 3)
-            self._cohorts.expire(self._config.policy.erase_within_s)
             await asyncio.to_thread(self._equipment.inputs.expire, self._config.policy.erase_within_s)
             for name, caller in list(self._callers.items()):
                 if time.monotonic() - caller.called_at > ORPHAN_S:
@@ -197,28 +289,40 @@ class Worker:
 
 
 def _caches_beside(directory: Path) -> list[Path]:
-    """Also those that are not there yet, since the workers of a machine start together."""
-    return [folder / "cache" for folder in directory.parent.glob("*/") if folder != directory]
+    """Those of its node's other workers, and of the nodes whose folders lie beside that one's."""
+    return [cache for cache in directory.parents[1].glob("*/*/cache") if cache.parent != directory]
 
 
-def _equip(config: Config, node: Node, directory: Path, slots: int) -> Equipment:
-    budget = Budget(config.worker.memory_bytes, slots)
-    store = Store(config, deadline_s=STORE_DEADLINE_S)
-    links = lanes.Lanes(config.secrets.lane_key.encode(), tls.client_context(config))
+def _server(config: Config, equipment: Equipment) -> http.HttpServer:
+    routes = peers.routes(equipment.inputs.answer, partial(gathering.own_answer, equipment), equipment.store)
+    return http.HttpServer(config.secrets.pool_key, tls.server_context(config), routes)
+
+
+def _equip(config: Config, site: Site) -> Equipment:
+    threads, directory = threads_for(site.cores), site.directory
+    budget, cores = MemoryBudget(config.worker.memory_bytes, threads), Cores(threads)
+    store, demand = Store(config, deadline_s=STORE_DEADLINE_S), Demand(threads)
+    others = peers.Peers(http.HttpClient(config.secrets.pool_key, tls.client_context(config)))
     neighbours = partial(_caches_beside, directory) if config.worker.share_cache else tuple
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
     return Equipment(
-        name=node.name,
+        name=site.name,
         budget=budget,
         heap=Heap(budget.total),
         store=store,
-        lanes=links,
-        inputs=Inputs(disk, budget.recent_inputs, Fetcher(node.name, links, store)),
+        peers=others,
+        inputs=Inputs(site.name, disk, budget.recent_inputs, others, store, budget.lent_to_inputs, demand),
         held=Held(budget.replies),
+        tiles=TileFiles(directory / "tiles", config.worker.tile_bytes, disk.shrink),
         sketches=Recent(budget.sketches),
         drill=Drill(),
-        product_gate=Gate(slots),
-        product_threads=Threads(slots, niceness=10),
-        chore_gate=Gate(budget.chores),
-        chore_threads=Threads(budget.chores, niceness=0),
+        demand=demand,
+        product_gate=Gate(threads),
+        product_threads=Threads(NESTING * threads, niceness=10, cores=cores),
+        passing_threads=Threads(NESTING * threads, niceness=0, cores=cores),
+        tile_gate=Gate(budget.tile_tasks),
+        tile_threads=Threads(budget.tile_tasks, niceness=0, cores=cores),
+        to_check=Room(budget.to_check),
+        to_decode=Room(budget.to_decode),
+        unsynced=Room(budget.unsynced),
     )

@@ -1,7 +1,7 @@
 """Arrays, and anything else with a shape and row slices: samples by markers."""
 
 import threading
-from typing import Any
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,12 +13,21 @@ from kinmul.kernel import Packed
 
 MISSING_VALUES = (-1, -9, -127)  # of scikit-allel, pgenlib and bed-reader; NaN and masked entries count too
 _FETCH_ENTRIES = 1 << 23
-_PACK_ENTRIES = 1 << 18  # few enough to stay in the cache
+_PACK_ENTRIES = 1 << 21  # with fewer, the threads of an upload mostly wait for each other to release the GIL
+
+
+class Matrix(Protocol):
+    """Anything with a shape and row slices."""
+
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+
+    def __getitem__(self, rows: slice, /) -> object: ...
 
 
 class ArrayRows:
-    def __init__(self, array: Any, name: str, *, transposed: bool = False) -> None:
-        """`transposed` says that the researcher knows these rows as columns."""
+    def __init__(self, array: Matrix, name: str, *, transposed: bool = False) -> None:
+        """`transposed` means that these rows are the user's columns, which matters for messages."""
         shape = tuple(array.shape)
         if len(shape) != 2 or not all(isinstance(size, int | np.integer) for size in shape):
             raise Refused("bad-input", f"{name} has the shape {shape}; a cohort is samples by markers")
@@ -36,10 +45,10 @@ class ArrayRows:
                 out[top - lo + start :][: len(some)] = pack(self._codes(some, top + start))
         return out
 
-    def _fetch(self, lo: int, hi: int) -> NDArray:
+    def _fetch(self, lo: int, hi: int) -> NDArray[np.number]:
         with self._turn:
-            rows = self._array[lo:hi]
-            rows = rows if np.ma.isMaskedArray(rows) else np.asarray(rows)
+            part = self._array[lo:hi]
+            rows = part if isinstance(part, np.ma.MaskedArray) else np.asarray(part)
         if rows.dtype.kind not in "biuf":
             raise Refused("bad-input", f"{self._name} holds {rows.dtype}; genotypes are the numbers 0, 1, 2")
         if rows.shape != (hi - lo, self.markers):
@@ -47,7 +56,7 @@ class ArrayRows:
             raise Refused("bad-input", f"{self._name}[{lo}:{hi}] has the shape {rows.shape}, not {wanted}")
         return np.ma.filled(rows.astype(float), np.nan) if np.ma.isMaskedArray(rows) else rows
 
-    def _codes(self, values: NDArray, top: int) -> NDArray:
+    def _codes(self, values: NDArray[np.number], top: int) -> NDArray[np.number]:
         if values.dtype.kind != "f" and values.min() >= 0 and values.max() <= 2:
             return values
         valid = (values == 0) | (values == 1) | (values == 2)

@@ -1,5 +1,6 @@
 """PLINK 1: .bed, .bim and .fam. The calls are already two bits each, so they are never widened."""
 
+import sys
 from collections.abc import Generator, Iterator
 from pathlib import Path
 
@@ -23,29 +24,32 @@ def read(path: Path) -> Panel:
 
 
 def _read_fam(path: Path) -> tuple[list[str], list[str]]:
-    """Family IDs and sample IDs."""
-    rows = [fields[:2] for _, fields in _six_columns(path)]
+    """Family IDs and sample IDs. Further phenotypes may follow the sixth column."""
+    rows = [fields[:2] for _, fields in _columns(path, range(6, sys.maxsize))]
     return [row[0] for row in rows], [row[1] for row in rows]
 
 
 def _read_bim(path: Path) -> list[Marker]:
+    """The column of centimorgans may be left out."""
     return [
         Marker(name, chromosome, _position(position, path, line), first, second)
-        for line, (chromosome, name, _, position, first, second) in _six_columns(path)
+        for line, (chromosome, name, *_, position, first, second) in _columns(path, range(5, 7))
     ]
 
 
 def _position(text: str, path: Path, line: int) -> int:
-    if not (text.isascii() and text.isdigit() and len(text) < 19):
+    if not (text.isascii() and text.removeprefix("-").isdigit() and len(text) < 19):
         raise bad_file(path, f"line {line:,} has the position {text[:40]!r}, which is not a count of bases")
     return int(text)
 
 
-def _six_columns(path: Path) -> Iterator[tuple[int, list[str]]]:
-    line = 0
+def _columns(path: Path, allowed: range) -> Iterator[tuple[int, list[str]]]:
+    """Every line must have as many as the first, or two that had run together would pass for one."""
+    line = width = 0
     for line, fields in read_lines(path):
-        if len(fields) != 6:
-            raise bad_file(path, f"line {line:,} has {len(fields)} columns where 6 belong")
+        width = width or (len(fields) if len(fields) in allowed else 6)
+        if len(fields) != width:
+            raise bad_file(path, f"line {line:,} has {len(fields)} columns where {width} belong")
         yield line, fields
     if not line:
         raise bad_file(path, "is empty")
@@ -77,14 +81,16 @@ def _slabs(path: Path, samples: int, markers: list[Marker]) -> Generator[Slab, N
             if samples % 4 and np.ptp(calls[:, -1] >> 2 * (samples % 4)):
                 raise bad_file(path, f"has calls for more than the {samples:,} samples that its .fam lists")
             _recode(calls)
-            yield Slab(some, calls)
+            yield Slab(
+                some, calls, {row: "negative_position" for row, each in enumerate(some) if each.position < 0}
+            )
 
 
 def _recode(calls: Packed) -> None:
     """PLINK's 0, 1, 2 and 3 stand for two copies of allele 1, a missing call, one copy and none."""
     flat = calls.reshape(-1)
     words = flat[: len(flat) // 8 * 8].view(np.uint64)
-    parts: list[NDArray] = np.array_split(words, 1 + len(words) // 32768)  # each stays in the cache
+    parts: list[NDArray[np.integer]] = np.array_split(words, 1 + len(words) // 32768)  # each fits the cache
     for part in [*parts, flat[8 * len(words) :]]:
         low = int.from_bytes(bytes([LOW_BITS]) * part.itemsize)
         part ^= (part >> 1) & low

@@ -1,4 +1,4 @@
-"""Codes from the two ways in which files record a call: as alleles, and as a dosage."""
+"""Turns calls into two-bit codes. Files record a call either as alleles or as a dosage."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,7 +8,7 @@ from kinmul.genotypes.packing import MISSING
 NO_COPY = -2  # fills the place of a chromosome copy that the sample does not have
 
 
-def from_alleles(alleles: NDArray) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
+def from_alleles(alleles: NDArray[np.signedinteger]) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
     """Codes for (markers, samples, ploidy) allele numbers, and which markers have more than two copies.
 
     A haploid call counts as homozygous, as PLINK stores it, and a half call as missing.
@@ -20,10 +20,10 @@ def from_alleles(alleles: NDArray) -> tuple[NDArray[np.uint8], NDArray[np.bool_]
     else:
         second = np.where(second == NO_COPY, first, second)
         codes = np.where((first < 0) | (second < 0), MISSING, first + second)
-    return codes.astype(np.uint8) & 3, (alleles[..., 2:] != NO_COPY).any(axis=(1, 2))
+    return (codes & 3).astype(np.uint8), (alleles[..., 2:] != NO_COPY).any(axis=(1, 2))
 
 
-def from_dosages(dosages: NDArray) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
+def from_dosages(dosages: NDArray[np.floating]) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
     """Codes for (markers, samples) dosages, NaN where missing, and which markers have any but 0, 1, 2."""
     absent = np.isnan(dosages).view(np.uint8)
     none, one, two = ((dosages == copies).view(np.uint8) for copies in range(3))

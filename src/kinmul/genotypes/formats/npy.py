@@ -9,41 +9,41 @@ from numpy.typing import NDArray
 from kinmul.genotypes.chunks import row_bytes
 from kinmul.genotypes.formats.arrays import ArrayRows
 from kinmul.genotypes.formats.panel import bad_file, slab_markers
-from kinmul.genotypes.tiles import Tiles
+from kinmul.genotypes.transposing import Transposed
 from kinmul.kernel import Packed
 
 
-def read(paths: Sequence[Path], name: str) -> ArrayRows | Tiles:
+def read(paths: Sequence[Path], name: str) -> ArrayRows | Transposed:
     arrays = [_map(path) for path in paths]
     samples = len(arrays[0])
     for path, array in zip(paths, arrays, strict=True):
         if len(array) != samples:
             raise bad_file(path, f"has {len(array):,} samples and {paths[0]} has {samples:,}")
     if all(array.flags.c_contiguous for array in arrays):
-        return ArrayRows(_Rows(paths, (samples, sum(array.shape[1] for array in arrays))), name)
+        return ArrayRows(_NpyRows(paths, (samples, sum(array.shape[1] for array in arrays))), name)
     # In Fortran order, which is what bed-reader returns, every slice of rows would touch the whole file.
-    return Tiles((slab for path in paths for slab in _slabs(path)), samples)
+    return Transposed((slab for path in paths for slab in _slabs(path)), samples)
 
 
-class _Rows:
+class _NpyRows:
     """Maps the files afresh for each slice, so that the rows read earlier do not stay in memory."""
 
     def __init__(self, paths: Sequence[Path], shape: tuple[int, int], *, transposed: bool = False) -> None:
         self._paths, self.shape, self._transposed = paths, shape, transposed
 
-    def __getitem__(self, rows: slice) -> NDArray:
+    def __getitem__(self, rows: slice) -> NDArray[np.number]:
         parts = [(_map(path).T if self._transposed else _map(path))[rows] for path in self._paths]
         return parts[0] if len(parts) == 1 else np.hstack(parts)
 
 
 def _slabs(path: Path) -> Iterator[Packed]:
     samples, markers = _map(path).shape
-    columns = ArrayRows(_Rows([path], (markers, samples), transposed=True), str(path), transposed=True)
+    columns = ArrayRows(_NpyRows([path], (markers, samples), transposed=True), str(path), transposed=True)
     step = slab_markers(row_bytes(samples))
     return (columns.packed(lo, min(lo + step, markers)) for lo in range(0, markers, step))
 
 
-def _map(path: Path) -> NDArray:
+def _map(path: Path) -> NDArray[np.number]:
     try:
         array = np.lib.format.open_memmap(path, mode="r")
     except Exception as error:  # the header is Python source, and its parser raises many things

@@ -1,9 +1,11 @@
-"""What every reader of a marker-by-marker file gives, and what they share."""
+"""The types and helpers that all readers of marker-by-marker files share."""
 
 from collections.abc import Generator, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
+
+import msgspec
 
 from kinmul.errors import Refused
 from kinmul.genotypes.labels import Marker
@@ -11,8 +13,9 @@ from kinmul.kernel import Packed
 
 SLAB_BYTES = 8 << 20
 
-# Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele.
-Flaw = Literal["multi_allelic", "fractional", "polyploid"]
+# Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele, or are not to be read:
+# in PLINK, a negative position excludes a marker.
+Flaw = Literal["multi_allelic", "fractional", "polyploid", "negative_position"]
 
 
 @dataclass(frozen=True)
@@ -22,6 +25,13 @@ class Slab:
     markers: list[Marker]
     calls: Packed  # one row a marker
     flaws: dict[int, Flaw] = field(default_factory=dict)  # by row; those rows hold nothing of use
+
+
+class PartEdge(msgspec.Struct, tag=True):
+    """Where the records of one part of a file begin, or end."""
+
+    offset: int  # decompressed bytes beyond the part's start, or beyond its end
+    last: bool = False  # the file ends here
 
 
 @dataclass(frozen=True)
@@ -37,7 +47,7 @@ def slab_markers(bytes_a_marker: int) -> int:
     return 4 * min(4096, max(1, SLAB_BYTES // (4 * bytes_a_marker)))
 
 
-def bad_file(path: Path, why: str) -> Refused:
+def bad_file(path: Path | str, why: str) -> Refused:
     return Refused("bad-input", f"{path}: {why}")
 
 

@@ -14,14 +14,14 @@ from kinmul.genotypes.packing import pack
 _STEP_CALLS = 1 << 18  # few enough to stay in the cache
 
 
-def read(path: Path) -> Panel:
+def read(path: Path, hard_calls: bool) -> Panel:
     families, samples = _read_psam(path.with_suffix(".psam"))
     pvar = next((p for p in map(path.with_suffix, (".pvar", ".pvar.zst")) if p.is_file()), None)
     if pvar is None:
         raise bad_file(path.with_suffix(".pvar"), "no such file")
     variants = pgenlib.PvarReader(bytes(pvar))
     reader = pgenlib.PgenReader(bytes(path), raw_sample_ct=len(samples), pvar=variants)
-    return Panel(samples, families, _slabs(reader, variants, len(samples)))
+    return Panel(samples, families, _slabs(reader, variants, len(samples), hard_calls))
 
 
 def _read_psam(path: Path) -> tuple[list[str] | None, list[str]]:
@@ -40,17 +40,23 @@ def _read_psam(path: Path) -> tuple[list[str] | None, list[str]]:
 
 
 def _slabs(
-    reader: pgenlib.PgenReader, variants: pgenlib.PvarReader, samples: int
+    reader: pgenlib.PgenReader, variants: pgenlib.PvarReader, samples: int, hard_calls: bool
 ) -> Generator[Slab, None, None]:
     count, step = variants.get_variant_ct(), max(1, _STEP_CALLS // samples)
     for start in range(0, count, step):
         numbers = range(start, min(start + step, count))
         # Hard calls are dosages that plink2 has rounded, so only the dosages show the fractions.
         dosages = np.zeros((len(numbers), samples), np.float32)
+        calls = np.empty(samples, np.int8)
         flaws: dict[int, Flaw] = {}
         for row, number in enumerate(numbers):
-            if variants.get_allele_ct(number) > 2:
+            if variants.get_variant_pos(number) < 0:
+                flaws[row] = "negative_position"
+            elif variants.get_allele_ct(number) > 2:
                 flaws[row] = "multi_allelic"
+            elif hard_calls:
+                reader.read(number, calls)
+                dosages[row] = calls
             else:
                 reader.read_dosages(number, dosages[row])
         dosages[dosages == -9] = np.nan

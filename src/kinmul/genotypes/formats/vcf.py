@@ -1,4 +1,7 @@
-"""VCF and BCF, plain or compressed, through cyvcf2, with checks for the damage that htslib lets pass."""
+"""VCF and BCF, plain or compressed, through cyvcf2, with checks for the damage that htslib lets pass.
+
+This reader goes through a file from its start, and its verdict stands. `vcf_parts` is the quick one.
+"""
 
 import gzip
 from collections.abc import Generator, Iterator
@@ -17,15 +20,17 @@ from kinmul.genotypes.packing import pack
 _STEP_CALLS = 1 << 18
 _GZIP = b"\x1f\x8b"
 _BGZF_END = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
-_FIXED_COLUMNS = 9
+FIXED_COLUMNS = 9
 
 
-def read(path: Path) -> Panel:
+def read(path: Path, hard_calls: bool) -> Panel:
     _check_end(path)
     reader = cyvcf2.VCF(str(path.absolute()))  # htslib would fetch a name that looks like a URL
     if not reader.samples:
         raise bad_file(path, "has no samples")
-    return Panel(reader.samples, None, _slabs(path, _records(path, reader), len(reader.samples)))
+    return Panel(
+        reader.samples, None, slabs_of(path, _records(path, reader), len(reader.samples), hard_calls)
+    )
 
 
 def _check_end(path: Path) -> None:
@@ -46,7 +51,7 @@ def _records(path: Path, reader: cyvcf2.VCF) -> Iterator[cyvcf2.Variant]:
             yield from reader
             return
         lines.seek(0)
-        expected = _FIXED_COLUMNS + len(reader.samples)
+        expected = FIXED_COLUMNS + len(reader.samples)
         for number, line in enumerate(lines, start=1):
             if line.startswith(b"##") or not line.rstrip(b"\r\n"):
                 continue
@@ -63,14 +68,16 @@ def _records(path: Path, reader: cyvcf2.VCF) -> Iterator[cyvcf2.Variant]:
         raise bad_file(path, "has a header line among its markers")
 
 
-def _slabs(path: Path, records: Iterator[cyvcf2.Variant], samples: int) -> Generator[Slab, None, None]:
+def slabs_of(
+    path: Path, records: Iterator[cyvcf2.Variant], samples: int, hard_calls: bool
+) -> Generator[Slab, None, None]:
     while some := list(islice(records, max(1, min(1024, _STEP_CALLS // samples)))):
-        markers = [_marker(record) for record in some]
+        markers = [marker_of(record) for record in some]
         codes = np.zeros((len(some), samples), np.uint8)
         flaws: dict[int, Flaw] = {}
         for row, record in enumerate(some):
             try:
-                calls = _calls(record)
+                calls = _calls(record, hard_calls)
             except ValueError as error:
                 raise bad_file(path, f"{markers[row]} {error}") from error
             if isinstance(calls, str):
@@ -80,26 +87,27 @@ def _slabs(path: Path, records: Iterator[cyvcf2.Variant], samples: int) -> Gener
         yield Slab(markers, pack(codes), flaws)
 
 
-def _marker(record: cyvcf2.Variant) -> Marker:
+def marker_of(record: cyvcf2.Variant) -> Marker:
     return Marker(
         record.ID or ".", record.CHROM, record.POS, ",".join(record.ALT) or UNKNOWN_ALLELE, record.REF
     )
 
 
-def _calls(record: cyvcf2.Variant) -> NDArray[np.uint8] | Flaw:
+def _calls(record: cyvcf2.Variant, hard_calls: bool) -> NDArray[np.uint8] | Flaw:
     if len(record.ALT) > 1:
         return "multi_allelic"
     fields = record.FORMAT
-    if "DS" in fields:  # where it has fractions, GT is only its rounding
+    if "DS" in fields and not (hard_calls and "GT" in fields):  # where DS has fractions, GT is its rounding
         codes, fractional = from_dosages(record.format("DS")[None, :, 0].astype(np.float32))
         if fractional[0]:
             return "fractional"
         if "GT" not in fields:
-            return codes[0]
+            return np.asarray(codes[0])
     if "GT" not in fields:
         raise ValueError("has neither GT nor DS")
-    alleles = record.genotype.array()[None, :, :-1]  # the last column is the phase
+    # The last column is the phase. Numpy is many times faster with each other column in one piece.
+    alleles = np.asfortranarray(record.genotype.array()[:, :-1])[None]
     if alleles.max() > len(record.ALT) or alleles.min() < NO_COPY:
         raise ValueError("has a call of an allele that it does not list")
     codes, polyploid = from_alleles(alleles)
-    return "polyploid" if polyploid[0] else codes[0]
+    return "polyploid" if polyploid[0] else np.asarray(codes[0])

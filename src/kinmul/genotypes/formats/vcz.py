@@ -20,10 +20,11 @@ _NEEDED = ("call_genotype", "sample_id", "contig_id", "variant_contig", "variant
 _DOSAGES = ("call_DS", "call_dosage")
 
 
-def read(path: Path) -> Panel:
+def read(path: Path, hard_calls: bool) -> Panel:
     group = zarr.open_group(path.absolute(), mode="r")
+    dosages = () if hard_calls else _DOSAGES
     arrays: dict[str, Any] = {
-        name: group[name] for name in (*_NEEDED, *_DOSAGES, "variant_id") if name in group
+        name: group[name] for name in (*_NEEDED, *dosages, "variant_id") if name in group
     }
     _check(path, arrays)
     return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays))
@@ -93,5 +94,5 @@ def _markers(arrays: dict[str, Any], rows: slice, contigs: list[str]) -> list[Ma
     ]
 
 
-def _strings(array: NDArray) -> list[str]:
+def _strings(array: NDArray[np.generic]) -> list[str]:
     return [item.decode() if isinstance(item, bytes) else str(item) for item in array.tolist()]

@@ -22,8 +22,22 @@ INLINE vec dot_words(vec sum, vec a, vec b) {
 }
 
 /* Pairs of products saturate at 16 bits, so this is exact only if one side holds genotypes. */
-INLINE vec dot_bytes(vec sum, vec unsigned_bytes, vec signed_bytes) {
-    return dot_words(sum, OP(maddubs_epi16)(unsigned_bytes, signed_bytes), OP(set1_epi16)(1));
+INLINE vec dot_bytes(vec sum, vec unsigned_ones, vec signed_ones) {
+    return dot_words(sum, OP(maddubs_epi16)(unsigned_ones, signed_ones), OP(set1_epi16)(1));
+}
+
+/* For SMALL: a dot product of bytes in 16-bit sums, which must not overflow, and those as 32-bit sums. */
+INLINE vec dot_small(vec sum, vec a, vec b) {
+    vec pairs;
+    __asm__("vpmaddubsw %3, %2, %1; vpaddw %1, %0, %0" : "+x"(sum), "=&x"(pairs) : "x"(a), "x"(b));
+    return sum;
+}
+
+/* In assembly so that the ones stay in memory: the sums need every register. */
+INLINE vec widen_small(vec sum) {
+    static const vec ones = {0x0001000100010001, 0x0001000100010001, 0x0001000100010001, 0x0001000100010001};
+    __asm__("vpmaddwd %1, %0, %0" : "+x"(sum) : "m"(ones));
+    return sum;
 }
 
 /* Adds a and b to `sum` bit by bit, and returns the carries. */
@@ -43,6 +57,7 @@ INLINE __m128i words_of(vec x) {
     return _mm_packus_epi32(OP(castsi256_si128)(x), OP(extracti128_si256)(x, 1));
 }
 
+INLINE vec each_lane(__m128i x) { return OP(broadcastsi128_si256)(x); }
 INLINE vec widen_bytes(const void *from) { return OP(cvtepu8_epi32)(_mm_loadu_si64(from)); }
 INLINE vec widen_words(const void *from) { return OP(cvtepu16_epi32)(_mm_loadu_si128(from)); }
 INLINE void narrow_to_bytes(void *to, vec x) {
@@ -54,4 +69,5 @@ INLINE void narrow_to_words(void *to, vec x) { _mm_storeu_si128(to, words_of(x))
 #include "product.h"
 #include "residues.h"
 #include "sums.h"
+#include "terms.h"
 #endif

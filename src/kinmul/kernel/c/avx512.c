@@ -15,8 +15,8 @@ typedef __m512 floats;
 #include "vectors.h"
 
 /* In assembly because GCC, given the intrinsics, copies every sum to another register and back. */
-INLINE vec dot_bytes(vec sum, vec unsigned_bytes, vec signed_bytes) {
-    __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(unsigned_bytes), "v"(signed_bytes));
+INLINE vec dot_bytes(vec sum, vec unsigned_ones, vec signed_ones) {
+    __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(unsigned_ones), "v"(signed_ones));
     return sum;
 }
 
@@ -24,6 +24,10 @@ INLINE vec dot_words(vec sum, vec a, vec b) {
     __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
     return sum;
 }
+
+/* For SMALL: a dot product of bytes in the widest sums that cost nothing extra, and those as 32-bit sums. */
+INLINE vec dot_small(vec sum, vec a, vec b) { return dot_bytes(sum, a, b); }
+INLINE vec widen_small(vec sum) { return sum; }
 
 /* Adds a and b to `sum` bit by bit, and returns the carries. */
 INLINE vec carry_save(vec *sum, vec a, vec b) {
@@ -39,6 +43,7 @@ INLINE void transpose_lanes(vec *x) {
     x[8] = OP(shuffle_i32x4)(a, c, 0xDD), x[12] = OP(shuffle_i32x4)(b, d, 0xDD);
 }
 
+INLINE vec each_lane(__m128i x) { return OP(broadcast_i32x4)(x); }
 INLINE vec widen_bytes(const void *from) { return OP(cvtepu8_epi32)(_mm_loadu_si128(from)); }
 INLINE vec widen_words(const void *from) { return OP(cvtepu16_epi32)(_mm256_loadu_si256(from)); }
 INLINE void narrow_to_bytes(void *to, vec x) { _mm_storeu_si128(to, OP(cvtepi32_epi8)(x)); }
@@ -48,4 +53,5 @@ INLINE void narrow_to_words(void *to, vec x) { _mm256_storeu_si256(to, OP(cvtepi
 #include "product.h"
 #include "residues.h"
 #include "sums.h"
+#include "terms.h"
 #endif

@@ -9,13 +9,20 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 enum status { DONE, STOPPED, NO_MEMORY, SINGULAR };
+enum flag { GO, STOP, PAUSE }; /* what another thread asks of a product */
 
 /* How factors lie in the vectors. forms.py chooses, and proves the bound on `run`. */
 enum form {
+    /* These sum over the integers, and reduce once at the end. */
     LISTS, /* each left row lists its non-zero genotypes, and the right's rows at those markers are counted */
-    QUADS, /* two genotypes in each 16-bit word, so that one multiplication makes four products */
+    DIFFERENCES, /* as LISTS, with one block less another on the left and a share of three bits on the right
+                  */
+    QUADS,       /* two genotypes in each 16-bit word, so that one multiplication makes four products */
+    SMALL,       /* shares whose weights are so small that they fit a byte as they are */
+    /* These reduce as they go. */
     BYTES, /* unsigned by signed residues; only with VNNI, as other byte products saturate */
     WORDS, /* 16-bit residues, centred on zero */
     SPLIT, /* as WORDS, but each left row is two lines: its low and its high bytes */
@@ -24,21 +31,21 @@ enum form {
 struct arithmetic {
     int32_t form;
     int32_t prime;
-    int32_t run; /* steps, of four bytes a factor, that a 32-bit sum can take between reductions */
+    int32_t run; /* steps, of four bytes a factor, that a sum can take before it is reduced or widened */
 };
 
 struct share {
     const uint8_t *const *rows;    /* [height][blocks], then 128 more that may be read but do not count */
     const uint8_t *weights;        /* [limbs][blocks, rounded up to 4 with zeros], the lowest limb first */
-    int64_t height, blocks, limbs; /* a raw share has no limbs */
+    int64_t height, blocks, limbs; /* a raw share has no limbs; over the integers there is one, signed */
     int64_t width;                 /* bytes in a packed row */
-    int8_t lens[4];
+    int8_t coding[4];
 };
 
 struct residues {
     uint8_t *first;
     int64_t stride; /* bytes from one row to the next */
-    int64_t size;   /* bytes in a residue: 1, 2 or 4 */
+    int64_t size;   /* bytes in a residue: 1, 2 or 4. A sum of terms has 8 */
 };
 
 struct pieces {

@@ -41,7 +41,7 @@ INLINE void raw_line(const struct side *side, int bytes, int64_t row, struct sla
     for (int v = 0; v < slab.vectors; v++) {
         vec packed = read_packed(rows[0], rows[AHEAD], slab.at + v * WIDTH, side->share->width);
         EACH(place, 4) {
-            vec x = unpack(side->lens, packed, place);
+            vec x = unpack(side->coding, packed, place);
             *line++ = bytes ? x : OP(srai_epi16)(OP(unpacklo_epi8)(x, x), 8);
             if (!bytes) *line++ = OP(srai_epi16)(OP(unpackhi_epi8)(x, x), 8);
         }
@@ -54,7 +54,7 @@ INLINE void coded_line(const struct side *side, int bytes, int32_t prime, int64_
     vec sums[SPAN / WIDTH * 16]; /* a slab of two limbs is half as long */
     int limbs = side->share->limbs;
     struct field field = field_of(prime);
-    weigh(side->share, side->lens, row, slab.at, slab.vectors, sums);
+    weigh(side->share, side->coding, row, slab.at, slab.vectors, sums);
     for (vec *sum = sums; sum < sums + slab.vectors * limbs * 16; sum += limbs * 16)
         for (int i = 0; i < 16; i += 4) {
             vec x[4]; /* one limb of up to 4,096 blocks is below 2²¹ as it is */
@@ -67,6 +67,46 @@ INLINE void coded_line(const struct side *side, int bytes, int32_t prime, int64_
         }
 }
 
+/* For SMALL. The left side's base is its lowest value, so that its u are unsigned bytes. The right side's is
+ * the middle of its values, so that they are signed. */
+INLINE void set_small_base(struct side *side, int middle) {
+    int lowest = 0, highest = 0;
+    for (int64_t block = 0; block < side->share->blocks; block++) {
+        int low = 0, high = 0, weight = weight_of(side->share, block);
+        EACH(code, 4) {
+            int value = weight * side->share->coding[code];
+            low = least(low, value), high = -least(-high, -value);
+        }
+        lowest += low, highest += high;
+    }
+    side->sign = 1, side->base = lowest + middle * (highest - lowest) / 2;
+}
+
+/* One row of a share, less its base. On the way the bytes may wrap round. */
+APART void small_line(const struct side *side, int is_signed, int64_t row, struct slab slab, vec *line) {
+    const struct share *share = side->share;
+    if (row >= share->height) {
+        memset(line, 0, 4 * slab.steps);
+        return;
+    }
+    for (int64_t block = 0; block < share->blocks; block++) {
+        const uint8_t *const *rows = share->rows + row * share->blocks + block;
+        int8_t weight = weight_of(share, block);
+        struct coding coding;
+        EACH(i, 2) coding.tables[i] = (vec)((unsigned_bytes)side->coding.tables[i] * (uint8_t)weight);
+        for (int v = 0; v < slab.vectors; v++) {
+            vec packed = read_packed(rows[0], rows[AHEAD], slab.at + v * WIDTH, share->width);
+            EACH(place, 4) {
+                vec so_far = block ? line[4 * v + place] : OP(set1_epi8)(-side->base);
+                line[4 * v + place] = OP(add_epi8)(so_far, unpack(coding, packed, place));
+            }
+        }
+    }
+    vec sums = all(0), shift = OP(set1_epi8)(is_signed ? -128 : 0);
+    for (int i = 0; i < 4 * slab.vectors; i++) sums += OP(sad_epu8)(line[i] ^ shift, all(0));
+    side->totals[row] += total(sums) - is_signed * 128 * 4 * slab.steps;
+}
+
 /* One row's residues, centred on zero. */
 APART void residue_line(const struct side *side, const struct arithmetic *how, int64_t row, struct slab slab,
                         vec *line) {
@@ -77,15 +117,15 @@ APART void residue_line(const struct side *side, const struct arithmetic *how, i
 
 /* Makes a line of centred bytes unsigned. */
 INLINE void lift_line(vec *line, int steps, int32_t prime) {
-    typedef int8_t bytes __attribute__((vector_size(WIDTH)));
     for (int i = 0; i < steps / LANES; i++)
-        line[i] = OP(add_epi8)(line[i], (vec)((bytes)line[i] < 0) & OP(set1_epi8)(prime));
+        line[i] = OP(add_epi8)(line[i], (vec)((signed_bytes)line[i] < 0) & OP(set1_epi8)(prime));
 }
 
 /* Left line number `index`. In SPLIT an even one makes the next as well. */
 INLINE void left_line(const struct side *side, const struct arithmetic *how, int64_t index, struct slab slab,
                       vec *line) {
     if (how->form == QUADS) quad_line(side, 2 * index, slab, line);
+    else if (how->form == SMALL) small_line(side, 0, index, slab, line);
     else if (how->form != SPLIT) residue_line(side, how, index, slab, line);
     else if (index % 2 == 0) residue_line(side, how, index / 2, slab, line), split_line(line, slab.steps);
     if (how->form == BYTES) lift_line(line, slab.steps, how->prime);
@@ -99,7 +139,8 @@ INLINE void right_half(const struct side *side, const struct arithmetic *how, in
         return;
     }
     for (int i = 0; i < LANES; i++)
-        residue_line(side, how, LANES * index + i, slab, spare + i * (LINE / WIDTH));
+        if (how->form == SMALL) small_line(side, 1, LANES * index + i, slab, spare + i * (LINE / WIDTH));
+        else residue_line(side, how, LANES * index + i, slab, spare + i * (LINE / WIDTH));
     for (int v = 0; v < slab.steps / LANES; v++) {
         vec x[LANES];
         EACH(i, LANES) x[i] = spare[i * (LINE / WIDTH) + v];

@@ -20,10 +20,10 @@ INLINE vec read_packed(const uint8_t *row, const uint8_t *later, int64_t at, int
     return x;
 }
 
-/* A table for `look_up`: a nibble's two codes give first · lens(one) + second · lens(other). */
-INLINE vec nibble_table(const int8_t lens[4], int first, int second) {
+/* A table for `look_up`: a nibble's two codes give first · coding(one) + second · coding(other). */
+INLINE vec nibble_table(const int8_t coding[4], int first, int second) {
     int8_t bytes[WIDTH];
-    for (int i = 0; i < WIDTH; i++) bytes[i] = first * lens[i & 3] + second * lens[i >> 2 & 3];
+    for (int i = 0; i < WIDTH; i++) bytes[i] = first * coding[i & 3] + second * coding[i >> 2 & 3];
     vec table;
     memcpy(&table, bytes, WIDTH);
     return table;

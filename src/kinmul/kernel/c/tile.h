@@ -22,7 +22,7 @@ enum {
     ROUND = 16, /* runs whose fields are added up in place: 16 · 126 < 2¹¹, the room that the top one has */
 };
 
-INLINE void take_steps(int bytes, int lines, const uint8_t *left, const vec *right, int from, int to,
+INLINE void take_steps(int form, int lines, const uint8_t *left, const vec *right, int from, int to,
                        vec *sums) {
     for (int64_t step = from; step < to; step++) {
         vec halves[2] = {right[step], right[HALF + step]};
@@ -31,19 +31,25 @@ INLINE void take_steps(int bytes, int lines, const uint8_t *left, const vec *rig
             vec factor = spread(left + line * LINE + 4 * step);
             EACH(half, 2) {
                 vec *sum = sums + 2 * line + half;
-                *sum = bytes ? dot_bytes(*sum, factor, halves[half]) : dot_words(*sum, factor, halves[half]);
+                if (form == SMALL) *sum = dot_small(*sum, factor, halves[half]);
+                else if (form == BYTES) *sum = dot_bytes(*sum, factor, halves[half]);
+                else *sum = dot_words(*sum, factor, halves[half]);
             }
         }
     }
 }
 
-/* `out` is [lines][2], and stays within a prime + 2⁹ of zero. */
-INLINE void add_residues(int bytes, int lines, const struct arithmetic *how, const uint8_t *left,
-                         const vec *right, int steps, vec *out) {
+/* `out` is [lines][2], and but for SMALL stays within a prime + 2⁹ of zero. */
+INLINE void add_runs(int form, int lines, const struct arithmetic *how, const uint8_t *left, const vec *right,
+                     int steps, vec *out) {
     vec sums[2 * TILE];
     for (int step = 0; step < steps; step += how->run) {
         EACH(i, 2 * lines) sums[i] = all(0), __builtin_prefetch(out + i);
-        take_steps(bytes, lines, left, right, step, least(steps, step + how->run), sums);
+        take_steps(form, lines, left, right, step, least(steps, step + how->run), sums);
+        if (form == SMALL) {
+            EACH(i, 2 * lines) out[i] = add(out[i], widen_small(sums[i]));
+            continue;
+        }
         struct field field = field_of(how->prime);
         EACH(i, 2 * lines) out[i] = shrink(add(out[i], sums[i]), field);
     }
@@ -60,7 +66,7 @@ INLINE void add_quads(int lines, const uint8_t *left, const vec *right, int step
             if (runs < lines)
                 EACH(i, 8 * WIDTH / 64) __builtin_prefetch((char *)(out + 8 * runs) + 64 * i, 0, 2);
             EACH(i, 2 * lines) sums[i] = all(BIAS * (1 + (1 << FIELD)) * (1 + (1 << 2 * FIELD)));
-            take_steps(0, lines, left, right, step, least(steps, step + RUN), sums);
+            take_steps(QUADS, lines, left, right, step, least(steps, step + RUN), sums);
             EACH(i, 2 * lines) {
                 even[i] = add(even[i], sums[i] & all(127 * (1 + (1 << 2 * FIELD))));
                 whole[i] = add(whole[i], sums[i]);
@@ -82,8 +88,9 @@ INLINE void add_quads(int lines, const uint8_t *left, const vec *right, int step
 INLINE void add_lines(int lines, const struct arithmetic *how, const uint8_t *left, const vec *right,
                       int steps, vec *out) {
     if (how->form == QUADS) add_quads(lines, left, right, steps, out);
-    else if (HAS_BYTES && how->form == BYTES) add_residues(1, lines, how, left, right, steps, out);
-    else add_residues(0, lines, how, left, right, steps, out);
+    else if (how->form == SMALL) add_runs(SMALL, lines, how, left, right, steps, out);
+    else if (HAS_BYTES && how->form == BYTES) add_runs(BYTES, lines, how, left, right, steps, out);
+    else add_runs(WORDS, lines, how, left, right, steps, out);
 }
 
 /* Adds the products of the first TILE of `lines`, or of all if they are fewer, to `out`. */
@@ -103,7 +110,7 @@ INLINE void split_line(vec *line, int steps) {
     }
 }
 
-/* One half of one row of the sums that `add_residues` made. */
+/* One half of one row of the sums that `add_runs` made. */
 INLINE vec row_sum(int form, const vec *sums, int64_t row, int half) {
     return form == SPLIT ? join(sums[4 * row + half], sums[4 * row + 2 + half]) : sums[2 * row + half];
 }

@@ -12,6 +12,9 @@
 
 enum { LANES = WIDTH / 4 }; /* 32-bit numbers in a vector */
 
+typedef uint8_t unsigned_bytes __attribute__((vector_size(WIDTH)));
+typedef int8_t signed_bytes __attribute__((vector_size(WIDTH)));
+
 INLINE int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
 INLINE int64_t parts(int64_t count, int64_t size) { return (count + size - 1) / size; }
 INLINE int64_t round_up(int64_t count, int64_t size) { return parts(count, size) * size; }

@@ -1,4 +1,4 @@
-/* Weighted sums of packed rows, which are both a share's encoding and the check's sketch. */
+/* Weighted sums of packed rows, which are a share's encoding. */
 #pragma once
 #include "shuffles.h"
 
@@ -8,28 +8,28 @@ enum {
 };
 
 /* The tables that `unpack` needs: for a nibble's first code, and for its second. */
-struct lens {
+struct coding {
     vec tables[2];
 };
 
-INLINE struct lens lens_of(const int8_t lens[4]) {
-    return (struct lens){{nibble_table(lens, 1, 0), nibble_table(lens, 0, 1)}};
+INLINE struct coding coding_of(const int8_t coding[4]) {
+    return (struct coding){{nibble_table(coding, 1, 0), nibble_table(coding, 0, 1)}};
 }
 
 /* The values of each byte's code number `place`, as signed bytes. */
-INLINE vec unpack(struct lens lens, vec packed, int place) {
-    return look_up(lens.tables[place % 2], packed, place / 2);
+INLINE vec unpack(struct coding coding, vec packed, int place) {
+    return look_up(coding.tables[place % 2], packed, place / 2);
 }
 
 /* 16 vectors, in each of whose 32-bit numbers one marker has the values of four rows. */
-INLINE void unpack_four(const uint8_t *const *rows, int64_t at, int64_t width, struct lens lens, vec *out) {
+INLINE void unpack_four(const uint8_t *const *rows, int64_t at, int64_t width, struct coding coding, vec *out) {
     vec x[4];
     EACH(i, 4) x[i] = read_packed(rows[i], rows[i + AHEAD], at, width);
     vec a = OP(unpacklo_epi8)(x[0], x[1]), b = OP(unpackhi_epi8)(x[0], x[1]);
     vec c = OP(unpacklo_epi8)(x[2], x[3]), d = OP(unpackhi_epi8)(x[2], x[3]);
     x[0] = OP(unpacklo_epi16)(a, c), x[1] = OP(unpackhi_epi16)(a, c);
     x[2] = OP(unpacklo_epi16)(b, d), x[3] = OP(unpackhi_epi16)(b, d);
-    EACH(i, 16) out[i] = unpack(lens, x[i % 4], i / 4);
+    EACH(i, 16) out[i] = unpack(coding, x[i % 4], i / 4);
 }
 
 /* Some rows, four at a time, as `unpack_four` leaves them. */
@@ -43,7 +43,7 @@ struct group {
 INLINE void add_group(int limbs, int held, const struct group *group, const uint8_t *weights, int64_t stride,
                       vec *sums) {
     for (int start = 0; start < 16; start += held) {
-        vec x[5][16];
+        vec x[2][16];
         EACH(limb, limbs)
             EACH(i, held) x[limb][i] = group->first ? all(0) : sums[16 * limb + start + i];
         for (int four = 0; four < group->fours; four++)
@@ -56,12 +56,12 @@ INLINE void add_group(int limbs, int held, const struct group *group, const uint
     }
 }
 
-/* Σ weight · lens(block) for one row of a share and each limb, over `vectors` packed vectors from byte `at`.
+/* Σ weight · coding(block) for one row of a share and each limb, over `vectors` packed vectors from byte `at`.
  *
  * `sums` is [vectors][limbs][16]. In each 16-byte lane, number n of sum 4 · place + quarter is for that
  * place in the lane's packed byte 4 · quarter + n.
  */
-APART void weigh(const struct share *share, struct lens lens, int64_t row, int64_t at, int vectors,
+APART void weigh(const struct share *share, struct coding coding, int64_t row, int64_t at, int vectors,
                  vec *sums) {
     const uint8_t *const *rows = share->rows + row * share->blocks;
     int64_t blocks = round_up(share->blocks, 4), width = share->width, limbs = share->limbs;
@@ -70,12 +70,11 @@ APART void weigh(const struct share *share, struct lens lens, int64_t row, int64
         group.first = top == 0, group.fours = least(GROUP, blocks - top) / 4;
         for (int v = 0; v < vectors; v++) {
             for (int four = 0; four < group.fours; four++)
-                unpack_four(rows + top + 4 * four, at + v * WIDTH, width, lens, group.values[four]);
+                unpack_four(rows + top + 4 * four, at + v * WIDTH, width, coding, group.values[four]);
             for (int limb = 0; limb < limbs;) {
                 const uint8_t *weights = share->weights + limb * blocks + top;
                 vec *out = sums + (v * limbs + limb) * 16;
-                if (limbs - limb >= 5) add_group(5, HELD / 4, &group, weights, blocks, out), limb += 5;
-                else if (limbs - limb >= 2) add_group(2, HELD / 2, &group, weights, blocks, out), limb += 2;
+                if (limbs - limb >= 2) add_group(2, HELD / 2, &group, weights, blocks, out), limb += 2;
                 else add_group(1, HELD, &group, weights, blocks, out), limb += 1;
             }
         }

@@ -1,0 +1,269 @@
+"""What a large pool costs its coordinators, and how many calls they ask of Ray.
+
+The coordinators, the ledger and the store are real. The driver and its workers are stand-ins in this process,
+which take as long over a task as the cost model says, and compute nothing. So no table can be read, and
+nothing here says how fast a pool multiplies.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import secrets
+import statistics
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
+from functools import cache
+from pathlib import Path
+
+import aiohttp
+import msgspec
+import uvloop
+from aiohttp import web
+
+from benchmarks import nodes, options, workload
+from benchmarks.on_kinmul import Kinmul, open_kinmul
+from kinmul.config import GIB, load
+from kinmul.engine.messages import Answer, Call, Roster, encode
+from kinmul.genotypes.chunks import chunk_count
+from kinmul.planning import costs
+from kinmul.planning.plan import Plan
+from kinmul.planning.pool import VNNI, WorkerView
+from kinmul.protocol import tasks
+from kinmul.protocol.members import Member
+from kinmul.protocol.tiles import Copied, Copy
+from kinmul.worker.turns import Gate
+
+RATE = 1e12  # multiply-adds a second
+CHECK_S = 0.02
+DIGEST = "0" * 64
+TYPICAL = WorkerView(name="", machine="", rate=RATE, memory_bytes=2 * GIB)
+LARGEST = workload.JobRequest(0, 0, *(workload.Source(-n, 200_000, stocked=True) for n in (1, 2)), "fresh")
+
+decode = msgspec.msgpack.decode
+Key = tuple[str, int, int]  # a job, its epoch and one of its tasks
+
+
+class StandIn:
+    """A worker with one thread. `made` is shared by all, and says which tasks have ended."""
+
+    def __init__(self, made: dict[Key, asyncio.Event]) -> None:
+        self._made, self._thread = made, Gate(1)
+        self._plans: dict[str, Plan] = {}
+        self._running: dict[str, dict[Key, asyncio.Task[None]]] = defaultdict(dict)  # by coordinator
+        self._loads: dict[str, list[tasks.Load]] = {}  # by coordinator
+        self._outcomes: dict[Key, tasks.Outcome] = {}
+        self._due: dict[str, asyncio.Event] = defaultdict(asyncio.Event)
+
+    async def handle(self, method: str, payload: bytes) -> object:
+        if method == "sync":
+            return await self._sync(decode(payload, type=tasks.Assignment))
+        if method == "archive":
+            return Copied(stored=tuple(range(len(decode(payload, type=Copy).tiles))))
+        return tasks.Confirmed(max_square_norm=2 * workload.MARKERS)
+
+    async def _sync(self, assignment: tasks.Assignment) -> tasks.Report:
+        caller, running = assignment.coordinator, self._running[assignment.coordinator]
+        self._due[caller].set()
+        due = self._due[caller] = asyncio.Event()
+        wanted = {(job.job, job.epoch, task.id): (job, task) for job in assignment.jobs for task in job.tasks}
+        self._loads[caller] = [tasks.Load(job.rank, job.remaining_s) for job in assignment.jobs if job.tasks]
+        for job in assignment.jobs:
+            if job.spec and job.job not in self._plans:
+                self._plans[job.job] = decode(job.spec, type=tasks.JobSpec).plan
+        for key in running.keys() - wanted.keys():
+            running.pop(key).cancel()
+            self._outcomes.pop(key, None)
+        for key in wanted.keys() - running.keys():
+            running[key] = asyncio.create_task(self._run(caller, *wanted[key]))
+        delays = (wanted[key][0].report_delay_s for key in running if key in self._outcomes)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(due.wait(), min([assignment.hold_s, *delays]))
+        loads = tuple(load for name, own in self._loads.items() if name != caller for load in own)
+        return tasks.Report(
+            tuple(self._outcomes[key] for key in running if key in self._outcomes), loads=loads
+        )
+
+    async def _run(self, caller: str, job: tasks.JobAssignment, task: tasks.Task) -> None:
+        used: tuple[int, ...] = ()
+        if isinstance(task, tasks.Multiply):
+            async with self._thread.turn(job.rank + task.priority / 1000):
+                await asyncio.sleep(_product_s(self._plans[job.job]))
+        else:
+            sources = [task.source] if isinstance(task, tasks.Check) else task.replies
+            for source in sources:
+                await self._made[job.job, job.epoch, source.task].wait()
+            await asyncio.sleep(CHECK_S)
+            used = tuple(source.task for source in sources)
+        self._made[key := (job.job, job.epoch, task.id)].set()
+        self._outcomes[key] = tasks.Outcome(
+            job.job, job.epoch, task.id, "done", digest=DIGEST, entries_hash=DIGEST, size=1, used=used
+        )
+        asyncio.get_running_loop().call_later(job.report_delay_s, self._report, caller, key)
+
+    def _report(self, caller: str, key: Key) -> None:
+        if key in self._outcomes:
+            self._due[caller].set()
+
+
+class StandInDriver:
+    def __init__(self, workers: int) -> None:
+        self.counts: Counter[str] = Counter()
+        made: dict[Key, asyncio.Event] = defaultdict(asyncio.Event)
+        self._members = [_member(number) for number in range(workers)]
+        self._workers = {member.actor: StandIn(made) for member in self._members}
+
+    async def serve(self, request: web.Request) -> web.StreamResponse:
+        await (socket := web.WebSocketResponse()).prepare(request)
+        await socket.send_bytes(encode(Roster(self._members, [])))
+        async with asyncio.TaskGroup() as calls:
+            async for message in socket:
+                calls.create_task(self._answer(socket, decode(message.data, type=Call)))
+        return socket
+
+    async def _answer(self, socket: web.WebSocketResponse, call: Call) -> None:
+        self.counts.update({"calls": 1, call.method: 1, "bytes": len(call.payload)})
+        answer = encode(await self._workers[call.actor].handle(call.method, call.payload))
+        with contextlib.suppress(ConnectionError):
+            await socket.send_bytes(encode(Answer(call.number, answer)))
+
+
+@cache
+def _product_s(plan: Plan) -> float:
+    return costs.timing(plan, [TYPICAL]).product_s
+
+
+def _member(number: int) -> Member:
+    name, host = f"worker-{number:04d}", f"192.0.{number // 250}.{number % 250}"  # nothing is sent there
+    return Member(
+        **dict.fromkeys(("name", "machine", "actor", "node_start", "version"), name),
+        host=host,
+        port=7500,
+        pid=1,
+        protocol=tasks.PROTOCOL,
+        kernel=VNNI,
+        cores=1,
+        rate=RATE,
+        memory_bytes=TYPICAL.memory_bytes,
+    )
+
+
+class Users:
+    """They call the API directly, since their cohorts have digests and no genotypes."""
+
+    def __init__(self, service: Kinmul, http: aiohttp.ClientSession) -> None:
+        self._urls, self._http = service.url.split(","), http
+        self._tokens = [service.administrator.add_user(f"user-{n}") for n in range(workload.USERS)]
+        self.tiles: Counter[str] = Counter()
+        self._cohorts: dict[workload.Source, str] = {}
+
+    async def call(self, user: int, method: str, path: str, body: object = None) -> dict:
+        url = f"{self._urls[hash((path, repr(body))) % len(self._urls)]}/v1{path}"
+        headers = {"Authorization": f"Bearer {self._tokens[user]}"}
+        while True:
+            async with self._http.request(method, url, json=body, headers=headers) as answer:
+                if answer.ok:
+                    return await answer.json()
+                if answer.status != 503:
+                    raise RuntimeError(await answer.text())
+            await asyncio.sleep(0.2)
+
+    async def upload(self, source: workload.Source) -> None:
+        shape = {"samples": source.samples, "markers": workload.MARKERS}
+        upload = await self.call(0, "POST", "/uploads", {"key": secrets.token_hex(8), **shape})
+        digests = [secrets.token_hex(32) for _ in range(chunk_count(**shape))]
+        await self.call(0, "POST", f"/uploads/{upload['id']}/complete", {"digests": digests, "shared": True})
+        self._cohorts[source] = upload["id"]
+
+    async def run(self, request: workload.JobRequest) -> float:
+        await asyncio.sleep(request.at)
+        began, sides = time.monotonic(), {"a": self._cohorts[request.a], "b": self._cohorts[request.b]}
+        job = await self.call(request.user, "POST", "/jobs", {**sides, "reuse": False})
+        while job["state"] != "done":
+            job = await self.call(request.user, "GET", f"/jobs/{job['id']}?wait=2")
+        self.tiles.update(job["tiles"])
+        return time.monotonic() - began
+
+
+def _small_jobs(count: int, seconds: float) -> list[workload.JobRequest]:
+    cohorts = [workload.Source(number, 2000, stocked=True) for number in range(40)]
+    return [
+        workload.JobRequest(
+            seconds * n / count, n % workload.USERS, cohorts[n % 40], cohorts[n % 37], "fresh"
+        )
+        for n in range(count)
+    ]
+
+
+def _meter(service: Kinmul, driver: StandInDriver) -> Callable[[str, int], None]:
+    """Gives a function that prints what has been used since."""
+    began, cpu, counts = time.monotonic(), nodes.cpu_by_role(service.nodes), driver.counts.copy()
+
+    def show(what: str, units: int) -> None:
+        seconds, used, sent = (
+            time.monotonic() - began,
+            nodes.cpu_since(cpu, service.nodes),
+            driver.counts - counts,
+        )
+        print(
+            f"{what:<14}{units:>7}{seconds:>7.1f}{1000 * used['coordinator'] / units:>16.2f}"
+            f"{used['coordinator'] / seconds:>7.2f}{used['ledger'] / seconds:>14.2f}"
+            f"{sent['calls'] / units:>12.1f}{sent['calls'] / seconds:>9.0f}"
+            f"{sent['bytes'] / seconds / 1e6:>7.2f}",
+            flush=True,
+        )
+
+    return show
+
+
+async def measure(service: Kinmul, port: int, asked: argparse.Namespace) -> None:
+    driver, application = StandInDriver(asked.stand_ins), web.Application()
+    application.router.add_get("/calls", driver.serve)
+    await (runner := web.AppRunner(application, shutdown_timeout=0.1)).setup()
+    await web.TCPSite(runner, "127.0.0.1", port).start()
+    small = _small_jobs(round(20 * asked.seconds), asked.seconds)
+    jobs = round(asked.jobs_an_hour * asked.stand_ins * asked.seconds / 3600)
+    mix = workload.requests(workload.Traffic(1, jobs, asked.seconds))
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
+        users = Users(service, http)
+        await asyncio.sleep(8)  # for the pool to be registered
+        print(f"{'':<14}  count      s  CPU ms for each  cores  ledger cores  calls each  calls/s   MB/s")
+        show, sources = (
+            _meter(service, driver),
+            {each for one in [*small, *mix, LARGEST] for each in one.pair},
+        )
+        for source in sources:
+            await users.upload(source)
+        show("input chunks", driver.counts["confirm"])
+        show = _meter(service, driver)
+        await asyncio.sleep(asked.seconds)
+        show("idle seconds", round(asked.seconds))
+        for what, requests in ("small jobs", small), ("the users' mix", mix), ("the largest", [LARGEST]):
+            show, own_s = _meter(service, driver), time.process_time()
+            took = sorted(await asyncio.gather(*map(users.run, requests)))
+            show(what, len(requests))
+            print(f"  they took {statistics.median(took):.2f} s in the median, and at most {took[-1]:.2f}")
+            print("  {total:,} tiles, {repeated:,} repeated and {decoded:,} decoded".format(**users.tiles))
+            print(f"  the stand-ins used {time.process_time() - own_s:.1f} s of their one core")
+            users.tiles.clear()
+    await runner.cleanup()
+
+
+def main(argv: Sequence[str] | None = None) -> None:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.large_pool", description=__doc__)
+    parser.add_argument("--stand-ins", type=int, default=1000, help="how many workers")
+    parser.add_argument("--seconds", type=float, default=20, help="of each part")
+    parser.add_argument("--jobs-an-hour", type=float, default=12, help="of the users' mix, for each worker")
+    options.add_cluster(parser, workers=0)
+    options.add_data(parser)
+    asked = parser.parse_args(argv)
+    with open_kinmul(asked) as service:
+        head = next(node for node in service.nodes if node.role == "head")
+        argv = head.root.cmdline()
+        port = load(Path(argv[argv.index("--config") + 1])).nodes_of("head")[0].port + 1
+        nodes.stop([head])
+        uvloop.run(measure(service, port, asked))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,75 @@
+"""Freivalds' test over the integers, with random vectors on both sides.
+
+If C = A·Bᵀ then sᵀ·C·r = (sᵀ·A)·(rᵀ·B) for all s and r. If not, the difference is a polynomial of degree two
+in their entries, which uniform bytes make zero with probability at most 2/256 (Schwartz-Zippel). The vectors
+come from the system's generator and never leave the machine that checks.
+"""
+
+import secrets
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+TRIALS = 10
+ERROR_BOUND_LOG2 = -7 * TRIALS
+
+
+@dataclass(frozen=True)
+class Sketch:
+    """Random combinations of some rows of an input."""
+
+    weights: NDArray[np.uint8]  # (TRIALS, rows)
+    sums: NDArray[np.integer]  # weights · rows, with the markers in an order that all sketches share
+
+
+Expectation = Callable[[Sketch, Sketch], list[int]]  # what sᵀ·C·r must be in each trial
+
+
+def fresh_weights(rows: int) -> NDArray[np.uint8]:
+    return np.frombuffer(secrets.token_bytes(TRIALS * rows), np.uint8).reshape(TRIALS, rows)
+
+
+def passes(
+    entries: NDArray[np.integer], left: Sketch, right: Sketch, expectation: Expectation | None = None
+) -> bool:
+    """Whether `entries` is the product of the rows that were sketched: by default their ordinary product."""
+    if entries.shape != (left.weights.shape[1], right.weights.shape[1]):
+        return False
+    return observed(entries, left.weights, right.weights) == (expectation or expected)(left, right)
+
+
+def expected(left: Sketch, right: Sketch) -> list[int]:
+    """(sᵀ·A)·(rᵀ·B) for each trial."""
+    largest = (2 * 255) ** 2 * left.weights.shape[1] * right.weights.shape[1]
+    step = ((1 << 63) - 1) // largest  # so many markers cannot overflow an int64
+    totals = np.zeros(TRIALS, object)
+    for at in range(0, left.sums.shape[1], step):
+        span = slice(at, at + step)
+        totals += np.einsum("tk,tk->t", left.sums[:, span], right.sums[:, span], dtype=np.int64).astype(
+            object
+        )
+    return list(totals)
+
+
+def observed(entries: NDArray[np.integer], left: NDArray[np.uint8], right: NDArray[np.uint8]) -> list[int]:
+    """sᵀ·C·r for each trial, exactly, for any entries of up to 32 bits, and for signed ones of 64."""
+    if entries.dtype == np.int64:
+        halves = (entries >> 32).astype(np.int32), entries.astype(np.uint32)
+        upper, lower = (observed(half, left, right) for half in halves)
+        return [(high << 32) + low for high, low in zip(upper, lower, strict=True)]
+    if entries.dtype.kind not in "iu" or entries.dtype.itemsize > 4:
+        raise ValueError(f"entries of type {entries.dtype} could overflow the check")
+    totals = np.zeros(TRIALS, object)
+    for first in range(0, entries.shape[1], 8192):  # 8192 · 255 · 2³² < 2⁵³
+        factors = right[:, first : first + 8192].T.astype(np.float64)
+        columns = entries[:, first : first + 8192]
+        step = max(1, (1 << 17) // columns.shape[1])  # rows whose floats stay in the cache
+        parts = [
+            columns[top : top + step].astype(np.float64) @ factors for top in range(0, len(columns), step)
+        ]
+        sums = np.concatenate(parts).astype(np.int64)
+        for half, shift in ((sums >> 27, 27), (sums & ((1 << 27) - 1), 0)):  # 2²⁸ rows · 255 · 2²⁷ < 2⁶³
+            totals += np.einsum("tr,rt->t", left, half, dtype=np.int64).astype(object) << shift
+    return list(totals)

@@ -1,0 +1,122 @@
+"""Weighted sums of packed rows, and counts of their codes: in C where it runs, and else in numpy.
+
+A packed byte holds four markers, the first in its lowest two bits. Sums are kept by position in the byte:
+`sums[trial, position, byte]` is for marker 4 · byte + position.
+"""
+
+import ctypes
+import importlib.util
+import os
+from collections.abc import Sequence
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.check.codings import EACH_GENOTYPE, Coding
+from kinmul.check.freivalds import TRIALS, Sketch
+
+MOST_ROWS = ((1 << 31) - 1) // (2 * 255)  # whose weighted sums fit 32 bits
+_CELL = 16  # as in c/sums.c, which writes whole cells
+
+
+class Sums:
+    """Σ weight · coding(row) over the integers, for each trial and marker, a few rows at a time."""
+
+    def __init__(self, weights: NDArray[np.uint8], coding: Coding, markers: int) -> None:
+        if len(weights) != TRIALS or weights.shape[1] > MOST_ROWS or max(map(abs, coding)) > 2:
+            raise ValueError(f"sums of {coding} with weights of shape {weights.shape} could overflow")
+        self._weights = weights
+        self._values = np.array(coding, np.int8)
+        self._markers = markers
+        self._width = -(-markers // 4)
+        self._sums = np.zeros((TRIALS, 4, -(-self._width // _CELL) * _CELL), np.int32)
+
+    def add(self, first: int, parts: Sequence[NDArray[np.uint8]]) -> None:
+        """Adds consecutive rows, of which the first has weight number `first`. Rows never added are zero."""
+        parts = [np.ascontiguousarray(part, np.uint8) for part in parts if len(part)]
+        height = sum(map(len, parts))
+        weights = self._weights[:, first : first + height]
+        if weights.shape[1] != height or any(part.shape[1] != self._width for part in parts):
+            raise ValueError(f"rows {first} to {first + height} lack weights or are not {self._width} bytes")
+        if parts:
+            (self._add_in_numpy if path() == "numpy" else self._add_in_c)(weights, parts)
+
+    def sketch(self) -> Sketch:
+        """What fills up a row's last byte does not count, whatever it is."""
+        for position in range(4):
+            self._sums[:, position, len(range(position, self._markers, 4)) :] = 0
+        return Sketch(self._weights, self._sums.reshape(TRIALS, -1))
+
+    def _add_in_c(self, weights: NDArray[np.uint8], parts: Sequence[NDArray[np.uint8]]) -> None:
+        starts = np.concatenate([part.ctypes.data + self._width * np.arange(len(part)) for part in parts])
+        # C takes four rows at a time, so the last row is repeated with a weight of zero.
+        rows = np.concatenate([starts, np.repeat(starts[-1], -len(starts) % 4)], dtype=np.int64)
+        padded = np.zeros((TRIALS, len(rows)), np.uint8)
+        padded[:, : len(starts)] = weights
+        arguments = rows, len(rows), self._width, padded, self._values, self._sums, self._sums.shape[2]
+        if call(f"add_rows_{path()}", *arguments):
+            raise MemoryError("the check could not allocate its scratch space")
+
+    def _add_in_numpy(self, weights: NDArray[np.uint8], parts: Sequence[NDArray[np.uint8]]) -> None:
+        every_byte = np.arange(256)
+        table = np.stack([self._values[every_byte // 4**position % 4] for position in range(4)], axis=1)
+        table, rows = table.astype(np.float32), np.concatenate(parts)
+        for top in range(0, len(rows), 256):  # 256 · 2 · 255 < 2²⁴, so float32 is exact
+            factors = weights[:, top : top + 256].astype(np.float32)
+            for left in range(0, self._width, 128):  # 512 KiB of floats, which stay in the cache
+                values = table.take(rows[top : top + 256, left : left + 128], axis=0)
+                sums = (factors @ values.reshape(len(values), -1)).astype(np.int32).reshape(TRIALS, -1, 4)
+                self._sums[:, :, left : left + sums.shape[1]] += sums.swapaxes(1, 2)
+
+
+def count_codes(packed: NDArray[np.uint8]) -> NDArray[np.int64]:
+    """How often each of the four codes stands in each row, with those that fill it up: (rows, 4)."""
+    packed = np.ascontiguousarray(packed, np.uint8)
+    bits = np.empty((len(packed), 3), np.int64)  # codes with the low bit set, with the high bit, with both
+    if path() == "numpy":
+        for column, chosen in enumerate((packed & 0x55, packed & 0xAA, packed & packed // 2 & 0x55)):
+            bits[:, column] = np.bitwise_count(chosen).sum(axis=1)
+    else:
+        call("count_bits", packed, *packed.shape, bits)
+    low, high, both = bits.T
+    return np.stack([4 * packed.shape[1] - low - high + both, low - both, high - both, both], axis=1)
+
+
+def count_by_marker(packed: NDArray[np.uint8], markers: int) -> NDArray[np.int64]:
+    """How many rows have each of the four codes at each marker: (markers, 4)."""
+    counts = []
+    for coding in EACH_GENOTYPE:
+        sums = Sums(np.ones((TRIALS, len(packed)), np.uint8), coding, markers)
+        sums.add(0, [packed])
+        counts.append(sums.sketch().sums[0].reshape(4, -1).T.ravel()[:markers])
+    return np.stack([*counts, len(packed) - np.sum(counts, axis=0)], axis=1, dtype=np.int64)
+
+
+@cache
+def usable_paths() -> list[str]:
+    """The fastest first. Without a compiler the package is installed with numpy's alone."""
+    return [*(name for name in ("avx512vnni", "avx2") if _library() and call(f"runs_{name}")), "numpy"]
+
+
+def path() -> str:
+    """The fastest, unless KINMUL_CHECK names another."""
+    wanted = os.environ.get("KINMUL_CHECK") or usable_paths()[0]
+    if wanted not in usable_paths():
+        raise ValueError(f"KINMUL_CHECK is {wanted!r}, but this machine can run only {usable_paths()}")
+    return wanted
+
+
+def call(function: str, *arguments: NDArray[np.generic] | int) -> int:
+    """ctypes lets other threads run meanwhile."""
+    converted = [
+        ctypes.c_int64(each) if isinstance(each, int) else ctypes.c_void_p(each.ctypes.data)
+        for each in arguments
+    ]
+    return int(getattr(_library(), function)(*converted))
+
+
+@cache
+def _library() -> ctypes.CDLL | None:
+    spec = importlib.util.find_spec("kinmul.check._compiled")
+    return ctypes.CDLL(spec.origin) if spec else None

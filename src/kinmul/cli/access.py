@@ -1,0 +1,154 @@
+"""Commands that share cohorts and results, manage groups, and show the audit log."""
+
+import re
+from typing import Annotated
+
+import typer
+
+from kinmul.cli import options
+from kinmul.cli.display import confirm, print_json, print_rows, remark
+from kinmul.client import facts
+from kinmul.client.cohort import Cohort
+from kinmul.client.connection import Client, connect
+from kinmul.client.job import Job
+from kinmul.errors import Refused
+from kinmul.protocol import models
+
+Subject = Annotated[str, typer.Argument(metavar="WHAT", help="A cohort's name or ID, or a job's ID.")]
+Recipients = Annotated[
+    list[str] | None, typer.Argument(metavar="[WHO]...", help="Users, and groups written as OWNER:NAME.")
+]
+Group = Annotated[str, typer.Argument(metavar="GROUP", help="OWNER:NAME, or NAME for one of your own.")]
+Members = Annotated[list[str], typer.Argument(metavar="USER...")]
+Everyone = Annotated[bool, typer.Option("--everyone", help="Everybody's (administrators only).")]
+
+_JOB_ID = re.compile("j-[0-9a-f]{20}")
+
+groups = typer.Typer(help="List your groups; add and remove members.")
+
+
+def share(
+    what: Subject,
+    who: Recipients = None,
+    everyone: Annotated[bool, typer.Option("--everyone", help="Let every user use this cohort.")] = False,
+    json: options.Json = False,
+) -> None:
+    """Let users or groups use a cohort, or read a result. Without WHO, show who may."""
+    subject = _find(connect(), what)
+    if everyone:
+        if not isinstance(subject, Cohort):
+            raise Refused("bad-input", "only a cohort can be shared with everyone; name users or groups")
+        subject.share()
+    for recipient in who or ():
+        subject.share_with(recipient)
+    _show_sharing(subject, json)
+
+
+def unshare(what: Subject, who: Recipients = None, json: options.Json = False) -> None:
+    """Take shares back. Without WHO, make the cohort or result private again."""
+    subject = _find(connect(), what)
+    if strangers := sorted(set(who or ()) - set(subject.info.shared_with)):
+        raise Refused(
+            "bad-input",
+            f"you have not shared {subject.id} with {', '.join(strangers)}; see `kinmul share {what}`",
+        )
+    if isinstance(subject, Cohort) and not who:
+        subject.share(False)
+    for recipient in who or subject.info.shared_with:
+        subject.stop_sharing_with(recipient)
+    _show_sharing(subject, json)
+
+
+def _find(client: Client, what: str) -> Cohort | Job:
+    subject = client.job(what) if _JOB_ID.fullmatch(what) else client.cohort(what)
+    if subject.info.user != client.me().name:
+        raise Refused("not-found", f"{subject.id} belongs to {subject.info.user}, who alone can share it")
+    return subject
+
+
+def _show_sharing(subject: Cohort | Job, json: bool) -> None:
+    with_everyone = isinstance(subject, Cohort) and subject.info.shared
+    recipients = ["everyone"] * with_everyone + subject.info.shared_with
+    state = f"shared with {', '.join(recipients)}" if recipients else "private"
+    confirm(f"{type(subject).__name__} {subject.id} is {state}.", subject.info, json)
+
+
+@groups.callback(invoke_without_command=True)
+def list_groups(context: typer.Context, everyone: Everyone = False, json: options.Json = False) -> None:
+    if context.invoked_subcommand is not None:
+        return
+    found = connect().groups(everyone=everyone)
+    if json:
+        print_json(found)
+    elif found:
+        print_rows([("GROUP", "MEMBERS"), *((group.name, " ".join(group.members)) for group in found)])
+    else:
+        remark("You are in no group; `kinmul groups add NAME USER...` makes one.")
+
+
+@groups.command()
+def add(group: Group, members: Members, json: options.Json = False) -> None:
+    """Add users to a group of yours, which is made if need be. They get all that is shared with it."""
+    client = connect()
+    for member in members:
+        group = client.add_to_group(group, member)
+    confirm(f"Added {', '.join(members)} to {group}.", {"group": group, "added": members}, json)
+
+
+@groups.command()
+def remove(group: Group, members: Members, json: options.Json = False) -> None:
+    """Remove users from a group of yours, or yourself from somebody else's."""
+    client = connect()
+    found = _group(client, group)
+    if strangers := sorted(set(members) - set(found.members)):
+        raise Refused("bad-input", f"{found.name} has no member {', '.join(strangers)}; see `kinmul groups`")
+    for member in members:
+        client.remove_from_group(found.name, member)
+    confirm(
+        f"Removed {', '.join(members)} from {found.name}.", {"group": found.name, "removed": members}, json
+    )
+
+
+@groups.command()
+def delete(group: Group, json: options.Json = False) -> None:
+    """Delete a group of yours, and end all that was shared with it."""
+    client = connect()
+    name = _group(client, group).name
+    client.delete_group(name)
+    confirm(f"Deleted {name}.", {"group": name, "deleted": True}, json)
+
+
+def _group(client: Client, name: str) -> models.GroupInfo:
+    """A misspelt name must not pass for a removal."""
+    names = name, f"{client.me().name}:{name}"
+    for group in client.groups():
+        if group.name in names:
+            return group
+    raise Refused("not-found", f"you are in no group {name!r}; see `kinmul groups`")
+
+
+def audit(
+    what: Annotated[
+        str | None, typer.Argument(metavar="[WHAT]", help="Only this cohort, job, group or user.")
+    ] = None,
+    actor: Annotated[str | None, typer.Option(help="Only what this user did.")] = None,
+    limit: Annotated[int, typer.Option(help="List at most this many entries.")] = 100,
+    before: Annotated[int | None, typer.Option(help="Only entries older than this one.")] = None,
+    everyone: Everyone = False,
+    json: options.Json = False,
+) -> None:
+    """Show who uploaded, read, used, shared and deleted your data, newest first."""
+    client = connect()
+    named = {cohort.name: cohort.id for cohort in client.cohorts() if cohort.name} if what else {}
+    if what in named:
+        what = client.cohort(what).id  # which refuses an ambiguous name
+    entries = client.audit_log(what, actor=actor, limit=limit, before=before, everyone=everyone)
+    if json:
+        print_json(entries)
+    else:
+        print_rows([("ENTRY", "TIME", "WHO", "DID", "TO", "OWNER", "DETAIL"), *map(_audit_row, entries)])
+
+
+def _audit_row(entry: models.AuditEntry) -> tuple[object, ...]:
+    detail = "everyone" if entry.detail == "*" else entry.detail
+    return entry.id, facts.moment(entry.at), entry.actor, entry.action, entry.subject, entry.owner, detail

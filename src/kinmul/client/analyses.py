@@ -1,0 +1,355 @@
+"""Functions that upload, submit and wait in one call. Their options are those of the commands."""
+
+import os
+from pathlib import Path
+from typing import overload
+
+from kinmul.client.connection import Client, connect
+from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.inputs import Input
+from kinmul.client.kinship import check_unrelated
+from kinmul.client.pairs import Pairs
+from kinmul.client.requests import (
+    Computing,
+    Monitor,
+    request_above,
+    request_grm,
+    request_kinship,
+    request_table,
+)
+from kinmul.client.sparse import SparseTable
+from kinmul.client.table import Table
+from kinmul.genotypes.reading import Missing, Names, Reading
+from kinmul.planning.plan import Scheme
+from kinmul.reducers.grm import Method
+
+
+@overload
+def multiply(
+    a: Input,
+    b: Input | None = None,
+    client: Client | None = None,
+    *,
+    above: None = None,
+    missing: Missing | None = None,
+    align: bool = False,
+    keep: Names | None = None,
+    extract: Names | None = None,
+    maf: float | None = None,
+    geno: float | None = None,
+    hard_calls: bool = False,
+    drop_unusable: bool = False,
+    autosomes: bool = False,
+    allow_marker_loss: bool = False,
+    allow_duplicate_ids: bool = False,
+    allow_duplicate_markers: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+) -> Table: ...
+
+
+@overload
+def multiply(
+    a: Input,
+    b: Input | None = None,
+    client: Client | None = None,
+    *,
+    above: float,
+    missing: Missing | None = None,
+    align: bool = False,
+    keep: Names | None = None,
+    extract: Names | None = None,
+    maf: float | None = None,
+    geno: float | None = None,
+    hard_calls: bool = False,
+    drop_unusable: bool = False,
+    autosomes: bool = False,
+    allow_marker_loss: bool = False,
+    allow_duplicate_ids: bool = False,
+    allow_duplicate_markers: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+) -> SparseTable: ...
+
+
+def multiply(
+    a: Input,
+    b: Input | None = None,
+    client: Client | None = None,
+    *,
+    above: float | None = None,
+    missing: Missing | None = None,
+    align: bool = False,
+    keep: Names | None = None,
+    extract: Names | None = None,
+    maf: float | None = None,
+    geno: float | None = None,
+    hard_calls: bool = False,
+    drop_unusable: bool = False,
+    autosomes: bool = False,
+    allow_marker_loss: bool = False,
+    allow_duplicate_ids: bool = False,
+    allow_duplicate_markers: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+) -> Table | SparseTable:
+    """The exact table A·Bᵀ, once it is checked and readable.
+
+    Args:
+        a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
+            or a stored cohort, its ID or its name. A string that names both files and a cohort is refused.
+        b: The second cohort. Without it, the table is A·Aᵀ.
+        client: By default `kinmul.connect()`.
+        above: Keeps only the entries greater than this, so that the whole table is never stored.
+        missing: "pairwise" counts over the markers called in both samples. Otherwise any missing call
+            is refused.
+        align: Matches the two cohorts' markers by position and alleles, or by name if one has no alleles.
+        keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
+        extract: The markers to use: a list of names, or a file of them.
+        maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
+        geno: Leaves out the markers at which more than this share of the samples used have no call.
+        hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
+        drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
+        autosomes: Leaves out X, Y and MT.
+        allow_marker_loss: Goes on although most markers were unusable, not found or not matched.
+        allow_duplicate_ids: Accepts samples that have the same ID.
+        allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
+        p: The number of blocks into which the code cuts A. By default the planner chooses.
+        q: The number of blocks into which the code cuts B.
+        workers: The number of workers, of which any p·q suffice.
+        scheme: "uncoded" and "replicated" are the baselines without a code.
+        reuse: False computes afresh although the same result is stored.
+    """
+    reading = Reading(
+        missing=missing or Reading.missing,
+        align=align,
+        autosomes=autosomes,
+        keep=keep,
+        extract=extract,
+        maf=maf,
+        geno=geno,
+        hard_calls=hard_calls,
+        drop_unusable=drop_unusable,
+        allow_marker_loss=allow_marker_loss,
+        allow_duplicate_ids=allow_duplicate_ids,
+        allow_duplicate_markers=allow_duplicate_markers,
+    )
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    asked = client or connect(), a, b, reading, computing, Monitor()
+    request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
+    return request.submit().result()
+
+
+def kinship(
+    a: Input,
+    b: Input | None = None,
+    min: float | None = None,
+    missing: Missing | None = None,
+    client: Client | None = None,
+    *,
+    unrelated: str | os.PathLike[str] | None = None,
+    align: bool = False,
+    keep: Names | None = None,
+    extract: Names | None = None,
+    maf: float | None = None,
+    geno: float | None = None,
+    hard_calls: bool = False,
+    drop_unusable: bool = False,
+    all_chromosomes: bool = False,
+    allow_marker_loss: bool = False,
+    allow_duplicate_ids: bool = False,
+    allow_duplicate_markers: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+) -> Pairs:
+    """KING-robust kinship over the autosomes. `.to_pandas()` gives the columns of a .kin0 file.
+
+    Args:
+        a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
+            or a stored cohort, its ID or its name. A string that names both files and a cohort is refused.
+        b: The second cohort. With it, the pairs are those between A and B, and otherwise those within A.
+        min: Keeps only the pairs of at least this kinship. 0.0442 reaches the third degree.
+        missing: "pairwise" counts over the markers called in both samples. Otherwise any missing call
+            is refused.
+        client: By default `kinmul.connect()`.
+        unrelated: A file to which to write a set of samples with no pair above `min`, or above 0.0442.
+        align: Matches the two cohorts' markers by position and alleles, or by name if one has no alleles.
+        keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
+        extract: The markers to use: a list of names, or a file of them.
+        maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
+        geno: Leaves out the markers at which more than this share of the samples used have no call.
+        hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
+        drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
+        all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
+        allow_marker_loss: Goes on although most markers were unusable, not found or not matched.
+        allow_duplicate_ids: Accepts samples that have the same ID.
+        allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
+        p: The number of blocks into which the code cuts A. By default the planner chooses.
+        q: The number of blocks into which the code cuts B.
+        workers: The number of workers, of which any p·q suffice.
+        scheme: "uncoded" and "replicated" are the baselines without a code.
+        reuse: False computes afresh although the same result is stored.
+    """
+    if unrelated:
+        check_unrelated(Path(unrelated), one_cohort=b is None)
+    reading = Reading(
+        missing=missing or Reading.missing,
+        align=align,
+        keep=keep,
+        extract=extract,
+        maf=maf,
+        geno=geno,
+        hard_calls=hard_calls,
+        drop_unusable=drop_unusable,
+        allow_marker_loss=allow_marker_loss,
+        allow_duplicate_ids=allow_duplicate_ids,
+        allow_duplicate_markers=allow_duplicate_markers,
+    )
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    request = request_kinship(
+        client or connect(), a, b, reading, computing, Monitor(), minimum=min, all_chromosomes=all_chromosomes
+    )
+    pairs = request.submit().result()
+    if unrelated:
+        pairs.save_unrelated(unrelated)
+    return pairs
+
+
+@overload
+def grm(
+    a: Input,
+    client: Client | None = None,
+    *,
+    method: Method = "gcta",
+    sparse: None = None,
+    missing: Missing | None = None,
+    keep: Names | None = None,
+    extract: Names | None = None,
+    maf: float | None = None,
+    geno: float | None = None,
+    hard_calls: bool = False,
+    drop_unusable: bool = False,
+    all_chromosomes: bool = False,
+    allow_marker_loss: bool = False,
+    allow_duplicate_ids: bool = False,
+    allow_duplicate_markers: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+) -> RelationshipMatrix: ...
+
+
+@overload
+def grm(
+    a: Input,
+    client: Client | None = None,
+    *,
+    method: Method = "gcta",
+    sparse: float,
+    missing: Missing | None = None,
+    keep: Names | None = None,
+    extract: Names | None = None,
+    maf: float | None = None,
+    geno: float | None = None,
+    hard_calls: bool = False,
+    drop_unusable: bool = False,
+    all_chromosomes: bool = False,
+    allow_marker_loss: bool = False,
+    allow_duplicate_ids: bool = False,
+    allow_duplicate_markers: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+) -> SparseRelationshipMatrix: ...
+
+
+def grm(
+    a: Input,
+    client: Client | None = None,
+    *,
+    method: Method = "gcta",
+    sparse: float | None = None,
+    missing: Missing | None = None,
+    keep: Names | None = None,
+    extract: Names | None = None,
+    maf: float | None = None,
+    geno: float | None = None,
+    hard_calls: bool = False,
+    drop_unusable: bool = False,
+    all_chromosomes: bool = False,
+    allow_marker_loss: bool = False,
+    allow_duplicate_ids: bool = False,
+    allow_duplicate_markers: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+) -> RelationshipMatrix | SparseRelationshipMatrix:
+    """The genomic relationship matrix over the autosomes, with the cohort's own allele frequencies.
+
+    Args:
+        a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
+            or a stored cohort, its ID or its name. A string that names both files and a cohort is refused.
+        client: By default `kinmul.connect()`.
+        method: "gcta" standardises each marker by its own variance, as GCTA and plink2 do by default.
+            "vanraden" divides all by their mean variance, which gives VanRaden's first matrix.
+        sparse: Keeps only the diagonal and the entries of at least this value.
+        missing: "pairwise" averages over the markers called in both samples. Otherwise any missing call
+            is refused.
+        keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
+        extract: The markers to use: a list of names, or a file of them.
+        maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
+        geno: Leaves out the markers at which more than this share of the samples used have no call.
+        hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
+        drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
+        all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
+        allow_marker_loss: Goes on although most markers were unusable, not found or not matched.
+        allow_duplicate_ids: Accepts samples that have the same ID.
+        allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
+        p: The number of blocks into which the code cuts the rows. By default the planner chooses.
+        q: The number of blocks into which the code cuts the columns.
+        workers: The number of workers, of which any p·q suffice.
+        scheme: "uncoded" and "replicated" are the baselines without a code.
+        reuse: False computes afresh although the same result is stored.
+    """
+    reading = Reading(
+        missing=missing or Reading.missing,
+        keep=keep,
+        extract=extract,
+        maf=maf,
+        geno=geno,
+        hard_calls=hard_calls,
+        drop_unusable=drop_unusable,
+        allow_marker_loss=allow_marker_loss,
+        allow_duplicate_ids=allow_duplicate_ids,
+        allow_duplicate_markers=allow_duplicate_markers,
+    )
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    request = request_grm(
+        client or connect(),
+        a,
+        reading,
+        computing,
+        Monitor(),
+        method=method,
+        cutoff=sparse,
+        all_chromosomes=all_chromosomes,
+    )
+    return request.submit().result()

@@ -1,0 +1,191 @@
+"""Filters a stored cohort by the code that filters files, while its genotypes stay in the service.
+
+The filters see only labels and counts. What they choose is noted here, and workers then copy those calls
+into a new cohort, which is stored as an upload is.
+"""
+
+import uuid
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from functools import cache, partial
+
+import numpy as np
+
+from kinmul.client.service import ServiceConnection, validated
+from kinmul.client.transfer import Progress
+from kinmul.client.upload import CONFIRMED_BYTES_S, labels_of
+from kinmul.errors import KinmulError, Refused
+from kinmul.genotypes import chunks
+from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels, Step
+from kinmul.genotypes.packing import MISSING
+from kinmul.genotypes.reading import Missing
+from kinmul.genotypes.sources import Source, refuse_missing
+from kinmul.kernel import Packed
+from kinmul.protocol import models, numbers
+from kinmul.protocol.numbers import Numbers
+
+BATCH = 64  # chunks in one request. It is all that is done again if a coordinator fails
+TRIES = 3  # at an upload whose staged chunks turn out to be lost or damaged
+
+
+@dataclass(frozen=True, kw_only=True)
+class StoredSource(Source):
+    """Some samples and markers of a stored cohort. It can be filtered, aligned and counted, but not read."""
+
+    parent: models.CohortInfo
+    rows: Numbers
+    columns: Numbers
+    swapped: Numbers  # 1 for each of `columns` that counts its other allele
+    counter: Callable[[Numbers], Numbers]  # counts all the parent's markers over these rows
+    parent_counts: Callable[[], Numbers]  # the same over `rows`, and only once
+
+    @property
+    def changed(self) -> bool:
+        return self.steps[-1].step != "stored"
+
+    def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> "StoredSource":
+        turned = self.swapped[list(columns)]
+        turned[np.flatnonzero(swapped)] ^= 1
+        return replace(super().take(columns), columns=self.columns[list(columns)], swapped=turned)
+
+    def take_samples(self, rows: Sequence[int]) -> "StoredSource":
+        chosen = self.rows[list(rows)]
+        return replace(
+            super().take_samples(rows), rows=chosen, parent_counts=cache(partial(self.counter, chosen))
+        )
+
+    def count_codes(self) -> Numbers:
+        counts = self.parent_counts()[self.columns]
+        return np.where(self.swapped[:, None], counts[:, [2, 1, 0, MISSING]], counts)
+
+
+def open_stored(service: ServiceConnection, cohort: models.CohortInfo, missing: Missing) -> StoredSource:
+    labels = service.call(models.Labels, "GET", f"/cohorts/{cohort.id}/labels", work_s=1)
+    earlier = (Step(**dict(step)) for step in labels.steps)
+    stored = Step("stored", f"{cohort.id} (BLAKE3 {cohort.digest})", cohort.samples, cohort.markers, {})
+    counter = partial(count_calls, service, cohort)
+    return StoredSource(
+        name=f"cohort {cohort.name or cohort.id!r}",
+        samples=cohort.samples,
+        markers=cohort.markers,
+        read=_unreadable,
+        missing=missing,
+        labels=SourceLabels(labels.samples, labels.families, _markers(labels.markers, cohort.markers)),
+        files=tuple(labels.sources),
+        report={what: count for what, count in (labels.alignment or {}).items() if isinstance(count, int)},
+        steps=(*earlier, stored),
+        parent=cohort,
+        rows=np.arange(cohort.samples),
+        columns=np.arange(cohort.markers),
+        swapped=np.zeros(cohort.markers, np.int64),
+        counter=counter,
+        parent_counts=cache(counter),
+    )
+
+
+def count_calls(
+    service: ServiceConnection, cohort: models.CohortInfo, rows: Numbers | None = None
+) -> Numbers:
+    """(markers, 4), as workers have counted them over these samples, or over all."""
+    asked = models.CountRequest(rows=None if rows is None else numbers.to_text(rows))
+    work_s = _work_s(cohort, np.arange(cohort.samples) if rows is None else rows)
+    answer = service.call(models.Counts, "POST", f"/cohorts/{cohort.id}/counts", asked, work_s=work_s)
+    return numbers.from_text(answer.counts, 4 * cohort.markers).reshape(4, -1).T
+
+
+def derive(
+    service: ServiceConnection,
+    source: StoredSource,
+    *,
+    name: str | None,
+    shared: bool,
+    progress: Progress | None,
+) -> models.CohortInfo:
+    """Stores what has been chosen as a cohort of this user's.
+
+    An unnamed one is made once, and found again.
+    """
+    _refuse_missing(source)
+    completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    request = models.NewUpload(
+        key=uuid.uuid4().hex if name or shared else _key(source, completion),
+        samples=source.samples,
+        markers=source.markers,
+        parent=source.parent.id,
+    )
+    tries = 0
+    while not (upload := service.call(models.Upload, "POST", "/uploads", request)).cohort:
+        tries += 1
+        try:
+            body = completion.model_copy(update={"digests": _make_chunks(service, source, upload, progress)})
+            work_s = 2 + source.samples * chunks.row_bytes(source.markers) / CONFIRMED_BYTES_S
+            return service.call(
+                models.CohortInfo, "POST", f"/uploads/{upload.id}/complete", body, work_s=work_s
+            )
+        except Refused as refusal:
+            if refusal.reason != "bad-input" or tries == TRIES:
+                with suppress(KinmulError):  # otherwise it would take space and quota until it expires
+                    service.delete(f"/cohorts/{upload.id}")
+                raise
+    return upload.cohort
+
+
+def _make_chunks(
+    service: ServiceConnection, source: StoredSource, upload: models.Upload, progress: Progress | None
+) -> list[str]:
+    step, digests = chunks.chunk_rows(source.markers), list[str]()
+    columns, swapped = numbers.to_text(source.columns), numbers.to_text(np.flatnonzero(source.swapped))
+    for first in range(0, upload.chunks, BATCH):
+        rows = source.rows[first * step : (first + BATCH) * step]
+        asked = models.Derivation(
+            first_chunk=first, rows=numbers.to_text(rows), columns=columns, swapped=swapped
+        )
+        path, work_s = f"/uploads/{upload.id}/derive", _work_s(source.parent, rows)
+        digests += service.call(models.DerivedChunks, "POST", path, asked, work_s=work_s).digests
+        if progress:
+            progress(len(digests), upload.chunks)
+    return digests
+
+
+def _key(source: StoredSource, completion: models.Completion) -> str:
+    """The same for the same choice, so that a command that is run again takes no more of the quota."""
+    choice = [numbers.to_text(each) for each in (source.rows, source.columns, source.swapped)]
+    return chunks.digest(" ".join([source.parent.id, *choice, completion.model_dump_json()]).encode())
+
+
+def counting_s(cohort: models.CohortInfo) -> float:
+    """How long a healthy service may take to count the whole cohort."""
+    return _work_s(cohort, np.arange(cohort.samples))
+
+
+def _work_s(parent: models.CohortInfo, rows: Numbers) -> float:
+    """Two workers read each of the parent's chunks that has any of these samples."""
+    touched = len(np.unique(rows // chunks.chunk_rows(parent.markers)))
+    return 2 + 2 * touched * chunks.CHUNK_BYTES / CONFIRMED_BYTES_S
+
+
+def _refuse_missing(source: StoredSource) -> None:
+    if source.missing == "refuse" and source.parent.missing:
+        missing = source.count_codes()[:, MISSING]
+        if missing.any():
+            column = int(np.flatnonzero(missing)[0])
+            where = (
+                f"marker {source.labels.markers[column].name}"
+                if source.labels.markers
+                else f"column {column}"
+            )
+            raise refuse_missing(source.name, int(missing.sum()), where)
+
+
+def _markers(lists: models.Markers, count: int) -> list[Marker] | None:
+    if lists == models.Markers():
+        return None
+    blank = [""] * count
+    alleles = (lists.counted, lists.other) if lists.counted and lists.other else (blank, blank)
+    places = lists.chromosomes or blank, lists.positions or [0] * count
+    return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))
+
+
+def _unreadable(lo: int, hi: int) -> Packed:
+    raise Refused("bad-input", "a stored cohort's genotypes stay in the service; name its files instead")

@@ -1,0 +1,80 @@
+"""The arithmetic of `kinmul verify` for lists of pairs: every pair is counted again, in plain numpy.
+
+Freivalds' test cannot show that no related pair was left out, so there is no shortcut. This shares no code
+with the product, the reducer or the workers' check, so that it can find what they all got wrong.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+_BYTES = 1024  # of each row at a time: 4,096 markers, so every sum is far below 2²⁴ and exact in float32
+_CALLS = np.array([[byte >> shift & 3 for shift in (0, 2, 4, 6)] for byte in range(256)])
+# For each byte, what its four calls count. Codes 0 to 2 count alleles, and code 3 is a missing call.
+_IS_HET, _IS_CALLED = (_CALLS == 1).astype(np.float32), (_CALLS != 3).astype(np.float32)
+_ALLELES = (_CALLS % 3).astype(np.float32)
+_SIGN = (_CALLS == 0).astype(np.float32) - (_CALLS == 2)
+
+
+class Counts(NamedTuple):
+    """For each pair, over the markers called in both samples."""
+
+    markers: NDArray[np.int64]
+    both_het: NDArray[np.int64]
+    opposite: NDArray[np.int64]  # homozygous for different alleles
+    first_het: NDArray[np.int64]
+    second_het: NDArray[np.int64]
+
+    def kinship(self) -> NDArray[np.float64]:
+        one_het = self.first_het + self.second_het - 2 * self.both_het
+        with np.errstate(divide="ignore", invalid="ignore"):
+            ratio = (4 * self.opposite + one_het) / (4 * np.minimum(self.first_het, self.second_het))
+        return np.asarray(0.5 - ratio, np.float64)
+
+    def degree(self) -> NDArray[np.str_]:
+        fewer_het = np.minimum(self.first_het, self.second_het)
+        names = np.array(["unrelated", "third", "second", "siblings", "duplicate"])
+        found = names[np.digitize(self.kinship(), [0.0442, 0.0884, 0.177, 0.354])]
+        found = np.where((found == "siblings") & (self.opposite < 0.01 * fewer_het), "parent-child", found)
+        return np.where(fewer_het == 0, "unknown", found)
+
+
+def count(first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int) -> Counts:
+    """Of each packed row of `first` with each of `second`."""
+    called, both_het, signs, first_het, second_het = np.zeros((5, len(first), len(second)), np.int64)
+    for start in range(0, first.shape[1], _BYTES):
+        sides, width = [rows[:, start : start + _BYTES] for rows in (first, second)], markers - 4 * start
+        (het_a, het_b), (sign_a, sign_b), (called_a, called_b) = (
+            [table.take(side, axis=0).reshape(len(side), -1)[:, :width] for side in sides]
+            for table in (_IS_HET, _SIGN, _IS_CALLED)
+        )
+        both_het += _sums(het_a, het_b)
+        signs += _sums(sign_a, sign_b)
+        # Where a side has every call, one of its rows stands for all.
+        called_a, called_b = (side[:1] if side.min() else side for side in (called_a, called_b))
+        called += _sums(called_a, called_b)
+        first_het += _sums(het_a, called_b)
+        second_het += _sums(called_a, het_b)
+    both_homozygous = called - first_het - second_het + both_het  # of which `signs` is alike less opposite
+    return Counts(called, both_het, (both_homozygous - signs) // 2, first_het, second_het)
+
+
+def products(first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int) -> NDArray[np.int64]:
+    """The table's entries for each packed row of `first` with each of `second`."""
+    entries = np.zeros((len(first), len(second)), np.int64)
+    for start in range(0, first.shape[1], _BYTES):
+        sides = (_ALLELES.take(rows[:, start : start + _BYTES], axis=0) for rows in (first, second))
+        entries += _sums(*(side.reshape(len(side), -1)[:, : markers - 4 * start] for side in sides))
+    return entries
+
+
+def agrees_to_six_digits(printed: NDArray[np.float64], exact: NDArray[np.float64]) -> NDArray[np.bool_]:
+    with np.errstate(divide="ignore", invalid="ignore"):
+        last_digit = 10.0 ** (np.floor(np.log10(np.abs(exact))) - 5)
+        close = np.isfinite(exact) & (np.abs(printed - exact) <= 0.500001 * last_digit)
+    return np.asarray(close | (printed == exact) | (np.isnan(printed) & np.isnan(exact)))
+
+
+def _sums(left: NDArray[np.float32], right: NDArray[np.float32]) -> NDArray[np.int32]:
+    return (left @ right.T).astype(np.int32)

@@ -1,0 +1,228 @@
+"""Turns a user's inputs into a job request, for Python's functions and the command line alike."""
+
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass, replace
+from typing import Generic, cast
+
+from kinmul.client.cohort import Cohort
+from kinmul.client.connection import Client
+from kinmul.client.deriving import StoredSource
+from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.inputs import Input, read_inputs
+from kinmul.client.job import Job, ResultT
+from kinmul.client.pairs import Pairs
+from kinmul.client.service import validated
+from kinmul.client.sparse import SparseTable
+from kinmul.client.table import Table
+from kinmul.client.transfer import Progress
+from kinmul.errors import Refused
+from kinmul.genotypes import files
+from kinmul.genotypes.chunks import chunk_count
+from kinmul.genotypes.reading import Reading
+from kinmul.genotypes.sources import Source
+from kinmul.planning.plan import Scheme
+from kinmul.protocol import models
+from kinmul.reducers.above import least_above
+from kinmul.reducers.grm import Method
+
+
+@dataclass(frozen=True, kw_only=True)
+class Computing:
+    """The options that decide how a result is computed. None of them changes the result."""
+
+    p: int | None = None
+    q: int | None = None
+    workers: int | None = None
+    scheme: Scheme = "polynomial"
+    reuse: bool = True
+
+
+class Monitor:
+    """Is told of slow steps and of notes for the user. This one ignores them; the command line shows them."""
+
+    def reading(self) -> AbstractContextManager[object]:
+        return nullcontext()
+
+    def uploading(self, *sources: Source) -> AbstractContextManager[Progress | None]:
+        return nullcontext()
+
+    def note(self, text: str) -> None:
+        pass
+
+
+@dataclass(frozen=True)
+class PreparedJob(Generic[ResultT]):
+    """A job whose cohorts are stored, ready to be submitted."""
+
+    client: Client
+    submission: models.Submission
+
+    def submit(self, key: str | None = None) -> Job[ResultT]:
+        submission = validated(models.Submission, **self.submission.model_dump() | {"key": key})
+        return cast(Job[ResultT], self.client.submit_request(submission))
+
+    def dry_run(self) -> models.DryRun:
+        return self.client.dry_run_request(self.submission)
+
+
+def request_table(
+    client: Client, a: Input, b: Input | None, reading: Reading, computing: Computing, monitor: Monitor
+) -> PreparedJob[Table]:
+    return _request(client, _store(client, a, b, reading, monitor), reading, computing)
+
+
+def request_above(
+    client: Client,
+    a: Input,
+    b: Input | None,
+    reading: Reading,
+    computing: Computing,
+    monitor: Monitor,
+    *,
+    threshold: float,
+) -> PreparedJob[SparseTable]:
+    minimum, cohorts = least_above(threshold), _store(client, a, b, reading, monitor)
+    return _request(client, cohorts, reading, computing, reducer="above", minimum=minimum)
+
+
+def request_kinship(
+    client: Client,
+    a: Input,
+    b: Input | None,
+    reading: Reading,
+    computing: Computing,
+    monitor: Monitor,
+    *,
+    minimum: float | None,
+    all_chromosomes: bool,
+) -> PreparedJob[Pairs]:
+    cohorts = _store(client, a, b, replace(reading, autosomes_if_known=not all_chromosomes), monitor)
+    return _request(
+        client,
+        cohorts,
+        reading,
+        computing,
+        reducer="kinship",
+        minimum=minimum,
+        all_chromosomes=all_chromosomes,
+    )
+
+
+def request_grm(
+    client: Client,
+    a: Input,
+    reading: Reading,
+    computing: Computing,
+    monitor: Monitor,
+    *,
+    method: Method,
+    cutoff: float | None,
+    all_chromosomes: bool,
+) -> PreparedJob[RelationshipMatrix | SparseRelationshipMatrix]:
+    fields = {"reducer": "grm", "method": method, "minimum": cutoff, "all_chromosomes": all_chromosomes}
+    validated(models.Submission, a="a", **fields)  # so that a mistake shows before the upload
+    cohorts = _store(client, a, None, replace(reading, autosomes_if_known=not all_chromosomes), monitor)
+    return _request(client, cohorts, reading, computing, **fields)
+
+
+def _request(
+    client: Client, cohorts: Sequence[Cohort], reading: Reading, computing: Computing, **fields: object
+) -> PreparedJob[ResultT]:
+    fields |= vars(computing) | {"missing": reading.missing}
+    second = cohorts[1].id if len(cohorts) == 2 else None
+    return PreparedJob(client, validated(models.Submission, a=cohorts[0].id, b=second, **fields))
+
+
+def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor: Monitor) -> list[Cohort]:
+    client.me()  # a wrong address or token should show before the files are read
+    a, b = _resolve(client, a), None if b is None else _resolve(client, b)
+    given = [a] if b is None else [a, b]
+    sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
+    if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
+        with monitor.reading():
+            sides = [_unchanged(client, source) or source for source in read_inputs(a, b, reading)]
+    uploaded = iter(_upload(client, [side for side in sides if not isinstance(side, Cohort)], monitor))
+    cohorts = [side if isinstance(side, Cohort) else next(uploaded) for side in sides]
+    if cohorts[0].info.has_marker_labels != cohorts[-1].info.has_marker_labels:
+        labelled, bare = ("A", "B") if cohorts[0].info.has_marker_labels else ("B", "A")
+        monitor.note(
+            f"{labelled} has marker labels and {bare} has none, so their columns are paired by position. "
+            "Nothing checks that they are the same markers, or that they count the same alleles."
+        )
+    return cohorts
+
+
+def _unchanged(client: Client, source: Source) -> Cohort | None:
+    """The stored cohort that this source is, if it is the whole of one."""
+    return (
+        Cohort(client._service, source.parent)
+        if isinstance(source, StoredSource) and not source.changed
+        else None
+    )
+
+
+def _upload(client: Client, sources: Sequence[Source], monitor: Monitor) -> list[Cohort]:
+    """Uploads them at once. If one fails or is interrupted, the other stops too, and both can be resumed."""
+    if not sources:
+        return []
+    done, total = [0] * len(sources), sum(chunk_count(each.samples, each.markers) for each in sources)
+    failures: list[BaseException] = []
+
+    def upload(side: int) -> Cohort:
+        def advance(chunks: int, _: int) -> None:
+            if failures:
+                raise InterruptedError
+            done[side] = chunks
+            if progress:
+                progress(sum(done), total)
+
+        try:
+            return client.upload(sources[side], progress=advance)
+        except BaseException as error:
+            failures.append(error)
+            raise
+
+    helper = ThreadPoolExecutor(1)
+    with monitor.uploading(*sources) as progress:
+        try:
+            second = helper.map(upload, range(1, len(sources)))
+            return [upload(0), *second]
+        except BaseException as error:
+            failures.append(error)
+            raise failures[0] from failures[0].__cause__
+        finally:
+            helper.shutdown(wait=False)
+
+
+def _resolve(client: Client, named: Input) -> Input:
+    """A string without a slash may name files or a stored cohort. One that names both is refused."""
+    if isinstance(named, list | tuple) and len(named) == 1 and isinstance(named[0], str):
+        named = named[0]
+    if not isinstance(named, str) or "/" in named:
+        return named
+    cohort, paths = _stored(client, named), files.matching(named)
+    if cohort and paths:
+        raise Refused(
+            "bad-input",
+            f"{named!r} is ambiguous: it names both the stored cohort {cohort.id} ({cohort.shape[0]:,} "
+            f"samples, {cohort.shape[1]:,} markers) and {paths[0]} in this folder; write {cohort.id} for the "
+            f"cohort, or ./{named} for the files",
+        )
+    if not (cohort or files.is_path(named)):
+        raise Refused("not-found", f"{named!r} is neither a file nor a stored cohort; see `kinmul cohorts`")
+    return cohort or named
+
+
+def _stored(client: Client, name: str) -> Cohort | None:
+    try:
+        validated(models.Submission, a=name)
+    except Refused:  # no cohort can have this name or ID
+        return None
+    try:
+        return client.cohort(name)
+    except Refused as refusal:
+        if refusal.reason != "not-found":
+            raise
+        return None

@@ -1,0 +1,263 @@
+"""From a submission to an accepted job: the checks, the search for a stored table, and the plan."""
+
+import logging
+import math
+import time
+from bisect import bisect
+from dataclasses import dataclass
+
+import msgspec
+
+import kinmul
+from kinmul.coordinator import labels
+from kinmul.coordinator.reports import plan_info
+from kinmul.coordinator.service import Service, not_found
+from kinmul.errors import Refused
+from kinmul.genotypes.chunks import compress, digest
+from kinmul.ledger.cohorts import CohortRecord
+from kinmul.ledger.jobs import JobRecord, JobRequest, StoredTable, Work, key_spent, too_many
+from kinmul.planning.census import Census
+from kinmul.planning.costs import Forecast, predict, tile_count
+from kinmul.planning.plan import CohortFacts, Plan, Request
+from kinmul.planning.planner import plan_for
+from kinmul.protocol import models
+from kinmul.reducers import terms
+from kinmul.reducers.centring import Centring
+from kinmul.reducers.kinds import BY_KIND, AnyReducer
+from kinmul.scheduling import fairness
+from kinmul.store import keys
+
+# The limits of small and of medium jobs, in seconds of the whole pool. A user's jobs are counted in each
+# class apart, so that their small ones do not wait behind their own large ones.
+SIZE_CLASSES_S = (1, 30)
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class ResolvedSubmission:
+    """A submission whose cohorts have been found."""
+
+    user: str
+    asked: models.Submission
+    a: CohortRecord
+    b: CohortRecord
+
+    @property
+    def reducer(self) -> AnyReducer:
+        one_cohort = self.a.facts.id == self.b.facts.id
+        reducer = BY_KIND[self.asked.reducer].asked(self.asked.minimum, one_cohort=one_cohort)
+        return reducer.with_method(self.asked.method) if self.asked.method else reducer
+
+    @property
+    def contents(self) -> list[str]:
+        """What names this table, and then its transpose."""
+        sides = self.a.facts.digest, self.b.facts.digest
+        return [_digest_of(*sides, self.reducer), _digest_of(*reversed(sides), self.reducer)]
+
+    @property
+    def job_request(self) -> JobRequest:
+        options = self.asked.model_dump(exclude={"a", "b", "key"}, exclude_defaults=True)
+        return JobRequest(
+            user=self.user,
+            key=self.asked.key,
+            request_hash=_request_hash(self.asked),
+            resolved_hash=_digest_of(self.contents[0], self.a.label_digests, self.b.label_digests, options),
+            content=self.contents[0],
+            a=self.a.facts.id,
+            b=self.b.facts.id,
+            version=kinmul.__version__,
+        )
+
+    def request(self, split_both: bool) -> Request:
+        code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis", "prime_bits"})
+        split_both = split_both or self.asked.split_both
+        return Request(a=self.a.facts, b=self.b.facts, reducer=self.reducer, split_both=split_both, **code)
+
+    def reusable(self, stored: list[StoredTable]) -> StoredTable | None:
+        """A stored table that was computed with whatever the submission says about its code."""
+        if not self.asked.reuse or self.asked.prime_bits:
+            return None
+        code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis"}, exclude_none=True)
+        fitting = [table for table in stored if all(getattr(table.plan, k) == v for k, v in code.items())]
+        if self.asked.split_both:
+            fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
+        return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
+
+
+async def submit(service: Service, user: str, asked: models.Submission) -> JobRecord:
+    try:
+        resolved = await _resolve(service, user, asked)
+    except Refused:
+        # A retry still gets its job, though a cohort was deleted since.
+        earlier = await service.ledger.jobs.with_key(user, asked.key)
+        if earlier and earlier.request_hash == _request_hash(asked):
+            return earlier
+        raise
+    job = await _admit(service, resolved)
+    if job.resolved_hash != resolved.job_request.resolved_hash:
+        raise Refused(
+            "bad-input",
+            f"the key {asked.key!r} belongs to job {job.id}, which has other cohorts or options; choose "
+            "another key",
+        )
+    return job
+
+
+async def dry_run(service: Service, user: str, asked: models.Submission) -> models.DryRun:
+    resolved = await _resolve(service, user, asked)
+    stored = resolved.reusable((await service.ledger.jobs.precedents(user, None, resolved.contents)).stored)
+    if stored:
+        plan, cost = stored.plan, Forecast(0, 0, 0, stored.table_bytes, 0)
+    else:
+        request, _ = await _request(service, resolved)
+        plan, cost = await service.aside(_plan, request, service.runner.census())
+    return models.DryRun(
+        plan=plan_info(plan),
+        shape=(resolved.a.facts.samples, resolved.b.facts.samples),
+        stripes=plan.stripe_count,
+        reused=stored is not None,
+        seconds=cost.seconds,
+        cold_seconds=cost.cold_seconds,
+        cpu_s=cost.cpu_s,
+        bytes_moved=cost.bytes_moved,
+        table_bytes=cost.table_bytes,
+        multiply_adds=cost.multiply_adds,
+    )
+
+
+async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
+    jobs, policy, key = service.ledger.jobs, service.config.policy, resolved.asked.key
+    before = await jobs.precedents(resolved.user, key, resolved.contents if resolved.asked.reuse else [])
+    if before.key_taken:
+        if job := await jobs.with_key(resolved.user, key):
+            return job
+        raise key_spent(key)
+    if (stored := resolved.reusable(before.stored)) and (
+        job := await jobs.reuse(resolved.job_request, stored.id)
+    ):
+        log.info("accepted, with the table of %s", stored.id, extra={"job": job.id})
+        return job
+    if len(before.unfinished) >= policy.queued_jobs_per_user:  # before planning, so that a flood costs little
+        raise too_many(len(before.unfinished))
+    request, counts = await _request(service, resolved)
+    pool = service.runner.census()
+    plan, cost = await service.aside(_plan, request, pool)
+    if plan.marker_counts:
+        await service.store.put(keys.cohort_chunk(plan.a.id, plan.marker_counts), counts)
+    rate = pool.rate
+    work = Work(
+        plan=plan,
+        multiply_adds=cost.multiply_adds,
+        table_bytes=room_for(plan),
+        size_class=bisect(SIZE_CLASSES_S, cost.multiply_adds / rate),
+        forecast_s=cost.cold_seconds,
+        rank=fairness.rank(
+            time.time(), cost.multiply_adds, before.unfinished, rate, before.in_service, before.served
+        ),
+    )
+    job = await jobs.accept(resolved.job_request, work)
+    service.runner.wake()
+    log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
+    return job
+
+
+async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Request, bytes]:
+    """What the planner needs. For a reducer with terms, also the compressed counts that they come from."""
+    request = resolved.request(service.config.policy.split_both)
+    if not request.reducer.has_terms:
+        return request, b""
+    counts = await service.runner.deriver.count(resolved.user, request.a)
+
+    def round_terms() -> tuple[Request, bytes]:
+        packed = terms.pack_counts(counts)
+        if request.reducer.centres(has_missing=request.a.missing > 0):
+            Centring.of(counts)  # which refuses a cohort that cannot be centred
+            return msgspec.structs.replace(request, centred_by=digest(packed)), bytes(compress(packed))
+        rounding = terms.choose_rounding(request.reducer.terms(counts), digest(packed))
+        return msgspec.structs.replace(request, rounding=rounding), bytes(compress(packed))
+
+    return await service.aside(round_terms)
+
+
+def room_for(plan: Plan) -> int:
+    """What a job reserves in the store. Tiles are compressed, so most tables take about half of it."""
+    size = plan.reducer.expected_bytes(plan.a.samples, plan.b.samples)
+    if plan.reducer.stores_product:  # an entry is at most 4 for each marker, and its other bits are zero
+        size = size * (4 * plan.markers).bit_length() // 32
+    if plan.reducer.minimum is None and not plan.reducer.within:  # a symmetric table is stored by half
+        size = size * tile_count(plan) // math.prod(plan.grid)
+    return max(1, size)
+
+
+def _plan(request: Request, pool: Census) -> tuple[Plan, Forecast]:
+    plan = plan_for(request, pool)
+    return plan, predict(plan, pool.capacity)
+
+
+async def _resolve(service: Service, user: str, asked: models.Submission) -> ResolvedSubmission:
+    references = asked.a, asked.b or asked.a
+    found = await service.ledger.cohorts.find(user, *references)
+    for reference in references:
+        if reference not in found:
+            raise not_found("cohort", reference)
+        if asked.missing == "refuse":
+            _refuse_missing(reference, found[reference].facts)
+    resolved = ResolvedSubmission(user, asked, *(found[reference] for reference in references))
+    if resolved.reducer.needs_autosomes and not asked.all_chromosomes:
+        for cohort in {cohort.facts.id: cohort for cohort in (resolved.a, resolved.b)}.values():
+            await _refuse_sex_chromosomes(service, user, cohort)
+    await _match_markers(service, resolved)
+    return resolved
+
+
+def _refuse_missing(reference: str, cohort: CohortFacts) -> None:
+    if cohort.missing:
+        raise Refused(
+            "bad-input",
+            f"cohort {reference!r} has {cohort.missing:,} missing calls; impute or filter them, or "
+            "pass --missing pairwise to count over the markers called in both samples",
+        )
+
+
+async def _refuse_sex_chromosomes(service: Service, user: str, cohort: CohortRecord) -> None:
+    if "markers" not in cohort.label_digests:
+        return
+    if (packed := await service.ledger.cohorts.labels(user, cohort.facts.id)) is None:
+        raise not_found("cohort", cohort.facts.id)
+    size = labels.json_bytes(packed.marker_labels)
+    if count := await service.offload.run(user, size, labels.not_autosomal, packed):
+        raise Refused(
+            "bad-input",
+            f"cohort {cohort.name or cohort.facts.id!r} has {count:,} markers on X, Y or MT, which bias "
+            "relatedness; make a cohort without them by `kinmul cohorts filter --autosomes`, or pass "
+            "--all-chromosomes to count them",
+        )
+
+
+async def _match_markers(service: Service, resolved: ResolvedSubmission) -> None:
+    a, b = resolved.a, resolved.b
+    first, second = (repr(cohort.name or cohort.facts.id) for cohort in (a, b))
+    if a.facts.markers != b.facts.markers:
+        raise Refused(
+            "bad-input",
+            f"cohort {first} has {a.facts.markers:,} markers and {second} has {b.facts.markers:,}; pass "
+            "--align to use those they share",
+        )
+    digests = {cohort.label_digests.get("markers") for cohort in (a, b)}
+    if None in digests or len(digests) == 1:  # a cohort without labels can only be meant by position
+        return
+    of_a, of_b = [await service.ledger.cohorts.labels(resolved.user, cohort.facts.id) for cohort in (a, b)]
+    if of_a is None or of_b is None:
+        raise not_found("cohort", (a if of_a is None else b).facts.id)
+    size = labels.json_bytes(of_a.marker_labels, of_b.marker_labels)
+    if why := await service.offload.run(resolved.user, size, labels.differences, of_a, of_b):
+        raise Refused("bad-input", f"{first} and {second}: {why}")
+
+
+def _request_hash(asked: models.Submission) -> str:
+    return _digest_of(asked.model_dump(exclude_defaults=True))
+
+
+def _digest_of(*values: object) -> str:
+    return digest(msgspec.json.encode(values, order="sorted"))

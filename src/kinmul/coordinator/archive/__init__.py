@@ -1,0 +1,1 @@
+"""Archiving tiles from the workers to the store, behind the jobs."""

@@ -1,0 +1,211 @@
+"""Has the workers copy their tiles to the store, records it, and tells them what they need no longer keep.
+
+Every coordinator works through the whole backlog, and a worker copies a tile once however many ask. So the
+archiver has no lease and needs no takeover, and any coordinator can serve a reader.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+
+import msgspec
+
+from kinmul.config import Config
+from kinmul.coordinator.archive.backlog import Backlog, Call, Entry
+from kinmul.coordinator.archive.losses import Losses
+from kinmul.coordinator.pool import Pool
+from kinmul.engine.client import Engine
+from kinmul.errors import KinmulError, Refused, Unavailable
+from kinmul.ledger import Ledger
+from kinmul.ledger.archive import TILES_AT_ONCE, UnarchivedTile
+from kinmul.protocol.tiles import Copied, Copy, Release
+
+log = logging.getLogger(__name__)
+
+BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
+PLAN_EVERY_S = 0.1
+RELEASE_EVERY_S = 1.0
+STREAMS_PER_STORE_NODE = 5  # more hardly speed the archive, and a reader waits in the same queue
+FEWEST_STREAMS, EXTERNAL_STREAMS = 16, 128
+
+_decode_answer = msgspec.msgpack.Decoder(Copied).decode
+
+
+def streams_for(config: Config) -> int:
+    bundled = max(FEWEST_STREAMS, STREAMS_PER_STORE_NODE * len(config.nodes_of("store")))
+    return config.policy.archive_streams or (EXTERNAL_STREAMS if config.external.store_urls else bundled)
+
+
+class Archiver:
+    def __init__(
+        self, config: Config, ledger: Ledger, pool: Pool, engine: Engine, reopened: Callable[[], None]
+    ) -> None:
+        self._ledger, self._pool, self._engine, self._reopened = ledger, pool, engine, reopened
+        self._backlog = Backlog(streams_for(config))
+        self._after: dict[str, int] = {}  # by table, the last tile that was read from the ledger
+        self._lost: list[Entry] = []
+        self._losses = Losses()
+        self._refusals: dict[str, str] = {}  # by table, until the ledger knows
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._answered = asyncio.Event()  # replaced after every answer
+        self._woken = asyncio.Event()
+        self._running = False
+
+    async def run(self) -> None:
+        """Call it once the pool is known, since a holder that is not in it counts as gone."""
+        self._running = True
+        await asyncio.gather(*map(_keep_doing, (self._follow_ledger, self._keep_planning, self._release)))
+
+    @property
+    def is_anyone_uploading(self) -> bool:
+        return self._backlog.yielding
+
+    def wake(self) -> None:
+        self._woken.set()
+
+    def hurry(self, table_ids: Iterable[str]) -> None:
+        """Puts these tables before the others for the next few seconds."""
+        self._backlog.hurry(table_ids, time.monotonic())
+        self.wake()
+
+    async def archive(self, tiles: Sequence[UnarchivedTile], needed: int, timeout_s: float) -> set[int]:
+        """Puts a reader's tiles first, and waits for the first `needed`. Returns those that the store has."""
+        entries = self._backlog.want(tiles, time.monotonic())
+        if any(entry.waits_for_a_call for entry in entries[:needed]):
+            self._plan()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not all(entry.stored for entry in entries[:needed]):
+                    await self._answered.wait()
+        return {entry.tile.tile for entry in entries if entry.stored}
+
+    async def _follow_ledger(self) -> None:
+        """Reads after it has written, so that it does not read back a tile that it has just archived."""
+        self._woken.clear()
+        await self._record()
+        await self._read_backlog()
+        self._plan()
+        busy = self._backlog.tables or any(session.tenants for session in self._pool.sessions.values())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(BUSY_S if busy else IDLE_S):
+                await self._woken.wait()
+
+    async def _keep_planning(self) -> None:
+        """Hedging and copying go on while the ledger is slow or away."""
+        await asyncio.sleep(PLAN_EVERY_S)
+        self._plan()
+
+    async def _read_backlog(self) -> None:
+        tables = self._backlog.tables
+        enough = TILES_AT_ONCE // max(1, len(tables))
+        skip = {name for name, table in tables.items() if sum(not e.stuck for e in table.values()) > enough}
+        behind, now = await self._ledger.archive.backlog(self._after, skip), time.monotonic()
+        self._after = {
+            each.id: self._after[each.id] for each in behind if each.id in skip & self._after.keys()
+        }
+        for table in behind:
+            for tile in table.tiles:
+                self._backlog.add(tile)
+            if table.more:
+                self._after[table.id] = table.tiles[-1].tile
+        self._backlog.hurry((table.id for table in behind if table.awaited), now)
+        self._backlog.keep_only({table.id for table in behind}, now)
+        self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
+
+    def _plan(self) -> None:
+        if not (self._running and self._backlog.tables):
+            self._backlog.see_pool(set(), set(), 0)  # or an old silence would be taken to have lasted since
+            return
+        now, sessions = time.monotonic(), self._pool.sessions
+        self._backlog.see_pool(set(sessions), {name for name in sessions if sessions[name].answering}, now)
+        self._lost = self._backlog.plan(now)
+        self._start_calls()
+
+    def _start_calls(self) -> None:
+        for call in self._backlog.start(time.monotonic()):
+            self._tasks.add(task := asyncio.create_task(self._call(call)))
+            task.add_done_callback(self._tasks.discard)
+
+    async def _call(self, call: Call) -> None:
+        tiles = [entry.tile for entry in call.entries]
+        request = msgspec.msgpack.encode(
+            Copy(tuple((t.table_id, t.digest, t.epoch) for t in tiles), call.awaited)
+        )
+        try:
+            actor = self._pool.sessions[call.holder].member.actor
+            answer = _decode_answer(await self._engine.call(actor, "archive", request))
+        except (KeyError, KinmulError, msgspec.DecodeError) as error:
+            answer = Copied(unavailable=repr(error))
+        if answer.no_room:
+            self._refusals[tiles[len(answer.stored) + len(answer.lacking)].table_id] = answer.no_room
+        elif answer.unavailable:
+            log.info("%s could not archive its tiles: %s", call.holder, answer.unavailable)
+        self._backlog.ended(call, answer, time.monotonic())
+        self._answered.set()
+        self._answered = asyncio.Event()
+        self._start_calls()
+        if not self._tasks - {asyncio.current_task()}:
+            self.wake()
+
+    async def _record(self) -> None:
+        for table_id, table in list(self._backlog.tables.items()):
+            if stored := [entry for entry in table.values() if entry.stored]:
+                await self._ledger.archive.archived(table_id, [entry.tile for entry in stored])
+                self._backlog.forget(stored)
+                self._release_tiles(table_id, stored)
+        while self._refusals:
+            await self._ledger.archive.refused(*self._refusals.popitem())
+        lost: dict[str, list[Entry]] = defaultdict(list)
+        for entry in self._lost:
+            lost[entry.tile.table_id].append(entry)
+        counts = {table_id: len(entries) for table_id, entries in lost.items()}
+        for table_id in self._losses.due(counts, time.monotonic()):
+            await self._reopen(table_id, lost[table_id])
+
+    async def _reopen(self, table_id: str, entries: list[Entry]) -> None:
+        log.warning(
+            "%d tiles have no holder left, and are computed again", len(entries), extra={"job": table_id}
+        )
+        await self._ledger.tables.reopen_unarchived(table_id, [entry.tile for entry in entries])
+        for entry in entries:
+            entry.reported_lost = True
+        self._reopened()
+
+    def _release_tiles(self, table_id: str, entries: list[Entry]) -> None:
+        digests: dict[str, list[str]] = defaultdict(list)
+        for entry in entries:
+            for name in entry.tile.holders:
+                digests[name].append(entry.tile.digest)
+        for name, own in digests.items():
+            if (session := self._pool.sessions.get(name)) and session.answering:
+                session.releases.append(Release(table_id, tuple(own)))
+
+    async def _release(self) -> None:
+        """Clears away all else: tiles that were not accepted, that are deleted, or whose holder was away."""
+        await asyncio.sleep(RELEASE_EVERY_S)
+        held = [(each, holding) for each in self._pool.sessions.values() for holding in each.holdings]
+        if not held:
+            return
+        needed = await self._ledger.archive.needed({holding.job for _, holding in held})
+        for session, holding in held:
+            release = Release(holding.job, up_to=holding.newest)
+            if holding.job not in needed and release not in session.releases:
+                session.releases.append(release)
+            elif holding.job in needed and (session.leaving or session.member.draining):
+                self._backlog.hurry([holding.job], time.monotonic())
+
+
+async def _keep_doing(step: Callable[[], Awaitable[None]]) -> None:
+    """A failure here must not take the API and the running jobs down with it."""
+    while True:
+        try:
+            await step()
+            continue
+        except (Unavailable, Refused) as error:
+            log.warning("archiving is put off: %s", error)
+        except Exception:
+            log.exception("archiving failed")
+        await asyncio.sleep(0.5)

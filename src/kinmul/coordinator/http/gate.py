@@ -1,0 +1,177 @@
+"""Middleware that checks each request's token, and limits the memory that one user's requests can take.
+
+It runs before FastAPI, which would read and parse a stranger's body before asking who sent it.
+"""
+
+import asyncio
+import hashlib
+import hmac
+import json
+import re
+import secrets
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, nullcontext
+
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from kinmul.config import MIB
+from kinmul.coordinator.service import Service
+from kinmul.coordinator.turns import Queued, Turns
+from kinmul.errors import Refused, Unavailable
+from kinmul.ledger.users import ADMIN, User
+from kinmul.protocol import models
+
+BODY_BYTES = MIB // 16
+LABELS_BYTES = 128 * MIB  # the body that completes an upload: about three million markers
+CHOICE_BYTES = 4 * MIB  # a body that chooses samples or markers of a stored cohort
+BODY_DEADLINE_S = 120
+REQUESTS_PER_USER = 2048
+
+_OPEN = ("/", "/healthz", "/openapi.json", "/pool/certificate")  # the last checks the pool's key itself
+_COMPLETION = re.compile("POST /v1/uploads/[^/]+/complete")
+_CHOICE = re.compile("POST /v1/(uploads/[^/]+/derive|cohorts/[^/]+/counts)")
+# The requests whose answers grow with what is stored.
+_LARGE_ANSWER = re.compile(
+    "GET /metrics|GET /v1/(audit|cohorts|groups|jobs|queue|shared-jobs|workers)"
+    "|GET /v1/.+/(data|labels|manifest|pairs|timeline)|POST /v1/.+/(above|tiles|urls)"
+)
+
+
+def new_token() -> str:
+    return f"km_{secrets.token_urlsafe(32)}"
+
+
+def token_hash(token: str) -> str:
+    """Tokens are 256 random bits, so there is nothing for a slow or salted hash to protect."""
+    return hashlib.sha256(token.encode()).hexdigest()
+
+
+def problem(reason: str, message: str, status: int | None = None) -> Response:
+    headers = {"unauthorized": {"WWW-Authenticate": "Bearer"}, "unavailable": {"Retry-After": "1"}}
+    body = json.dumps({"reason": reason, "message": message})  # as ASCII, since it may quote broken Unicode
+    return Response(body, status or models.STATUS[reason], headers.get(reason), "application/json")
+
+
+class RequestLimit:
+    """Limits something that requests hold while they are served. One user may hold a third of the total."""
+
+    def __init__(self, unit: str, per_user: int) -> None:
+        self._unit, self._per_user = unit, per_user
+        self._held: Counter[str] = Counter()
+
+    @contextmanager
+    def holding(self, user: str, amount: int) -> Iterator[None]:
+        if self._held[user] + amount > self._per_user or self._held.total() + amount > 3 * self._per_user:
+            raise Unavailable(
+                f"the server's request buffer is full ({self._per_user:,} {self._unit} for each user and "
+                f"{3 * self._per_user:,} in all); retry shortly"
+            )
+        self._held[user] += amount
+        try:
+            yield
+        finally:
+            self._held[user] -= amount
+
+
+class RequestGate:
+    def __init__(self, app: ASGIApp, service: Service) -> None:
+        self._app, self._service = app, service
+        self._admin_hash = token_hash(service.config.secrets.admin_token)
+        self._requests = RequestLimit("requests", REQUESTS_PER_USER)
+        self._bytes = RequestLimit("bytes", LABELS_BYTES)
+        self._large_answers = Turns()
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        began, status = time.monotonic(), 0
+
+        async def answer(message: Message) -> None:
+            nonlocal status
+            status = message.get("status", status)
+            await _send_in_pieces(send, message)
+
+        try:
+            await self._pass(scope, receive, answer)
+        except ClientDisconnect:
+            return
+        except (Refused, Unavailable) as error:
+            reason = error.reason if isinstance(error, Refused) else "unavailable"
+            self._service.metrics.refusals.labels(reason).inc()
+            response = problem(reason, str(error))
+            if isinstance(error, Queued):
+                response.headers[models.QUEUED_HEADER] = "1"
+            await response(scope, receive, answer)
+        route = getattr(scope.get("route"), "name", "none")
+        self._service.metrics.requests.labels(route, status).observe(time.monotonic() - began)
+
+    async def _pass(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["path"] in _OPEN or scope["path"].startswith("/web/"):
+            await self._app(scope, receive, send)
+            return
+        request = Request(scope, receive)
+        request.state.user = user = await self._user_of(request)
+        with self._requests.holding(user.name, 1), ExitStack() as held:
+            unread = [await self._body_of(request, user, held)]
+
+            async def replay() -> Message:
+                return {"type": "http.request", "body": unread.pop()} if unread else await receive()
+
+            large = _LARGE_ANSWER.fullmatch(_request_line(scope))
+            async with self._large_answers.of(user.name) if large else nullcontext() as turn:
+                request.state.turn = turn
+                await self._app(scope, replay, send)
+
+    async def _user_of(self, request: Request) -> User:
+        scheme, _, token = request.headers.get("authorization", "").partition(" ")
+        if scheme.lower() != "bearer" or not token.strip():
+            raise Refused("unauthorized", "no token was sent; set KINMUL_TOKEN to the one you were given")
+        if not self._service.migrated.is_set():
+            raise Unavailable(f"{self._service.name} is starting, and has not yet reached the ledger")
+        request.state.token_hash = hashed = token_hash(token.strip())
+        if hmac.compare_digest(hashed, self._admin_hash):
+            return ADMIN
+        if user := await self._service.ledger.users.holder_of(hashed):
+            return user
+        raise Refused("unauthorized", "the token is unknown or was revoked; ask an administrator for one")
+
+    async def _body_of(self, request: Request, user: User, held: ExitStack) -> bytes:
+        limit = _body_limit(_request_line(request.scope))
+        body = bytearray()
+        try:
+            async with asyncio.timeout(BODY_DEADLINE_S):
+                async for part in request.stream():
+                    if len(body) + len(part) > limit:
+                        raise Refused("bad-input", f"the request's body is over its limit of {limit:,} bytes")
+                    held.enter_context(self._bytes.holding(user.name, len(part)))
+                    body += part
+        except TimeoutError:
+            raise Unavailable(f"the request's body did not arrive within {BODY_DEADLINE_S} s") from None
+        return bytes(body)
+
+
+def _body_limit(request_line: str) -> int:
+    if _COMPLETION.fullmatch(request_line):
+        return LABELS_BYTES
+    return CHOICE_BYTES if _CHOICE.fullmatch(request_line) else BODY_BYTES
+
+
+def _request_line(scope: Scope) -> str:
+    return f"{scope['method']} {scope['path']}"
+
+
+async def _send_in_pieces(send: Send, message: Message) -> None:
+    """Sends a large response in pieces, so that a client which stops reading cannot keep it in memory."""
+    body = message.get("body", b"")
+    if len(body) <= MIB:
+        await send(message)
+        return
+    try:
+        async with asyncio.timeout(BODY_DEADLINE_S):
+            for start in range(0, len(body), MIB):
+                await send({"type": message["type"], "body": body[start : start + MIB], "more_body": True})
+            await send({**message, "body": b""})
+    except TimeoutError:
+        raise ClientDisconnect from None

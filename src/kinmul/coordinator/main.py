@@ -1,0 +1,104 @@
+"""A coordinator's process: the API, the runner and maintenance, on one event loop."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
+
+import uvicorn
+
+from kinmul.config import Config, Node
+from kinmul.coordinator import maintenance
+from kinmul.coordinator.examiner import Examiner
+from kinmul.coordinator.http import app
+from kinmul.coordinator.runner import Runner
+from kinmul.coordinator.service import Service
+from kinmul.coordinator.watchdog import noted_crash
+from kinmul.engine.client import Engine
+from kinmul.errors import Refused, Unavailable
+from kinmul.ledger import Ledger
+from kinmul.net.tls import api_context
+from kinmul.store.client import Store
+
+log = logging.getLogger(__name__)
+
+
+class _Server(uvicorn.Server):
+    @contextlib.contextmanager
+    def capture_signals(self) -> Iterator[None]:
+        """Signals are the caller's. Nothing needs winding down, since a coordinator may die at any time."""
+        yield
+
+
+async def serve(config: Config, node: Node, folder: Path) -> None:
+    """Runs until cancelled. It listens at once, and answers 503 until it has reached the ledger.
+
+    `folder` is shared with the node's supervisor, and is emptied when the node starts.
+    """
+    ledger, store = Ledger(config), Store(config)
+    engine = Engine(config, node)
+    runner = Runner(config, node.name, ledger, store, engine)
+    service = Service(config, node.name, ledger, store, runner, Examiner(store))
+    try:
+        with runner.watchdog.watching(folder):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(_http(service, node).serve())
+                tasks.create_task(engine.run())
+                await _migrate(ledger)
+                if crash := noted_crash(folder):
+                    await runner.report(crash)
+                service.migrated.set()
+                tasks.create_task(runner.run())
+                for task in (
+                    maintenance.relay_endings,
+                    maintenance.collect,
+                    maintenance.scrub,
+                    maintenance.inspect,
+                ):
+                    tasks.create_task(_repeat(task, service))
+    finally:
+        ledger.close()
+
+
+def _http(service: Service, node: Node) -> uvicorn.Server:
+    settings = uvicorn.Config(
+        app.create(service),
+        host=node.host,
+        port=node.port,
+        lifespan="off",
+        ws="none",
+        log_config=None,
+        log_level="warning",
+        access_log=False,
+        server_header=False,
+        proxy_headers=False,
+        timeout_keep_alive=75,  # longer than clients keep theirs, so that it is they who close
+    )
+    settings.load()
+    settings.ssl = api_context(service.config)
+    return _Server(settings)
+
+
+async def _migrate(ledger: Ledger) -> None:
+    said = None
+    while True:
+        try:
+            return await ledger.migrate()
+        except Unavailable as error:
+            if str(error) != said:
+                log.info("waiting: %s", said := str(error))
+        await asyncio.sleep(0.2)
+
+
+async def _repeat(task: Callable[[Service], Awaitable[float]], service: Service) -> None:
+    """A maintenance task that fails must not take the API and the running jobs down with it."""
+    while True:
+        rest_s = 5.0
+        try:
+            rest_s = await task(service)
+        except (Unavailable, Refused) as error:
+            log.warning("%s is put off: %s", task.__name__, error)
+        except Exception:
+            log.exception("%s failed", task.__name__)
+        await asyncio.sleep(rest_s)

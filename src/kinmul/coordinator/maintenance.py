@@ -1,0 +1,109 @@
+"""The background tasks that every coordinator runs.
+
+Each function does one round, and returns the seconds to rest before the next.
+"""
+
+import asyncio
+import logging
+
+from kinmul.config import MIB
+from kinmul.coordinator.service import Service
+from kinmul.errors import KinmulError
+from kinmul.ledger import Ledger
+from kinmul.ledger import durability as ledger_durability
+from kinmul.ledger.tables import StoredTile
+from kinmul.protocol import models
+from kinmul.store import durability as store_durability
+from kinmul.store.client import Store
+
+COLLECT_EVERY_S = 5.0
+PREFIXES_PER_PASS = 100
+PREFIXES_AT_ONCE = 4
+SCRUB_BYTES_PER_S = 4 * MIB  # a third of a terabyte a day, for each coordinator
+SCRUB_IDLE_S = 10.0
+
+log = logging.getLogger(__name__)
+
+
+async def relay_endings(service: Service) -> float:
+    async for job_id, state in service.ledger.jobs.endings():
+        service.endings.announce(job_id)
+        if state != "archived":
+            service.metrics.endings.labels(state).inc()
+        if state == "done":
+            service.runner.archiver.wake()
+        if state == "cancelled":
+            service.runner.wake()
+    return 0.5
+
+
+async def collect(service: Service) -> float:
+    await service.ledger.garbage.collect()
+    scanned, emptied = await empty_prefixes(service.ledger, service.store)
+    service.metrics.collected.inc(emptied)
+    return COLLECT_EVERY_S if scanned < PREFIXES_PER_PASS else 1
+
+
+async def empty_prefixes(ledger: Ledger, store: Store) -> tuple[int, int]:
+    """Deletes what lies under the tombstones that are due. Counts them, and those that held anything.
+
+    It never lists the whole bucket. A prefix that it fails on is due again when its lease has run out.
+    """
+    due = iter(await ledger.garbage.take_due(PREFIXES_PER_PASS))
+    found: dict[str, bool] = {}
+
+    async def scan() -> None:
+        try:
+            for prefix in due:
+                if held := bool(await store.keys(f"{prefix}/")):
+                    await store.delete_prefix(f"{prefix}/")
+                found[prefix] = held
+        except KinmulError as error:
+            log.warning("deleting from the store is put off: %s", error)
+
+    await asyncio.gather(*(scan() for _ in range(PREFIXES_AT_ONCE)))
+    if found:
+        await ledger.garbage.scanned(list(found))
+    return len(found), sum(found.values())
+
+
+async def scrub(service: Service) -> float:
+    every_s = service.config.policy.scrub_every_s
+    placed = await service.ledger.tables.next_to_scrub(every_s) if every_s else None
+    if placed is None:
+        return SCRUB_IDLE_S
+    await examine(service, placed)
+    return max(0.05, placed.size_bytes / SCRUB_BYTES_PER_S)
+
+
+async def inspect(service: Service) -> float:
+    """Asks whether the ledger and the store are really durable: at start-up, and as nodes come and go."""
+    checks = (ledger_durability.problems, store_durability.problems)
+    answers = await asyncio.gather(*(asyncio.to_thread(check, service.config) for check in checks))
+    found = [problem for problems in answers for problem in problems]
+    for problem in found:
+        if problem not in service.warnings:
+            log.warning("durability: %s", problem)
+    if service.warnings and not found:
+        log.info("durability: the earlier warnings no longer hold")
+    service.warnings[:] = found
+    return 15 if found else 300
+
+
+async def examine(service: Service, placed: StoredTile) -> models.Verdict:
+    """Reads a tile, and has it recomputed if no copy is sound."""
+    if placed.good and placed.unarchived:
+        verdict = models.Verdict(outcome="intact", message=f"tile {placed.tile} is not archived yet")
+    elif placed.good and await service.examiner.is_intact(placed):
+        verdict = models.Verdict(
+            outcome="intact", message=f"the store has a sound copy of tile {placed.tile}"
+        )
+    elif lost := await service.ledger.tables.reopen(placed):
+        verdict = models.Verdict(outcome="lost", message=lost)
+    else:
+        service.runner.wake()
+        verdict = models.Verdict(outcome="repairing", message=f"tile {placed.tile} is being recomputed")
+    if verdict.outcome != "intact":
+        log.warning("the store lost a tile: %s", verdict.message, extra={"job": placed.table_id})
+    service.metrics.chunk_checks.labels(verdict.outcome).inc()
+    return verdict

@@ -1,0 +1,113 @@
+"""Jobs as their users see them."""
+
+from kinmul.coordinator.service import Service
+from kinmul.errors import Unavailable
+from kinmul.ledger.jobs import JobRecord
+from kinmul.ledger.limits import backlog_limit
+from kinmul.ledger.ownership import JobProgress
+from kinmul.planning.plan import Plan
+from kinmul.protocol import models
+
+
+def plan_info(plan: Plan) -> models.PlanInfo:
+    return models.PlanInfo(
+        scheme=plan.scheme,
+        basis=plan.basis,
+        p=plan.p,
+        q=plan.q,
+        workers=plan.workers,
+        teams=plan.groups,
+        primes=list(plan.primes),
+        grain=plan.block_shape,
+        stripe_bands=plan.stripe_bands,
+        tolerates=plan.workers - plan.needed if plan.scheme == "polynomial" else 0,
+        digest=plan.digest,
+    )
+
+
+def report(service: Service, job: JobRecord) -> models.JobInfo:
+    return reports(service, [job])[0]
+
+
+def reports(service: Service, jobs: list[JobRecord]) -> list[models.JobInfo]:
+    live = _live_workers(service) if any(job.state == "queued" for job in jobs) else None
+    return [_report(job, live, backlog_limit(service.config, live or 0)) for job in jobs]
+
+
+def _live_workers(service: Service) -> int | None:
+    try:
+        return len(service.runner.census().live)
+    except Unavailable:
+        return None
+
+
+def _report(job: JobRecord, live: int | None, most_bytes: int) -> models.JobInfo:
+    plan, progress = job.plan, job.progress or JobProgress()
+    rows, columns = (plan.b, plan.a) if job.transposed else (plan.a, plan.b)
+    waiting_for = _waiting_for(job, live, most_bytes)
+    return models.JobInfo(
+        id=job.id,
+        key=job.key,
+        user=job.user,
+        state=job.state,
+        a=job.a,
+        b=job.b,
+        a_name=job.a_name,
+        b_name=job.b_name,
+        shared_with=job.shared_with,
+        shape=(rows.samples, columns.samples),
+        markers=plan.markers,
+        reducer=plan.reducer.kind,
+        plan=plan_info(plan),
+        workers=progress.workers,
+        owner=job.owner,
+        epoch=job.epoch,
+        stripes=job.stripes,
+        stripes_done=job.stripes if job.state == "done" else progress.stripes_done,
+        tiles=_tile_counts(job),
+        waiting_for=waiting_for,
+        forecast_s=job.forecast_s,
+        seconds_left=progress.seconds_left if job.state == "running" and not waiting_for else None,
+        slow_because=progress.slow_because if job.state in ("running", "done") else None,
+        place=job.place,
+        quarantined=progress.quarantined,
+        reused=job.reused,
+        repairing=job.repairing,
+        error=job.error,
+        cpu_s=progress.cpu_s,
+        table_bytes=job.table_bytes if job.state == "done" else 0,
+        accepted_at=job.accepted_at,
+        started_at=job.started_at,
+        ended_at=job.ended_at,
+        expires_at=job.expires_at,
+    )
+
+
+def _tile_counts(job: JobRecord) -> models.TileCounts:
+    committed = {"done": job.tiles_total, "running": job.tiles_committed}.get(job.state)
+    archived = committed - job.tiles_unarchived if committed else 0
+    return models.TileCounts(
+        total=job.tiles_total, decoded=job.tiles_decoded, repeated=job.tiles_repeated, archived=archived
+    )
+
+
+def _waiting_for(job: JobRecord, live: int | None, most_bytes: int) -> str | None:
+    if job.state in ("running", "done") and job.no_room:
+        return "room in the store, to archive its table"
+    if job.state == "running":
+        if job.computed:
+            return f"the archive: {job.tiles_unarchived:,} of its tiles are not in the store yet"
+        if job.lapsed:
+            return f"a coordinator to take over from {job.owner}"
+        return job.progress.waiting_for if job.progress else None
+    if job.state != "queued":
+        return None
+    if live is not None and live < job.needs:
+        return f"workers: it needs {job.needs} and {live} are live"
+    if job.short_of_bytes:
+        return f"room in the store: {job.short_of_bytes:,} more bytes must be free; delete cohorts or jobs"
+    if live is not None and job.backlog_bytes > most_bytes:
+        return f"the archive: it is {job.backlog_bytes:,} bytes behind, and the limit is {most_bytes:,}"
+    if job.at_limit:
+        return "one of the user's running jobs of its size to end"
+    return f"its turn: it is number {job.place} in the queue"

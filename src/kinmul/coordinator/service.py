@@ -1,0 +1,80 @@
+"""What the routes work with, and who is calling."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Annotated, ParamSpec, TypeVar, cast
+
+from fastapi import Depends, Path, Request
+
+from kinmul.config import Config
+from kinmul.coordinator.endings import Endings
+from kinmul.coordinator.examiner import Examiner
+from kinmul.coordinator.http.offload import Offload
+from kinmul.coordinator.metrics import Metrics
+from kinmul.coordinator.runner import Runner
+from kinmul.coordinator.turns import Turns
+from kinmul.errors import Refused
+from kinmul.ledger import Ledger
+from kinmul.ledger.users import User
+from kinmul.protocol import models
+from kinmul.store.client import Store
+from kinmul.store.upload_guard import UploadGuard
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Service:
+    config: Config
+    name: str
+    ledger: Ledger
+    store: Store
+    runner: Runner
+    examiner: Examiner
+    endings: Endings = field(default_factory=Endings)
+    metrics: Metrics = field(default_factory=Metrics)
+    turns: Turns = field(default_factory=Turns)
+    offload: Offload = field(default_factory=Offload)
+    upload_guard: UploadGuard = field(default_factory=UploadGuard)
+    migrated: asyncio.Event = field(default_factory=asyncio.Event)
+    warnings: list[str] = field(default_factory=list)
+    # Few, because the threads share the interpreter with running jobs.
+    threads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))
+
+    async def aside(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+        """Does a bounded amount of CPU work in a thread. Work that grows with a request goes to `offload`."""
+        async with self.threads:
+            return await asyncio.to_thread(work, *args, **kwargs)
+
+
+def require_admin(user: User) -> None:
+    if not user.admin:
+        raise Refused("unauthorized", f"only an administrator may do this, and {user.name} is not one")
+
+
+def not_found(kind: str, reference: str) -> Refused:
+    """The same words whether it does not exist or is somebody else's."""
+    return Refused("not-found", f"you have no {kind} {reference!r}")
+
+
+# These are async only so that FastAPI does not send each of them to a thread.
+async def _service(request: Request) -> Service:
+    return cast(Service, request.app.state.service)
+
+
+async def _caller(request: Request) -> User:
+    return cast(User, request.state.user)
+
+
+async def _whose(request: Request, everyone: bool = False) -> str | None:
+    if everyone:
+        require_admin(request.state.user)
+    return None if everyone else request.state.user.name
+
+
+Served = Annotated[Service, Depends(_service)]
+Caller = Annotated[User, Depends(_caller)]
+Whose = Annotated[str | None, Depends(_whose)]  # the user whose jobs are meant; None is anybody's
+Reference = Annotated[models.Name, Path()]

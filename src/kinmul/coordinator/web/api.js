@@ -1,0 +1,24 @@
+// Calls to the coordinator that served the page.
+
+export class Problem extends Error {
+  constructor({ reason, message }) {
+    super(message);
+    this.reason = reason;
+  }
+}
+
+export async function call(path, body, method = body ? "POST" : "GET") {
+  const slow = body || path.includes("/pairs"); // a tile may have to be archived first
+  const answer = await fetch(`v1/${path}`, {
+    method,
+    headers: { Authorization: `Bearer ${sessionStorage.token}`, "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(slow ? 75_000 : 15_000),
+  });
+  if (!answer.ok) throw new Problem(await answer.json());
+  return answer.status === 204 ? null : answer.json();
+}
+
+export const freshKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+export const query = (values) => new URLSearchParams(Object.entries(values).filter(([, value]) => value));

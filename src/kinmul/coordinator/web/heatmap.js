@@ -1,0 +1,58 @@
+// A finished table or relationship matrix as a heat map.
+
+import { count, failure, html, note } from "./dom.js";
+import { WINDOW, shrink } from "./pooling.js";
+
+const RAMP = [[16, 32, 58], [43, 106, 155], [95, 179, 161], [238, 214, 140], [255, 250, 235]];
+
+function colour(fraction) {
+  const along = Math.max(0, Math.min(0.9999, fraction)) * (RAMP.length - 1);
+  const [from, to] = RAMP.slice(Math.floor(along));
+  return [...from.map((value, channel) => value + (to[channel] - value) * (along % 1)), 255];
+}
+
+function paint(width, height, fractionAt) {
+  const [canvas, image] = [html("canvas", { width, height }), new ImageData(width, height)];
+  for (let pixel = 0; pixel < width * height; pixel++) image.data.set(colour(fractionAt(pixel)), 4 * pixel);
+  canvas.getContext("2d").putImageData(image, 0, 0);
+  return canvas;
+}
+
+function mover(job, picture, move) {
+  const [row, column] = [picture.top, picture.left].map((first, side) =>
+    html("input", { type: "number", required: "", min: 1, max: job.shape[side], value: first + 1 }),
+  );
+  const form = html("form", {}, "From row ", row, " and column ", column, " ", html("button", {}, "Show"));
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    move(row.value - 1, column.value - 1);
+  });
+  return form;
+}
+
+function figure(job, picture, move) {
+  const { top, left, bottom, right, step, width, height, largest } = picture;
+  // The scale leaves out the extremes, or a diagonal would flatten everything else.
+  const sorted = largest.toSorted();
+  const [low, high] = [0.01, 0.99].map((share) => sorted[Math.floor(share * sorted.length)]);
+  const map = paint(width, height, (pixel) => (largest[pixel] - low) / (high - low || 1));
+  map.style.height = `${Math.max(24, (300 * height) / Math.max(width, height))}px`;
+  const range = `Rows ${count(top + 1)} to ${count(bottom)}, columns ${count(left + 1)} to ${count(right)}.`;
+  const pooled = step[0] * step[1] > 1 ? ` A pixel is the largest of ${step.join(" × ")} entries.` : "";
+  const side = [
+    html("p", {}, range + pooled),
+    html("div", { class: "scale" }, `≤ ${count(low)}`, paint(64, 1, (pixel) => pixel / 63), `≥ ${count(high)}`),
+    Math.max(...job.shape) > WINDOW && mover(job, picture, move),
+  ];
+  return html("div", { class: "heat" }, map, html("div", {}, side));
+}
+
+export async function heatMap(job, manifest, signal, place, top = 0, left = 0) {
+  place.replaceChildren(note("Reading it from the store…"));
+  try {
+    const picture = await shrink(manifest, top, left, signal);
+    place.replaceChildren(figure(job, picture, (...corner) => heatMap(job, manifest, signal, place, ...corner)));
+  } catch (error) {
+    place.replaceChildren(failure(error));
+  }
+}

@@ -1,0 +1,55 @@
+// The lists of cohorts and of the audit log.
+
+import { ask, shareDialog } from "./dialogs.js";
+import { button, count, html, metric, note, table, when } from "./dom.js";
+import { called, submitDialog } from "./submit.js";
+
+const LISTED = 200;
+
+function cohortRow(cohort, me) {
+  const { id, user, samples, markers, missing } = cohort;
+  const [name, mine] = [called(cohort), user === me.name];
+  const remove = () => ask(`Delete the genotypes of ${name}? This cannot be undone.`, "Delete", "DELETE", `cohorts/${id}`);
+  const actions = [
+    button("New job", id, () => submitDialog(id)),
+    html("a", { class: "button", href: `#search/${id}` }, "Jobs"),
+    mine && !cohort.borrowed_from && button("Share", id, () => shareDialog(name, `cohorts/${id}`)),
+    mine && html("a", { class: "button", href: `#audit/${id}` }, "Log"),
+    mine && button("Delete", id, remove),
+  ];
+  return [
+    [html("strong", {}, name), note(html("code", {}, id))],
+    count(samples),
+    count(markers),
+    missing ? `${Number(((100 * missing) / samples / markers).toPrecision(2))}%` : "–",
+    metric(cohort.size_bytes, "B"),
+    mine ? "you" : user,
+    cohort.shared ? "everyone" : mine ? cohort.shared_with.join(", ") || "–" : "you",
+    when(cohort.created_at),
+    html("div", { class: "row" }, actions),
+  ];
+}
+
+export function cohortList(cohorts, search, me) {
+  const words = search.toLowerCase().split(" ");
+  const found = cohorts.filter((each) => words.every((word) => [called(each), each.id, each.user].join().toLowerCase().includes(word)));
+  const headings = ["Cohort", "#Samples", "#Markers", "#Missing", "#Size", "Owner", "Shared with", "Uploaded", ""];
+  return [
+    found.length ? table(headings, found.slice(0, LISTED).map((cohort) => cohortRow(cohort, me))) : note("There is no such cohort."),
+    found.length > LISTED && note(`And ${count(found.length - LISTED)} older ones, which a search finds.`),
+    note("Store a cohort with ", html("code", {}, "kinmul upload york.bed --name york"), "."),
+  ];
+}
+
+export function auditList(entries, cohorts) {
+  const names = new Map(cohorts.map((cohort) => [cohort.id, called(cohort)]));
+  const row = ({ at, actor, action, subject, owner, detail }) => [
+    when(at),
+    actor ?? "the service",
+    action,
+    html("a", { href: `#audit/${encodeURIComponent(subject)}` }, names.get(subject) ?? subject),
+    owner,
+    detail === "*" ? "everyone" : detail,
+  ];
+  return entries.length ? table(["Time", "Who", "Did", "To", "Owner", "Detail"], entries.map(row)) : note("There is no entry.");
+}

@@ -1,0 +1,49 @@
+// A result's tiles. They come straight from the store by signed URLs, and each is checked against its hash.
+
+import { call } from "./api.js";
+import { blake3 } from "./blake3.js";
+import { expand } from "./blosc.js";
+
+const AT_ONCE = 16;
+
+export const shapeOf = ({ shape, transposed }) => (transposed ? shape.toReversed() : shape);
+
+// Where a stored tile lies in this job's table. One above a symmetric table's diagonal lies there twice.
+export function placesOf({ grid, chunk_shape: [tall, wide], symmetric, transposed }, tile) {
+  const [top, left] = [Math.floor(tile / grid[1]) * tall, (tile % grid[1]) * wide];
+  const upright = { top, left, tall, wide, down: wide, across: 1 };
+  const turned = { top: left, left: top, tall: wide, wide: tall, down: 1, across: wide };
+  return symmetric && top !== left ? [upright, turned] : [transposed ? turned : upright];
+}
+
+async function read(manifest, tile, urls) {
+  let fault;
+  for (const url of urls) {
+    try {
+      const answer = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(300_000) });
+      const stored = await answer.arrayBuffer();
+      if (answer.ok && blake3(stored) === manifest.chunks[tile]) return stored;
+      fault = answer.ok ? "it fails its hash" : `the store answered ${answer.status}`;
+    } catch (error) {
+      fault = error.message;
+    }
+  }
+  const { message } = await call(`jobs/${manifest.job}/corrupt`, { chunk: tile });
+  throw new Error(`Tile ${tile} could not be read: ${fault}. The service says that ${message}.`);
+}
+
+// Calls `use` with each tile's number and entries. Equal tiles, as most of a sparse result's are, are read once.
+export async function eachTile(manifest, tiles, use, { signal, progress }) {
+  const alike = [...Map.groupBy(tiles, (tile) => manifest.chunks[tile]).values()];
+  for (let start = 0; start < alike.length; start += AT_ONCE) {
+    signal?.throwIfAborted();
+    progress?.(start / alike.length);
+    const batch = alike.slice(start, start + AT_ONCE);
+    const { urls } = await call(`jobs/${manifest.job}/urls`, { chunks: batch.map(([tile]) => tile) });
+    const take = async (same, nth) => {
+      const entries = expand(await read(manifest, same[0], urls[nth]));
+      for (const tile of same) use(tile, entries);
+    };
+    await Promise.all(batch.map(take));
+  }
+}

@@ -1,0 +1,97 @@
+"""Starting stock Ray with `ray start`. Nothing here imports Ray, so that a node's supervisor stays small."""
+
+import json
+import os
+import socket
+import sys
+from pathlib import Path
+
+from kinmul.config import Config, Node
+from kinmul.engine.placement import resource
+
+LOCALHOST = "127.0.0.1"
+SESSION = Path("ray-session")  # Ray's logs and sockets, in the node's folder
+
+# Every setting of Ray's that kinmul changes, apart from ports, the token and TLS.
+_OPTIONS = (
+    "--block",  # stay in the foreground, and take the node's other processes along on ending
+    "--num-cpus=0",  # only kinmul's actors run here, so Ray need not keep a process ready for each core
+    "--object-store-memory=80000000",  # about the least it allows; genotypes and tiles never pass through it
+    "--include-log-monitor=false",  # a worker's log stays on its machine
+    "--disable-usage-stats",
+)
+_SETTINGS = {
+    "RAY_worker_niceness": "0",  # by default an actor yields to every other program on its machine
+    "RAY_ROTATION_MAX_BYTES": "8000000",  # by default each of Ray's logs grows to 512 MB, and five are kept
+}
+# glibc would give each of a worker's 70 threads an arena, which keeps freed memory for that thread alone.
+# It reads this limit only once, and Ray has started its threads before any code of ours runs.
+WORKER_VARIABLES = {"MALLOC_ARENA_MAX": "1"}
+_PORT_OPTIONS = (
+    "node-manager-port",
+    "object-manager-port",
+    "runtime-env-agent-port",
+    "dashboard-agent-grpc-port",
+    "dashboard-agent-listen-port",
+    "metrics-export-port",
+)
+
+
+def head_command(node: Node) -> list[str]:
+    """Of a head's ports, the first four are for Ray's head, the driver, Ray Client and the autoscaler."""
+    own = [f"--port={node.port}", f"--ray-client-server-port={node.port + 2}", "--include-dashboard=false"]
+    return [*_start(node, node.ports[4 : len(node.ports) - node.drivers + 1]), "--head", *own]
+
+
+def worker_command(node: Node, head: Node, start: str) -> list[str]:
+    """The node's first ports are those on which its workers serve each other."""
+    offered = json.dumps({resource(start, name): 1 for name in node.worker_names})
+    return [
+        *_start(node, node.ports[node.workers :]),
+        f"--address={head_address(head)}",
+        f"--resources={offered}",
+    ]
+
+
+def head_address(head: Node) -> str:
+    """Ray replaces 127.0.0.1 by the machine's outside address. Linux takes 0.0.0.0 to mean 127.0.0.1."""
+    ip = socket.gethostbyname(head.host)
+    return f"{'0.0.0.0' if ip == LOCALHOST else ip}:{head.port}"
+
+
+def environment(config: Config, node: Node, folder: Path) -> dict[str, str]:
+    """For all of a node's processes that speak Ray. With TLS on, it writes the certificates to `folder`."""
+    if config.external.ray_address:
+        return {}  # the operator's own variables hold the token and the certificates
+    variables = {**_SETTINGS, "RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": config.secrets.ray_token}
+    if node.role == "worker":
+        variables |= WORKER_VARIABLES
+    if node.role == "head":
+        variables["AUTOSCALER_METRIC_PORT"] = str(node.port + 3)
+        if socket.gethostbyname(node.host) == LOCALHOST:  # despite its name, this keeps a head on loopback
+            variables["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"
+    variables["RAY_USE_TLS"] = "1" if config.pool_tls else "0"
+    if tls := config.pool_tls:
+        for name, text in {
+            "CA_CERT": tls.authority,
+            "SERVER_CERT": tls.certificate,
+            "SERVER_KEY": tls.key,
+        }.items():
+            (folder / name).write_text(text)
+            variables[f"RAY_TLS_{name}"] = str(folder.absolute() / name)
+    return variables
+
+
+def _start(node: Node, ports: range) -> list[str]:
+    ip = socket.gethostbyname(node.host)
+    return [
+        str(Path(sys.executable).with_name("ray")),
+        "start",
+        *_OPTIONS,
+        *([] if ip == LOCALHOST else [f"--node-ip-address={ip}"]),
+        # A socket's path may have only 107 bytes, and the path of the node's folder may be longer.
+        f"--temp-dir=/proc/{os.getpid()}/cwd/{SESSION}",
+        *(f"--{option}={port}" for option, port in zip(_PORT_OPTIONS, ports, strict=False)),
+        f"--min-worker-port={ports[len(_PORT_OPTIONS)]}",
+        f"--max-worker-port={ports[-1]}",
+    ]

@@ -1,0 +1,63 @@
+"""Refuses samples that cannot be told apart, and markers that would count twice."""
+
+from collections import Counter
+from collections.abc import Hashable, Iterator, Sequence
+
+from kinmul.errors import Refused
+from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels
+
+_OTHER_STRAND = str.maketrans("ACGT", "TGCA")
+
+
+def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:
+    """As in PLINK, an IID need be unique only within its family."""
+    if labels.samples is None:
+        return
+    counts = Counter(zip(labels.families or [""] * len(labels.samples), labels.samples, strict=True))
+    if repeated := [(" ".join(ids).strip(), count) for ids, count in counts.items() if count > 1]:
+        raise Refused(
+            "bad-input",
+            f"{name} has duplicate sample IDs: {len(repeated):,} of its {len(counts):,} IDs, such as "
+            f"{repeated[0][0]!r} ({repeated[0][1]:,} times); give each sample an ID of its own, or pass "
+            "--allow-duplicate-ids",
+        )
+
+
+def refuse_repeated_markers(name: str, markers: Sequence[Marker]) -> None:
+    """Two probes for one variant have different names and pass, as they do in PLINK."""
+    counts = Counter(marker for marker in markers if marker.position or marker.name != UNNAMED)
+    if repeated := [marker for marker, count in counts.items() if count > 1]:
+        raise Refused(
+            "bad-input",
+            f"{name} has duplicate markers, which would count twice: {len(repeated):,} of its "
+            f"{len(counts):,}, such as {repeated[0]}; remove the copies (`plink2 --rm-dup force-first`), or "
+            "pass --allow-duplicate-markers",
+        )
+
+
+def refuse_overlap(files: Sequence[tuple[str, Sequence[Marker]]]) -> None:
+    """`files` are the names and markers of one cohort's files. No variant may be in two of them."""
+    homes: dict[Hashable, int] = {}
+    repeated: list[tuple[Marker, str, str]] = []
+    for number, (name, markers) in enumerate(files):
+        for marker in markers:
+            earliest = min([number, *(homes.setdefault(key, number) for key in _identities(marker))])
+            if earliest != number:
+                repeated.append((marker, files[earliest][0], name))
+    if repeated:
+        marker, first, second = repeated[0]
+        raise Refused(
+            "bad-input",
+            f"{len(repeated):,} markers are in more than one of the {len(files):,} files and would count "
+            f"twice, such as {marker}, in {first} and in {second}; name only one file for each part of the "
+            "genome, or pass --allow-duplicate-markers",
+        )
+
+
+def _identities(marker: Marker) -> Iterator[Hashable]:
+    """A copy may have been renamed or moved to another genome build, and its alleles swapped or flipped."""
+    alleles = min(sorted(marker.alleles), sorted(each.translate(_OTHER_STRAND) for each in marker.alleles))
+    if marker.position:
+        yield (*marker.place, *alleles)
+    if marker.name != UNNAMED:
+        yield (marker.place[0], marker.name, *alleles)

@@ -1,0 +1,156 @@
+"""pandas DataFrames and xarray DataArrays, whose labels say which axis is which and what each entry is."""
+
+import re
+import sys
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.errors import Refused
+from kinmul.genotypes.formats.arrays import Matrix
+from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels
+
+if TYPE_CHECKING:
+    import pandas
+    import xarray
+
+_SAMPLE_AXIS = re.compile(r"(sample|individual|ind|subject|person|people|iid)s?([_ ]?(id|name)s?)?", re.I)
+_MARKER_AXIS = re.compile(r"(marker|variant|snp|site|locus|loci|rsid|sid)s?([_ ]?(id|name)s?)?", re.I)
+_MARKER_NAME = re.compile(r"(rs|snp|marker|variant)_?\d+(_\w+)?|(chr)?(\d\d?|X|Y|MT?):\d+([:_].*)?", re.I)
+_PEDIGREE_COLUMNS = {"FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"}  # of PLINK's .raw files
+
+
+@dataclass(frozen=True)
+class Frame:
+    """An input in memory, transposed if need be so that its rows are samples."""
+
+    name: str
+    rows: Matrix
+    labels: SourceLabels = field(default_factory=SourceLabels)
+    axes: tuple[str, ...] = ()  # what the user calls the rows and the columns
+    transposed: bool = False
+
+
+def read(array: Matrix) -> Frame:
+    # Neither library is imported here: whoever holds one of its objects has done so already.
+    if "pandas" in sys.modules and isinstance(array, sys.modules["pandas"].DataFrame):
+        return _data_frame(array)
+    if "xarray" in sys.modules and isinstance(array, sys.modules["xarray"].DataArray) and array.ndim == 2:
+        return _data_array(array)
+    return Frame("the array", array)
+
+
+class _FrameRows:
+    """Slices by position whatever the index holds, and reads pandas' NA as a missing call."""
+
+    def __init__(self, frame: "pandas.DataFrame", transposed: bool) -> None:
+        self._frame, self._transposed = frame, transposed
+        self.shape: tuple[int, ...] = frame.shape[::-1] if transposed else frame.shape
+        kinds = set(frame.dtypes)
+        self._nullable = all(k.kind in "biuf" for k in kinds) and not all(
+            isinstance(k, np.dtype) for k in kinds
+        )
+
+    def __getitem__(self, rows: slice) -> NDArray[np.generic]:
+        part = self._frame.iloc[:, rows] if self._transposed else self._frame.iloc[rows]
+        values = np.asarray(part.to_numpy(float, na_value=np.nan) if self._nullable else part)
+        return values.T if self._transposed else values
+
+
+def _data_frame(frame: "pandas.DataFrame") -> Frame:
+    name, rows, columns = "the DataFrame", frame.index, frame.columns
+    if transposed := _is_transposed(name, (rows.names[-1], columns.names[-1]), _texts(rows), _texts(columns)):
+        rows, columns = columns, rows
+    names = _texts(columns)
+    if strays := sorted(_PEDIGREE_COLUMNS.intersection(names or ())):
+        raise Refused(
+            "bad-input", f"{name} has the columns {', '.join(strays)}, which are not markers; drop them"
+        )
+    samples, families = _texts(rows), None
+    if rows.nlevels == 2:
+        families, samples = ([str(ids[level]) for ids in rows] for level in (0, 1))
+    labels = SourceLabels(samples, families, _markers(len(columns), names, None, None))
+    return Frame(name, _FrameRows(frame, transposed), labels, _axes([rows.name, columns.name]), transposed)
+
+
+def _data_array(array: "xarray.DataArray") -> Frame:
+    """Knows the coordinates that sgkit and pandas-plink write."""
+    name = "the DataArray"
+    indexes = (_texts(_coordinate(array, dimension, dimension) or ()) for dimension in array.dims)
+    if transposed := _is_transposed(name, array.dims, *indexes):
+        array = array.transpose()
+    rows, columns = array.dims
+    samples = _texts(_coordinate(array, rows, "sample_id", "iid", rows) or ())
+    families = _coordinate(array, rows, "fid") if samples else None
+    markers = _markers(
+        array.shape[1],
+        _texts(_coordinate(array, columns, "variant_id", "snp", "sid", columns) or ()),
+        _coordinate(array, columns, "chromosome", "chrom", "contig"),
+        _coordinate(array, columns, "position", "pos", "variant_position"),
+    )
+    labels = SourceLabels(samples, list(map(str, families)) if families else None, markers)
+    return Frame(name, array, labels, _axes(array.dims), transposed)
+
+
+def _coordinate(array: "xarray.DataArray", dimension: Hashable, *names: Hashable) -> list[object] | None:
+    """The first of the named coordinates that runs along this dimension."""
+    for name in names:
+        if name in array.coords and array.coords[name].dims == (dimension,):
+            return [x.decode() if isinstance(x, bytes) else x for x in array.coords[name].values.tolist()]
+    return None
+
+
+def _texts(index: Iterable[object]) -> list[str] | None:
+    """None for 0, 1, 2 and so on, which is the index of an axis that nobody labelled."""
+    labels = list(index)
+    if labels == list(range(len(labels))):
+        return None
+    return [":".join(map(str, label)) if isinstance(label, tuple) else str(label) for label in labels]
+
+
+def _markers(
+    count: int, names: list[str] | None, chromosomes: list[object] | None, positions: list[object] | None
+) -> list[Marker] | None:
+    if not (names or chromosomes or positions):
+        return None
+    if not all(str(position).isdecimal() for position in positions or ()):
+        raise Refused("bad-input", "the markers' positions must be whole numbers of bases")
+    columns = zip(
+        names or [UNNAMED] * count, chromosomes or [""] * count, positions or [0] * count, strict=True
+    )
+    return [
+        Marker(name, str(chromosome), int(str(position)), "", "") for name, chromosome, position in columns
+    ]
+
+
+def _axes(names: Sequence[Hashable]) -> tuple[str, ...]:
+    return () if any(name in (None, "dim_0", "dim_1") for name in names) else tuple(map(str, names))
+
+
+def _is_transposed(
+    name: str, axes: Sequence[Hashable], rows: list[str] | None, columns: list[str] | None
+) -> bool:
+    """The names of the axes decide. Without them, rows that are named like markers are refused."""
+    down, across = map(str, axes)
+    upright = bool(_SAMPLE_AXIS.fullmatch(down) or _MARKER_AXIS.fullmatch(across))
+    transposed = bool(_MARKER_AXIS.fullmatch(down) or _SAMPLE_AXIS.fullmatch(across))
+    if upright != transposed:
+        return transposed
+    if upright:
+        raise Refused(
+            "bad-input", f"{name} has the axes {down!r} and {across!r}; a cohort is samples by markers"
+        )
+    if rows and _like_markers(rows) and not (columns and _like_markers(columns)):
+        raise Refused(
+            "bad-input",
+            f"the {len(rows):,} rows of {name} are named like markers ({', '.join(rows[:3])}), and a cohort "
+            "is samples by markers; pass its transpose, .T, or name its axes 'sample' and 'marker'",
+        )
+    return False
+
+
+def _like_markers(labels: list[str]) -> bool:
+    return 2 * sum(bool(_MARKER_NAME.fullmatch(label)) for label in labels) > len(labels)

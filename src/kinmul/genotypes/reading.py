@@ -1,0 +1,53 @@
+"""The options that decide which genotypes are read, with the defaults of Python and the command line."""
+
+import os
+from collections.abc import Collection
+from dataclasses import dataclass
+from numbers import Real
+from typing import Literal
+
+from kinmul.errors import Refused
+
+Location = str | os.PathLike[str]
+Names = Location | Collection[str]  # a file that lists them, or the names themselves
+Missing = Literal["refuse", "pairwise"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Reading:
+    """`kinmul.multiply` documents each field."""
+
+    missing: Missing = "refuse"
+    align: bool = False
+    keep: Names | None = None
+    extract: Names | None = None
+    maf: float | None = None
+    geno: float | None = None
+    hard_calls: bool = False
+    drop_unusable: bool = False
+    autosomes: bool = False
+    # Like `autosomes`, but it accepts an input that names no chromosomes. Kinship and grm set it.
+    autosomes_if_known: bool = False
+    allow_marker_loss: bool = False
+    allow_duplicate_ids: bool = False
+    allow_duplicate_markers: bool = False
+
+    def __post_init__(self) -> None:
+        for option, value, most in (("--maf", self.maf, 0.5), ("--geno", self.geno, 1)):
+            if value is not None and not (isinstance(value, Real) and 0 <= float(value) <= most):
+                raise Refused("bad-input", f"{option} is a share from 0 to {most}, not {value!r}")
+
+    @property
+    def filters(self) -> bool:
+        """Whether any option could change a stored cohort."""
+        choices = self.keep, self.extract, self.maf, self.geno
+        return self.align or self.autosomes or self.autosomes_if_known or any(c is not None for c in choices)
+
+    def refuse_loss(self, kept: int, total: int, what: str, remedy: str) -> None:
+        """Losing most markers usually means that the inputs are not what the user takes them for."""
+        if 2 * kept < total and not self.allow_marker_loss:
+            raise Refused(
+                "bad-input",
+                f"{what} only {kept:,} of {total:,} markers ({kept / total:.2%}); {remedy}, or pass "
+                "--allow-marker-loss to go on with so few",
+            )

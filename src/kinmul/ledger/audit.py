@@ -1,0 +1,75 @@
+"""The audit log: who uploaded, read, used, shared or deleted what.
+
+An entry is written by the transaction that does the thing, so there is never one without the other. That
+holds for reads too: if the entry cannot be stored, the rows that were read are not returned.
+"""
+
+from datetime import datetime
+
+import msgspec
+
+from kinmul.ledger.database import IN_INDEX_ORDER, Database
+from kinmul.protocol.models import AuditAction
+
+# Downloading a table takes many requests. Those of one reader within this time share an entry.
+READ_WINDOW_S = 60
+
+LOG = "INSERT INTO audit (actor, action, subject, owner, detail)"
+
+
+def log_read(table: str, condition: str) -> str:
+    """A statement which records that %(user)s reads the cohort or job that meets the condition.
+
+    Use it in a WITH clause of the reading query. Both then see the same shares.
+    """
+    return f"""{LOG} SELECT %(user)s, 'read', id, user_name, NULL FROM {table} WHERE {condition}
+        AND NOT EXISTS (
+            SELECT FROM audit WHERE action = 'read' AND subject = %(id)s AND actor = %(user)s
+                AND at > now() - interval '{READ_WINDOW_S} s')"""
+
+
+class AuditRecord(msgspec.Struct, frozen=True):
+    id: int
+    at: datetime
+    actor: str | None
+    action: AuditAction
+    subject: str
+    owner: str
+    detail: str | None
+
+
+def _newest(columns: list[str]) -> str:
+    """The query for entries with given values in these columns. Each such set has an index of its own.
+
+    PostgreSQL may guess that another index leads to a match sooner, and then read much of the log. So the
+    values are given as a range. That keeps them in the ORDER BY, which only the right index can serve.
+    """
+    given, order = "id < %(before)s", "id DESC"
+    if columns:
+        key, value = (" || ' ' || ".join(map(form.format, columns)) for form in ("{}", "%({})s"))
+        given, order = f"{key} >= {value} AND ({key}, id) < ({value}, %(before)s)", f"{key} DESC, id DESC"
+    return f"""{IN_INDEX_ORDER}
+        SELECT * FROM audit WHERE {given}
+            AND (%(subject)s IS NULL OR %(owner)s IS NULL
+                OR %(owner)s = (SELECT owner FROM audit WHERE subject = %(subject)s LIMIT 1))
+        ORDER BY {order} LIMIT %(limit)s"""
+
+
+class Audit:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def newest(
+        self, owner: str | None, *, subject: str | None, actor: str | None, before: int | None, limit: int
+    ) -> list[AuditRecord]:
+        """Entries about what `owner` owns. None means anybody's, and is for administrators."""
+        values = {
+            "owner": owner,
+            "subject": subject,
+            "actor": actor,
+            "before": before or 2**63 - 1,
+            "limit": limit,
+        }
+        # A subject never changes its owner, so one look at any of its entries decides who may see them.
+        columns = [name for name in ("subject" if subject else "owner", "actor") if values[name]]
+        return await self._database.read(AuditRecord, _newest(columns), values)

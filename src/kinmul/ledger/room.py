@@ -1,0 +1,99 @@
+"""Room in the store: how much there is, how much of it is promised, and what may take the rest.
+
+A cohort's room is reserved when its upload begins, and a table's when its job starts. A job that does not
+fit now stays queued. Every expression takes %(room)s, the configured size of the store, which may be 0.
+"""
+
+from kinmul.config import Config
+from kinmul.errors import Refused
+from kinmul.ledger.connect import short_connection
+from kinmul.ledger.limits import BACKLOG_BYTES
+
+# A job starts only if it leaves ten times its table's size free, or else a tenth of the store. So a burst of
+# large jobs stops while there is still room for other people's uploads and smaller jobs.
+SPARE = 10
+
+# Held by whoever reserves room, and by coordinators while they claim jobs. Lock the user's row first.
+RESERVING = "SELECT pg_advisory_xact_lock(hashtext('kinmul claims'));"
+
+GRID_SIZE = "CASE WHEN triangle THEN grid_rows * (grid_rows + 1) / 2 ELSE grid_rows * grid_columns END"
+
+RESERVED = "(SELECT coalesce(sum(bytes), 0)::bigint FROM totals WHERE state IS DISTINCT FROM 'queued')"
+
+# All that is known of an S3 of unknown size: it has refused a tile, and taken none of that table since.
+STORE_REFUSES = """EXISTS (SELECT FROM jobs
+    WHERE tiles_unarchived > 0 AND state IN ('running', 'done') AND error IS NULL AND no_room IS NOT NULL)"""
+
+# What is reserved and not written yet: tiles on workers, tiles still to be computed, and open uploads.
+_TO_COME = f"""({BACKLOG_BYTES}
+    + (SELECT coalesce(sum(table_bytes * greatest(0, 1 - tiles_committed::float8 / {GRID_SIZE})), 0)::bigint
+        FROM jobs WHERE active AND state = 'running')
+    + (SELECT coalesce(sum(size_bytes), 0)::bigint FROM cohorts WHERE state = 'staging'))"""
+
+_MEASURED = "FROM store_room WHERE measured_at > now() - interval '1 h'"  # or that store is no longer in use
+
+# Both are NULL if nothing is known. The ledger's own count is never out of date. The measurement is a few
+# seconds old, but also sees uneven nodes, deleted objects that still take room, and other users of the disks.
+CAPACITY = f"least(nullif(%(room)s::bigint, 0), (SELECT capacity_bytes {_MEASURED}))"
+FREE = f"""CASE WHEN {STORE_REFUSES} THEN 0
+    ELSE least({CAPACITY} - {RESERVED}, (SELECT free_bytes - {_TO_COME} {_MEASURED})) END"""
+
+UPLOAD_FITS = f"coalesce(%(size)s <= {FREE}, true)"
+
+# Whatever else is on the store's disks may go, so it is no reason to refuse a job. The largest table leaves
+# the tenth that it needs to start, and another for its own cohorts and the measurement's margin.
+LARGEST_TABLE = f"least(nullif(%(room)s::bigint, 0), (SELECT disk_bytes {_MEASURED})) / {SPARE} * {SPARE - 2}"
+TABLE_CAN_FIT = f"coalesce(%(size)s <= {LARGEST_TABLE}, true)"
+
+ROOM = f"room AS MATERIALIZED (SELECT {CAPACITY} AS capacity, {FREE} AS free)"
+
+
+def needed(size: str) -> str:
+    """The free bytes that a table of this size needs to start. The query must begin WITH `ROOM`."""
+    return f"({size} + least({SPARE} * {size}, (SELECT capacity FROM room) / {SPARE}))"
+
+
+def fits(size: str, after: str = "0") -> str:
+    return f"coalesce({after} + {needed(size)} <= (SELECT free FROM room), true)"
+
+
+_MEASURE = """
+INSERT INTO store_room VALUES (true, %(disk)s, %(capacity)s, %(free)s, now()) ON CONFLICT (only_row)
+DO UPDATE SET disk_bytes = %(disk)s, capacity_bytes = %(capacity)s, free_bytes = %(free)s, measured_at = now()
+"""
+_IS_SHORT = f"""WITH {ROOM} SELECT (SELECT free < capacity / {SPARE} FROM room)
+    OR EXISTS (SELECT FROM jobs WHERE active AND state = 'queued' AND NOT {fits("table_bytes")})"""
+
+
+def configured_bytes(config: Config) -> int:
+    """The room for all cohorts and tables, or 0 if it is not set. Several bundled nodes keep two copies."""
+    nodes = len(config.nodes_of("store"))
+    return config.policy.store_bytes or config.store.capacity_bytes * nodes // (2 if nodes > 1 else 1)
+
+
+def report(config: Config, disk: int, capacity: int, free: int) -> bool:
+    """Records a measurement of the bundled store. True if jobs or uploads are short of room."""
+    with short_connection(config) as connection:
+        # A lost measurement is soon replaced, so it does not wait for a disk or a standby.
+        connection.execute("SET synchronous_commit = off; SET jit = off; SET enable_seqscan = off")
+        connection.execute(_MEASURE, {"disk": disk, "capacity": capacity, "free": free})
+        return connection.execute(_IS_SHORT.encode(), {"room": configured_bytes(config)}).fetchone() == (
+            True,
+        )
+
+
+def store_full(what: str, size: int, capacity: int | None, free: int | None) -> Refused:
+    taken = f": {capacity - (free or 0):,} of its {capacity:,} are taken or reserved" if capacity else ""
+    return Refused(
+        "no-room",
+        f"the store is full and has no room for this {what} of about {size:,} bytes{taken}; delete cohorts "
+        "or jobs, or ask the operator for more space",
+    )
+
+
+def store_too_small(size: int, largest: int) -> Refused:
+    return Refused(
+        "no-room",
+        f"this table may take {size:,} bytes, and the store has room for none over {largest:,}; ask only for "
+        "the values above a minimum, or ask the operator for more space",
+    )

@@ -1,1 +1,0 @@
-"""How nodes reach each other. The only place that knows Ray."""

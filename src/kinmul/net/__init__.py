@@ -1,0 +1,1 @@
+"""HTTP between nodes, TLS, and the policy for retries and hedging."""

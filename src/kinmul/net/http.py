@@ -1,0 +1,171 @@
+"""HTTP between workers. Each request is signed with the pool's key, which never crosses the network."""
+
+import asyncio
+import contextlib
+import hmac
+import socket
+import ssl
+from collections.abc import Awaitable, Callable, Mapping
+from functools import cached_property, partial
+from http import HTTPStatus
+from typing import NamedTuple
+
+import aiohttp
+from aiohttp import typedefs, web
+from yarl import URL
+
+from kinmul.net.policy import Attempt, Unreachable
+
+Bytes = bytes | bytearray | memoryview
+
+# A decoder asks up to 300 peers at once, and each peer for one piece a task. A frozen peer can hold few.
+MAX_ASKING, MAX_ASKING_ONE_PEER = 512, 16
+MAX_SERVING = 512  # a reply holds no copy of its body, so this many hold at most 512 slices in buffers
+SLICE = 1 << 20
+STALLED_S = 30.0  # a reader that takes no slice for this long loses its connection
+IDLE_S = 120.0  # a server keeps connections twice as long, so that it is the client that closes them
+_ESTABLISHED = b"\x01"  # the first byte of Linux's TCP_INFO is the connection's state
+
+
+class Reply(NamedTuple):
+    status: int
+    body: Bytes = b""
+    headers: Mapping[str, str] = {}
+
+
+Handler = Callable[[web.Request], Awaitable[Reply]]
+
+
+def _signature(key: str, method: str, target: str) -> str:
+    return "HMAC " + hmac.digest(key.encode(), f"{method} {target}".encode(errors="replace"), "sha256").hex()
+
+
+class HttpServer:
+    """`routes` has a handler for each method and path pattern."""
+
+    def __init__(
+        self, key: str, tls: ssl.SSLContext | None, routes: Mapping[tuple[str, str], Handler]
+    ) -> None:
+        self._key, self._tls, self._serving = key, tls, 0
+        app = web.Application(middlewares=[self._authenticate])
+        app.add_routes(web.route(*route, partial(self._serve, handler)) for route, handler in routes.items())
+        self._runner = web.AppRunner(
+            app,
+            access_log=None,
+            handler_cancellation=True,
+            keepalive_timeout=2 * IDLE_S,
+            shutdown_timeout=0.1,
+        )
+
+    async def start(self, host: str, port: int) -> int:
+        """Returns the port, which the system chooses if it is given as 0."""
+        await self._runner.setup()
+        await web.TCPSite(self._runner, host, port, ssl_context=self._tls, backlog=2048).start()
+        return int(self._runner.addresses[0][1])
+
+    async def close(self) -> None:
+        await self._runner.cleanup()
+
+    @web.middleware
+    async def _authenticate(self, request: web.Request, handler: typedefs.Handler) -> web.StreamResponse:
+        offered = request.headers.get("Authorization", "").encode(errors="replace")
+        if not hmac.compare_digest(offered, _signature(self._key, request.method, request.raw_path).encode()):
+            return web.Response(status=HTTPStatus.UNAUTHORIZED)
+        return await handler(request)
+
+    async def _serve(self, handler: Handler, request: web.Request) -> web.StreamResponse:
+        if self._serving >= MAX_SERVING or not _client_waits(request):
+            return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE)
+        self._serving += 1
+        try:
+            return await _send(request, await handler(request))
+        finally:
+            self._serving -= 1
+
+
+def _client_waits(request: web.Request) -> bool:
+    """Whether the client is still connected.
+
+    A server that was frozen reads the requests that piled up before it learns that their clients have gone.
+    """
+    with contextlib.suppress(OSError):
+        if connection := request.get_extra_info("socket"):
+            return bool(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED)
+    return False
+
+
+async def _send(request: web.Request, reply: Reply) -> web.StreamResponse:
+    body = memoryview(reply.body)
+    if len(body) <= SLICE // 16:  # one write for headers and body saves more than this copy costs
+        return web.Response(status=reply.status, body=bytes(body), headers=reply.headers)
+    response = web.StreamResponse(status=reply.status, headers=reply.headers)
+    response.content_length = len(body)
+    try:
+        await response.prepare(request)
+        for at in range(0, len(body), SLICE):
+            async with asyncio.timeout(STALLED_S):
+                await response.write(body[at : at + SLICE])
+    except (TimeoutError, ConnectionError):
+        if request.transport:
+            request.transport.abort()
+    return response
+
+
+class HttpClient:
+    """Connections to the pool's workers, opened when first needed."""
+
+    def __init__(self, key: str, tls: ssl.SSLContext | None, *, bounded: bool = True) -> None:
+        self._key, self._tls, self._bounded = key, tls, bounded
+
+    def unbounded(self) -> "HttpClient":
+        """With connections of its own, for a caller that bounds its requests itself."""
+        return HttpClient(self._key, self._tls, bounded=False)
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        connector = aiohttp.TCPConnector(
+            limit=MAX_ASKING * self._bounded,
+            limit_per_host=MAX_ASKING_ONE_PEER * self._bounded,
+            keepalive_timeout=IDLE_S,
+            ssl=self._tls or True,
+        )
+        return aiohttp.ClientSession(
+            connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=SLICE
+        )
+
+    async def request(
+        self,
+        attempt: Attempt,
+        method: str,
+        target: str,
+        body: Bytes | None = None,
+        silence_s: float | None = None,
+        has_room: Callable[[int], bool] = lambda _: True,
+    ) -> Reply:
+        """One exchange with the attempt's endpoint, which is HOST:PORT. `target` must be quoted already.
+
+        Raises `Unreachable` if no answer comes, or if nothing arrives for `silence_s`. If `has_room` denies
+        the size of a 200's body, that is left unread, and the status is 507.
+        """
+        url = URL(f"{'https' if self._tls else 'http'}://{attempt.endpoint}{target}", encoded=True)
+        headers = {"Authorization": _signature(self._key, method, target)}
+        timeout = aiohttp.ClientTimeout(sock_connect=silence_s, sock_read=silence_s)
+        try:
+            async with self._session.request(
+                method, url, data=body, headers=headers, timeout=timeout, allow_redirects=False
+            ) as response:
+                if response.status == HTTPStatus.OK and not has_room(response.content_length or 0):
+                    response.close()
+                    return Reply(HTTPStatus.INSUFFICIENT_STORAGE)
+                parts = []
+                async for part, _ in response.content.iter_chunks():
+                    parts.append(part)
+                    attempt.progress()
+                    if response.content.at_eof():  # aiohttp never ends the chunks of an answer without a body
+                        break
+                return Reply(response.status, b"".join(parts), response.headers)
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unreachable(str(error) or type(error).__name__) from error
+
+    async def close(self) -> None:
+        await self._session.close()

@@ -1,0 +1,46 @@
+"""TLS for connections between a cluster's nodes, and for its API."""
+
+import os
+import ssl
+
+from kinmul.config import Config, Tls
+
+
+def server_context(config: Config) -> ssl.SSLContext | None:
+    """For a port that only workers, heads and coordinators may use."""
+    return _mutual(ssl.PROTOCOL_TLS_SERVER, config.pool_tls) if config.pool_tls else None
+
+
+def client_context(config: Config) -> ssl.SSLContext | None:
+    """Trusts any worker, head or coordinator at any address: the pool's authority signs for nobody else."""
+    return _mutual(ssl.PROTOCOL_TLS_CLIENT, config.pool_tls) if config.pool_tls else None
+
+
+def api_context(config: Config) -> ssl.SSLContext | None:
+    """For the API, whose callers show a token instead of a certificate."""
+    if config.tls is None:
+        return None
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    if config.tls.api_certificate_file:
+        context.load_cert_chain(config.tls.api_certificate_file, config.tls.api_key_file or None)
+    else:
+        _present(context, config.tls)
+    return context
+
+
+def _mutual(side: ssl._SSLMethod, tls: Tls) -> ssl.SSLContext:
+    context = ssl.SSLContext(side)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(cadata=tls.authority)
+    _present(context, tls)
+    return context
+
+
+def _present(context: ssl.SSLContext, tls: Tls) -> None:
+    """`ssl` loads keys only from files. This one never touches a disk."""
+    with open(os.memfd_create("certificate"), "w") as file:
+        file.write(tls.key + tls.certificate)
+        file.flush()
+        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")

@@ -1,0 +1,166 @@
+"""A folder of backups. Snapshots share the objects, which are named by their hashes and never change.
+
+objects/cohorts/ID/DIGEST, objects/tables/ID/DIGEST
+snapshots/NAME/manifest.json, snapshots/NAME/TABLE.rows
+"""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import shutil
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from kinmul.disks import sync
+from kinmul.errors import Corrupt, Refused
+from kinmul.store.keys import digest_of, holds
+
+_MANIFEST = "manifest.json"
+_SEAL = "manifest.blake3"
+_DRAFT = ".draft"
+
+
+class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True):
+    version: str  # of kinmul
+    cluster_id: str
+    migrations: list[str]
+    rows: dict[str, str]  # each file's digest, in the order in which to load them
+    objects: list[str]
+    lost: list[str]  # what the ledger refers to, but the store had no sound copy of
+    # The first version wrote neither of these.
+    counts: tuple[int, int, int] | None = None  # users besides the administrator, cohorts and jobs
+    history: list[str] = []  # the snapshots that the ledger had written or descended from, this one included
+
+
+class Archive:
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        self._objects, self._snapshots = root / "objects", root / "snapshots"
+
+    @contextlib.contextmanager
+    def locked(self, *, writing: bool) -> Iterator[None]:
+        if writing:
+            self._root.mkdir(mode=0o700, parents=True, exist_ok=True)
+            for folder in (self._objects, self._snapshots):
+                folder.mkdir(mode=0o700, exist_ok=True)  # genotypes are personal data
+        # NFS shares the lock of a file between machines, but not that of a folder.
+        lock = self._root / "lock"
+        if writing:
+            descriptor = os.open(lock, os.O_RDWR | os.O_CREAT, 0o600)
+        else:
+            descriptor = os.open(lock if lock.exists() else self._root, os.O_RDONLY)
+        try:
+            try:
+                fcntl.flock(descriptor, (fcntl.LOCK_EX if writing else fcntl.LOCK_SH) | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise Refused("bad-input", f"another backup or restore is using {self._root}") from None
+            yield
+        finally:
+            os.close(descriptor)
+
+    def has(self, key: str) -> bool:
+        return (self._objects / key).exists()
+
+    def read(self, key: str) -> bytes | None:
+        """None unless it is there and sound."""
+        with contextlib.suppress(FileNotFoundError):
+            data = (self._objects / key).read_bytes()
+            return data if holds(key, data, digest_of(key)) else None
+        return None
+
+    def write(self, key: str, data: bytes) -> None:
+        """It gets its name only once it is whole on disk, so that later backups can go by the name."""
+        path = self._objects / key
+        path.parent.mkdir(parents=True, exist_ok=True)
+        draft = path.with_suffix(".draft")
+        draft.write_bytes(data)
+        sync(draft)
+        draft.replace(path)
+
+    def draft(self) -> Path:
+        """An empty folder for the next snapshot's rows."""
+        folder = self._snapshots / _DRAFT
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir()
+        return folder
+
+    def commit(self, draft: Path, name: str, manifest: SnapshotManifest) -> None:
+        (draft / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
+        (draft / _SEAL).write_text(file_digest(draft / _MANIFEST))
+        folders = {self._objects / parent for key in manifest.objects for parent in Path(key).parents}
+        sync(*draft.iterdir(), draft, *folders, self._root, self._root.absolute().parent)
+        draft.rename(self._snapshots / name)
+        sync(self._snapshots)
+
+    def names(self) -> list[str]:
+        """The snapshots, also those that somebody has renamed."""
+        folders = {
+            *self._snapshots.glob("[0-9]*"),
+            *(m.parent for m in self._snapshots.glob(f"*/{_MANIFEST}")),
+        }
+        return sorted(folder.name for folder in folders if folder.name != _DRAFT)
+
+    def counts(self, name: str) -> tuple[int, int, int]:
+        """Users besides the administrator, cohorts and jobs."""
+        if counts := self.manifest(name).counts:
+            return counts
+        users, cohorts, jobs = (
+            _count_lines(self._snapshots / name / f"{table}.rows") for table in ("users", "cohorts", "jobs")
+        )
+        return users - 1, cohorts, jobs
+
+    def manifest(self, name: str) -> SnapshotManifest:
+        folder = self._snapshots / name
+        seal = folder / _SEAL
+        _require_sound(folder / _MANIFEST, seal.read_text() if seal.exists() else "")
+        return msgspec.json.decode((folder / _MANIFEST).read_bytes(), type=SnapshotManifest)
+
+    def rows(self, name: str) -> list[Path]:
+        files = {self._snapshots / name / file: wanted for file, wanted in self.manifest(name).rows.items()}
+        for path, wanted in files.items():
+            _require_sound(path, wanted)
+        return list(files)
+
+    def prune(self, own: Sequence[str], keep: int) -> None:
+        """Deletes all but the last `keep` snapshots of `own`, then the objects that none needs any more.
+
+        All other snapshots stay: they may be all that is left of a ledger that has yet to be restored.
+        """
+        names = self.names()
+        old = [name for name in own if name in names][:-keep]
+        kept = (self.manifest(name) for name in names if name not in old)
+        needed = {self._objects / key for manifest in kept for key in manifest.objects}
+        for name in old:
+            doomed = self.draft()
+            (self._snapshots / name).replace(doomed)
+            shutil.rmtree(doomed)
+        sync(self._snapshots)
+        for folder in list(self._objects.glob("*/*")):
+            for path in set(folder.iterdir()) - needed:
+                path.unlink()
+            if not any(folder.iterdir()):
+                folder.rmdir()
+
+
+def new_name() -> str:
+    """The time is for people to read. The random part keeps names apart whatever the clock says."""
+    return f"{datetime.now(UTC):%Y-%m-%dT%H%M%SZ}-{secrets.token_hex(4)}"
+
+
+def _count_lines(path: Path) -> int:
+    with path.open("rb") as file:
+        return sum(1 for _ in file)
+
+
+def file_digest(path: Path) -> str:
+    return blake3().update_mmap(path).hexdigest()
+
+
+def _require_sound(path: Path, wanted: str) -> None:
+    if not path.exists() or file_digest(path) != wanted:
+        raise Corrupt(f"{path} is missing or fails its hash; choose another snapshot, or delete this one")

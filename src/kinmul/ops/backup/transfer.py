@@ -1,0 +1,178 @@
+"""Backing up a running cluster, and restoring into a fresh one."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Collection
+from dataclasses import dataclass, field
+
+from kinmul import __version__
+from kinmul.config import Config
+from kinmul.errors import Corrupt, Refused
+from kinmul.genotypes.chunks import read_index
+from kinmul.ledger import Ledger, dump, schema
+from kinmul.ops.backup.archive import Archive, SnapshotManifest, file_digest, new_name
+from kinmul.ops.backup.choice import choose
+from kinmul.ops.draining import drain_archive
+from kinmul.store import keys
+from kinmul.store.client import Store
+
+Progress = Callable[[int, int], None]  # objects done, and in all
+
+_AT_ONCE = 8
+_ROUNDS = 6
+_ARCHIVE_STALLED_S = 60
+
+
+@dataclass
+class TransferReport:
+    snapshot: str = ""
+    objects: int = 0
+    copied: int = 0
+    copied_bytes: int = 0
+    lost: list[str] = field(default_factory=list)
+    unarchived: int = 0  # tiles of done tables that a restore would have to compute again
+
+    def count(self, data: bytes) -> None:
+        self.copied += 1
+        self.copied_bytes += len(data)
+
+
+async def back_up(config: Config, archive: Archive, *, verify: bool, progress: Progress) -> TransferReport:
+    """Waits for the done tables to reach the store, dumps the ledger, and fetches what the folder lacks.
+
+    Whatever users delete meanwhile goes missing from the store. Then the ledger is dumped again, until all
+    that is missing was missing the time before too, and so is truly lost.
+    """
+    fetcher, name = _Fetcher(Store(config), archive, verify), new_name()
+    await asyncio.to_thread(dump.begin_snapshot, config, name)
+    fetcher.report.unarchived = await asyncio.to_thread(drain_archive, config, _ARCHIVE_STALLED_S, progress)
+    lost: set[str] = set()
+    for _ in range(_ROUNDS):
+        draft = archive.draft()
+        dumped = await asyncio.to_thread(dump.write, config, draft)
+        wanted = await fetcher.fetch_all(dumped, progress)
+        lost, lost_before = wanted - fetcher.held, lost
+        if lost <= lost_before:
+            break
+    manifest = SnapshotManifest(
+        version=__version__,
+        cluster_id=config.cluster_id,
+        migrations=dumped.migrations,
+        rows={path.name: file_digest(path) for path in dumped.files},
+        objects=sorted(wanted - lost),
+        lost=sorted(lost),
+        counts=dumped.counts,
+        history=dumped.history,
+    )
+    archive.commit(draft, name, manifest)
+    report = fetcher.report
+    report.snapshot, report.objects, report.lost = name, len(wanted), manifest.lost
+    return report
+
+
+def prune(config: Config, archive: Archive, keep: int) -> list[str]:
+    """Retires all but the last `keep` snapshots of this very ledger. Returns those that are not its own."""
+    own = dump.own_snapshots(config)
+    archive.prune(own, keep)
+    return sorted(set(archive.names()) - set(own))
+
+
+class _Fetcher:
+    def __init__(self, store: Store, archive: Archive, verify: bool) -> None:
+        self._store, self._archive = store, archive
+        self._present = archive.read if verify else archive.has
+        self.held: set[str] = set()
+        self.report = TransferReport()
+
+    async def fetch_all(self, dumped: dump.Dump, progress: Progress) -> set[str]:
+        """Returns every key that the dump refers to."""
+        wanted = {keys.table_tile(job_id, digest) for job_id, digest in dumped.tiles}
+
+        async def open_index(key: str) -> None:
+            wanted.add(key)
+            index = await asyncio.to_thread(self._archive.read, key) or await self._copy(key)
+            if index:
+                self.held.add(key)
+                wanted.update(f"{key.rpartition('/')[0]}/{digest}" for digest in read_index(index))
+
+        indexes = [keys.cohort_chunk(cohort_id, digest) for cohort_id, digest in dumped.cohorts]
+        await _each(indexes, open_index, lambda *_: None)
+        await _each(wanted - self.held, self._fetch, progress)
+        # Where the store has lost a tile, an earlier backup may have the last copy. It must not be pruned.
+        rescued = set(filter(self._archive.has, (keys.table_tile(*tile) for tile in dumped.lost_tiles)))
+        self.held |= rescued
+        return wanted | rescued
+
+    async def _fetch(self, key: str) -> None:
+        if await asyncio.to_thread(self._present, key) or await self._copy(key):
+            self.held.add(key)
+
+    async def _copy(self, key: str) -> bytes | None:
+        try:
+            data = await self._store.get_checked(key, key.rpartition("/")[2])
+        except Corrupt:
+            return None
+        await asyncio.to_thread(self._archive.write, key, data)
+        self.report.count(data)
+        return data
+
+
+async def restore(
+    config: Config, archive: Archive, snapshot: str | None, *, despite_damage: bool, progress: Progress
+) -> TransferReport:
+    """Objects go first and the ledger last, in one transaction, so that nobody sees half of it."""
+    name = choose(archive, snapshot)
+    manifest, rows = archive.manifest(name), archive.rows(name)
+    if unknown := sorted(set(manifest.migrations) - set(schema.scripts())):
+        raise Refused(
+            "bad-input",
+            f"snapshot {name} was made by kinmul {manifest.version}, whose ledger has migrations that "
+            f"{__version__} lacks, {unknown}; upgrade kinmul",
+        )
+    await _migrate(config)
+    await asyncio.to_thread(dump.require_fresh, config)
+    store, report = Store(config), TransferReport(name, len(manifest.objects) + len(manifest.lost))
+
+    async def put(key: str) -> None:
+        if data := await asyncio.to_thread(archive.read, key):
+            await store.put(key, data)
+            report.count(data)
+        else:
+            report.lost.append(key)
+
+    await _each(manifest.objects, put, progress)
+    if report.lost and not despite_damage:
+        raise Corrupt(
+            f"{len(report.lost)} of the backup's {len(manifest.objects)} objects are missing or fail their "
+            f"hashes, such as {min(report.lost)}. The ledger is unchanged; --despite-damage restores the rest"
+        )
+    history = list(dict.fromkeys([*manifest.history, name]))
+    await asyncio.to_thread(dump.load, config, rows, manifest.migrations, history)
+    await _migrate(config)  # changes nothing, but returns only once the rows are on a standby too
+    report.lost = sorted(report.lost + manifest.lost)
+    return report
+
+
+async def _migrate(config: Config) -> None:
+    ledger = Ledger(config)
+    try:
+        await ledger.migrate()
+    finally:
+        ledger.close()
+
+
+async def _each(items: Collection[str], work: Callable[[str], Awaitable[None]], progress: Progress) -> None:
+    waiting, done = iter(items), 0
+
+    async def drain() -> None:
+        nonlocal done
+        for item in waiting:
+            await work(item)
+            done += 1
+            progress(done, len(items))
+
+    tasks = [asyncio.create_task(drain()) for _ in range(_AT_ONCE)]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()

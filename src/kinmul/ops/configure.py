@@ -1,0 +1,82 @@
+"""Making, changing and saving a cluster's configuration."""
+
+import os
+import secrets
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+import tomli_w
+
+from kinmul import disks
+from kinmul.config import Config, Node, Role, Secrets
+from kinmul.ops.children import NodeFailed
+
+LOOPBACK = "127.0.0.1"
+
+
+def fresh(nodes: Iterable[Node]) -> Config:
+    """A new cluster of these nodes, with secrets of its own."""
+    made = Secrets(
+        admin_token=secrets.token_hex(24),
+        ray_token=secrets.token_hex(32),
+        pool_key=secrets.token_hex(32),
+        ledger_password=secrets.token_hex(24),
+        store_access_key=secrets.token_hex(10),
+        store_secret_key=secrets.token_hex(20),
+    )
+    return Config(cluster_id=secrets.token_hex(8), nodes=tuple(nodes), secrets=made)
+
+
+def node_name(role: Role, index: int) -> str:
+    return f"{role}-{index:03d}" if role == "worker" else f"{role}-{index}"
+
+
+def with_settings(config: Config, settings: Iterable[str]) -> Config:
+    """Applies assignments such as `policy.quota_bytes=1000000`, whose values are TOML or plain text."""
+    for setting in settings:
+        path, equals, text = setting.partition("=")
+        *sections, key = path.strip().split(".")
+        if not equals or len(sections) > 1:
+            raise NodeFailed(f"--set {path} is not of the form SECTION.KEY=VALUE")
+        whole = msgspec.to_builtins(config)
+        try:
+            (whole.setdefault(sections[0], {}) if sections else whole)[key] = _value(text)
+            config = msgspec.convert(whole, Config)
+        except (TypeError, msgspec.ValidationError) as error:
+            raise NodeFailed(f"--set {path}: {error}; docs/operating.md lists the settings") from None
+    return config
+
+
+def _value(text: str) -> object:
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        return text
+    return int(value) if isinstance(value, float) and value.is_integer() else value  # allows 1e9 bytes
+
+
+def save(config: Config, path: Path) -> None:
+    write_private(path, tomli_w.dumps(msgspec.to_builtins(config), multiline_strings=True))
+
+
+def save_with_pool(config: Config, path: Path) -> None:
+    """Saves the whole at `path`, and beside it the part that heads and workers get."""
+    save(config, path)
+    save(config.for_pool(), pool_path(path))
+
+
+def pool_path(path: Path) -> Path:
+    return path.with_suffix(".pool.toml")
+
+
+def write_private(path: Path, text: str) -> None:
+    """Writes a file that only its owner can read: whole or not at all, and safe from a power cut."""
+    draft = path.with_name(f".{path.name}.{os.getpid()}")
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    disks.sync(path.parent)

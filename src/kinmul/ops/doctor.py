@@ -1,0 +1,187 @@
+"""`kinmul doctor`: what is wrong with a cluster, as seen from this machine. It changes nothing."""
+
+import datetime
+import email.utils
+import ipaddress
+import resource
+import shutil
+import socket
+import stat
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import httpx
+import psutil
+from cryptography import x509
+
+from kinmul import __version__
+from kinmul.config import GIB, Config, Node
+from kinmul.engine.messages import driver_nodes
+from kinmul.errors import KinmulError
+from kinmul.ledger import connect, members, positions
+from kinmul.ledger import durability as ledger_durability
+from kinmul.ops import layout, ports
+from kinmul.ops.admin import admin_client
+from kinmul.ops.postgres_ha import promotion
+from kinmul.ops.ray_node import Drivers, self_certified
+from kinmul.store import durability as store_durability
+
+CLOCK_SKEW_S = 30
+OPEN_FILES = 4096
+_TIMEOUT_S = 3
+
+
+def examine(config: Config, path: Path, directory: Path | None) -> dict[str, list[str]]:
+    """The problems that each check finds, with their remedies.
+
+    `path` is the configuration's file, and `directory` that of a worker node on this machine.
+    """
+    checks: dict[str, Callable[[], Iterator[str] | list[str]]] = {
+        "configuration": lambda: _configuration(config, path),
+        "ports": lambda: _ports(config),
+        "ledger": lambda: ledger_durability.problems(config),
+        "failover": lambda: _failover(config),
+        "store": lambda: store_durability.problems(config),
+        "head": lambda: _head(config),
+        "coordinators": lambda: _coordinators(config),
+        "workers": lambda: _workers(config),
+        "clocks": lambda: _clocks(config),
+        "this machine": lambda: _machine(config, directory),
+    }
+
+    def problems(name: str) -> list[str]:
+        try:
+            return list(checks[name]())
+        except (KinmulError, OSError) as error:
+            return [f"could not be checked: {error}"]
+
+    with ThreadPoolExecutor(len(checks)) as threads:
+        return dict(zip(checks, threads.map(problems, checks), strict=True))
+
+
+def _configuration(config: Config, path: Path) -> Iterator[str]:
+    if path.stat().st_mode & stat.S_IRWXO:
+        yield f"anyone on this machine may read {path} and so every cohort; run `chmod o= {path}`"
+    loopback: dict[str, bool] = {}
+    for host in {node.host for node in config.nodes}:
+        try:
+            loopback[host] = ipaddress.ip_address(socket.gethostbyname(host)).is_loopback
+        except OSError:
+            yield f"{host} has no IPv4 address here; add it to DNS or /etc/hosts"
+    if not all(loopback.values()):
+        for host in [host for host in loopback if loopback[host]]:
+            yield f"{host} means loopback here, which other machines cannot reach; correct /etc/hosts"
+        if not config.tls:
+            yield "genotypes and tokens cross the network in the clear; `kinmul init` without --no-tls"
+    if config.tls:
+        end = x509.load_pem_x509_certificate(config.tls.certificate.encode()).not_valid_after_utc
+        if end - datetime.datetime.now(datetime.UTC) < datetime.timedelta(days=60):
+            yield f"the cluster's certificate ends on {end:%F}; docs/operating.md says how to replace it"
+
+
+def _ports(config: Config) -> Iterator[str]:
+    listed = [node for node in config.nodes if node.role != "worker"]
+    for node in _unreachable(listed):
+        yield (
+            f"{node.name} does not listen at {node.host}:{node.port}; "
+            f"run `kinmul node {node.role} --name {node.name}` there, or open the firewall"
+        )
+
+
+def _failover(config: Config) -> Iterator[str]:
+    """Whether the standbys alone could prove that they hold every commit."""
+    if not connect.is_replicated(config):
+        return
+    nodes = config.nodes_of("ledger")
+    standbys = {node.name: standby for node in nodes if (standby := positions.standby(config, node))}
+    if promotion.is_quorum(standbys.values(), len(nodes)):
+        return
+    if suspects := [name for name, standby in standbys.items() if standby.suspect]:
+        reason = f"{_some(suspects)} must first catch up after a restart"
+    else:
+        reason = f"only {len(standbys)} of {len(nodes) - 1} standbys answer"
+    yield (
+        f"the ledger's primary cannot be replaced now, because {reason}; keep the primary running until "
+        "this clears, or if it is lost, start it again, on an empty disk if need be"
+    )
+
+
+def _head(config: Config) -> Iterator[str]:
+    for node in driver_nodes(config):
+        if not Drivers(self_certified(config, node)).all_answer(node):
+            yield f"the driver on {node.name} does not answer, so its workers are out of reach; restart it"
+
+
+def _coordinators(config: Config) -> Iterator[str]:
+    with admin_client(config, _TIMEOUT_S) as http:
+        for node in config.nodes_of("coordinator"):
+            url = layout.url(config, node)
+            try:
+                version = http.get(f"{url}/v1/service").raise_for_status().json()["version"]
+                pool = http.get(f"{url}/v1/workers").raise_for_status().json()
+            except httpx.HTTPError as error:
+                reason = str(error).splitlines()[0] if str(error) else type(error).__name__
+                yield f"{node.name} does not serve ({reason}); see logs/coordinator.jsonl in its folder"
+                continue
+            if version != __version__:
+                yield f"{node.name} runs kinmul {version} and this machine {__version__}; upgrade the older"
+            if down := [worker["name"] for worker in pool if worker["state"] == "down"]:
+                yield f"{node.name} cannot reach {_some(down)}; restart them, or see `kinmul workers --help`"
+
+
+def _workers(config: Config) -> Iterator[str]:
+    pool = members.registered(config)
+    if len(pool) < 2:
+        yield f"{len(pool)} workers have registered and a job needs 2; run `kinmul node worker`"
+    for version, count in Counter(one.version for one in pool if one.version != __version__).items():
+        yield f"{count} workers run kinmul {version} and this machine {__version__}; upgrade the older"
+    for one in pool:
+        if one.quarantined:
+            yield f"{one.name} is quarantined: {one.quarantined}; test its machine, then release it"
+    peers = [Node(name=one.name, role="worker", host=one.host, port=one.port) for one in pool]
+    if closed := [node.name for node in _unreachable(peers)]:
+        yield f"no connection opens to {_some(closed)}; if they run, open their ports in the firewall"
+
+
+def _clocks(config: Config) -> Iterator[str]:
+    """Coordinators sign URLs with their time, and the store checks that against its own."""
+    with admin_client(config, _TIMEOUT_S) as http:
+        del http.headers["Authorization"]
+        for node in config.nodes_of("coordinator") + config.nodes_of("store"):
+            try:
+                theirs = email.utils.parsedate_to_datetime(http.get(layout.url(config, node)).headers["date"])
+            except httpx.HTTPError:
+                continue  # another check names it
+            if abs(skew := theirs.timestamp() - time.time()) > CLOCK_SKEW_S:
+                yield f"{node.name}'s clock is {skew:+.0f} s from this machine's; run NTP on every machine"
+
+
+def _machine(config: Config, directory: Path | None) -> Iterator[str]:
+    if (files := resource.getrlimit(resource.RLIMIT_NOFILE)[1]) < OPEN_FILES:
+        yield f"a process may open {files} files, too few for a large pool; raise it to {OPEN_FILES} or more"
+    if directory is None:
+        return
+    memory, settings = psutil.virtual_memory().total, config.worker
+    if settings.memory_bytes > memory:
+        yield f"worker.memory_bytes is {_gib(settings.memory_bytes)} of {_gib(memory)}; lower it"
+    existing = next(folder for folder in (directory, *directory.absolute().parents) if folder.exists())
+    cached = sum(file.stat().st_size for file in directory.glob("*/cache/*"))
+    if settings.cache_bytes > (room := shutil.disk_usage(existing).free + cached):
+        yield f"worker.cache_bytes is {_gib(settings.cache_bytes)} and {existing} has {_gib(room)}; lower it"
+
+
+def _unreachable(nodes: list[Node]) -> list[Node]:
+    with ThreadPoolExecutor(100) as threads:
+        answers = threads.map(lambda node: ports.listens(node.host, node.port), nodes)
+        return [node for node, listens in zip(nodes, answers, strict=True) if not listens]
+
+
+def _some(names: list[str]) -> str:
+    return ", ".join(names[:5]) + (f" and {len(names) - 5} more" if len(names) > 5 else "")
+
+
+def _gib(size: int) -> str:
+    return f"{size / GIB:.1f} GiB"

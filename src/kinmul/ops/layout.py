@@ -1,0 +1,207 @@
+"""Where a cluster's nodes go: on this machine for `kinmul up`, or on given machines for `kinmul init`."""
+
+import contextlib
+import ipaddress
+import itertools
+import os
+import shutil
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import psutil
+from msgspec.structs import replace
+
+from kinmul.config import GIB, MIB, Config, Node, Role, WorkerSettings, load
+from kinmul.net import certificates
+from kinmul.ops import configure, ports
+from kinmul.ops.children import NodeFailed
+
+DEFAULT_WORKERS = 4
+DEFAULT_WORKER_NODES = 4
+DEFAULT_PORTS: dict[Role, int] = {
+    "coordinator": 7000,
+    "head": 7100,
+    "ledger": 7200,
+    "store": 7300,
+    "etcd": 7400,
+}
+_REPLICATED: dict[Role, int] = {"etcd": 3, "ledger": 3, "store": 3, "head": 2, "coordinator": 2}
+_SINGLE: dict[Role, int] = {"ledger": 1, "store": 1, "head": 1, "coordinator": 1}
+_IDLE_WORKER_BYTES = 120 * MIB
+_RAY_NODE_BYTES = 280 * MIB
+_OTHER_NODES_BYTES = 3 * GIB
+
+
+def on_this_machine(
+    path: Path,
+    *,
+    workers: int | None,
+    worker_nodes: int | None,
+    coordinators: int | None,
+    drivers: int | None,
+    replicated: bool,
+    tls: bool,
+    settings: list[str],
+) -> Config:
+    """The configuration for `kinmul up`, carrying on from the one at `path` if there is one."""
+    if path.exists():
+        config = load(path)
+        counts = dict(Counter(node.role for node in config.nodes))
+        if replicated and "etcd" not in counts:
+            raise NodeFailed(f"{path.parent} holds a cluster that is not replicated; use another --dir")
+    else:
+        config = configure.fresh([])
+        counts = dict(_REPLICATED if replicated else _SINGLE)
+    if workers is None:
+        workers = worker_count(config) if path.exists() else DEFAULT_WORKERS
+        worker_nodes = worker_nodes or counts.get("worker")
+    counts["worker"] = min(workers, worker_nodes or DEFAULT_WORKER_NODES)
+    counts["coordinator"] = coordinators or counts["coordinator"]
+    if tls and not config.tls:
+        config = replace(config, tls=certificates.new_authority(config.cluster_id, []))
+    config = replace(config, worker=_fair_share(max(1, workers), counts["worker"], path.parent))
+    config = configure.with_settings(config, settings)
+    if (external := config.external).ray_address:
+        folder = external.ray_directory or str(path.parent / "ray-workers")
+        config = replace(config, external=replace(external, ray_workers=workers, ray_directory=folder))
+    drivers = drivers or max((node.drivers for node in config.nodes), default=1)
+    return replace(config, nodes=tuple(_placed(config, _without_external(config, counts), workers, drivers)))
+
+
+def on_machines(
+    addresses: Mapping[Role, Sequence[str]],
+    rest: str | None,
+    *,
+    drivers: int,
+    tls: bool | None,
+    names: list[str],
+    settings: list[str],
+) -> Config:
+    """The configuration for `kinmul init`.
+
+    An address is HOST or HOST:PORT. Roles without one go to `rest`. The certificate also covers `names`.
+    """
+    addresses = dict(addresses)
+    config = configure.fresh([])
+    external = configure.with_settings(config, (one for one in settings if one.startswith("external.")))
+    for role in _without_external(external, _SINGLE):
+        addresses[role] = addresses[role] or ([rest] if rest else [])
+    if len(addresses["ledger"]) > 1:
+        addresses["etcd"] = addresses["etcd"] or [address.split(":")[0] for address in addresses["ledger"]]
+    nodes = (node for role in addresses for node in _addressed(role, addresses[role]))
+    config = replace(config, nodes=tuple(_with_drivers(node, drivers) for node in nodes))
+    hosts = [node.host for node in config.nodes]
+    if tls or (tls is None and not all(map(_is_loopback, hosts))):
+        config = replace(config, tls=certificates.new_authority(config.cluster_id, [*hosts, *names]))
+    config = configure.with_settings(config, settings)
+    _require_valid(config)
+    return config
+
+
+def url(config: Config, node: Node) -> str:
+    return f"{'https' if config.tls else 'http'}://{node.host}:{node.port}"
+
+
+def urls(config: Config) -> list[str]:
+    return [url(config, node) for node in config.nodes_of("coordinator")]
+
+
+def worker_count(config: Config) -> int:
+    return config.external.ray_workers + sum(node.workers for node in config.nodes_of("worker"))
+
+
+def _without_external(config: Config, counts: dict[Role, int]) -> dict[Role, int]:
+    own = {"ledger": config.external.ledger_dsn, "store": config.external.store_urls}
+    own |= dict.fromkeys(("head", "worker"), config.external.ray_address)
+    return {
+        role: count for role, count in counts.items() if not own.get("ledger" if role == "etcd" else role)
+    }
+
+
+def _placed(config: Config, counts: Mapping[Role, int], workers: int, drivers: int) -> list[Node]:
+    """Nodes keep their ports, unless something else took them while the cluster was down."""
+    former, nodes = {node.name: node.port for node in config.nodes}, []
+    for role, count in counts.items():
+        for index in range(count):
+            name = configure.node_name(role, index)
+            hosted = len(range(index, workers, count)) if role == "worker" else 1
+            node = Node(
+                name=name, role=role, host=configure.LOOPBACK, port=former.get(name, 0), workers=hosted
+            )
+            node = _with_drivers(node, drivers)
+            if node.port and not ports.take(node.port, len(node.ports)):
+                if role in ("etcd", "ledger") and count > 1:
+                    raise NodeFailed(
+                        f"ports {node.port} and up are in use, but the other nodes know {name} by them"
+                    )
+                node = replace(node, port=0)
+            nodes.append(node)
+    return [
+        node if node.port else replace(node, port=next(ports.free_blocks(len(node.ports)))) for node in nodes
+    ]
+
+
+def _with_drivers(node: Node, drivers: int) -> Node:
+    return replace(node, drivers=drivers) if node.role == "head" else node
+
+
+def _fair_share(workers: int, nodes: int, directory: Path) -> WorkerSettings:
+    for_workers = 0.8 * _memory_bytes() - _OTHER_NODES_BYTES - nodes * _RAY_NODE_BYTES
+    memory = for_workers / workers - _IDLE_WORKER_BYTES
+    disk = shutil.disk_usage(directory).free / 4  # for caches, as much for tiles, and the rest for the store
+    return WorkerSettings(
+        cores=len(os.sched_getaffinity(0)) / workers,
+        memory_bytes=int(min(max(memory, 128 * MIB), 4 * GIB)),
+        cache_bytes=int(min(disk / workers, WorkerSettings().cache_bytes)),
+        tile_bytes=int(min(disk / workers, WorkerSettings().tile_bytes)),
+        share_cache=True,
+    )
+
+
+def _memory_bytes() -> int:
+    with contextlib.suppress(OSError, ValueError):  # a container's limit, or "max"
+        return min(psutil.virtual_memory().total, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    return psutil.virtual_memory().total
+
+
+def _addressed(role: Role, addresses: Sequence[str]) -> list[Node]:
+    nodes: list[Node] = []
+    for index, address in enumerate(addresses):
+        host, _, port = address.partition(":")
+        if not host or not (port or "0").isdigit():
+            raise NodeFailed(f"--{role} {address} is neither HOST nor HOST:PORT (IPv6 is not supported)")
+        default = DEFAULT_PORTS[role] + 2 * ports.BLOCK * sum(node.host == host for node in nodes)
+        nodes.append(
+            Node(name=configure.node_name(role, index), role=role, host=host, port=int(port or default))
+        )
+    return nodes
+
+
+def _require_valid(config: Config) -> None:
+    needed = _without_external(config, _SINGLE)
+    for role in _SINGLE:
+        if role in needed and not config.nodes_of(role):
+            raise NodeFailed(f"a cluster needs a {role}; pass --{role} HOST")
+        # On an operator's own Ray, a node of the role "head" runs only the driver.
+        if role not in needed and role != "head" and config.nodes_of(role):
+            raise NodeFailed(f"pass either --{role} or your own {role} with --set external.…, not both")
+    if len(config.nodes_of("store")) == 2:
+        raise NodeFailed("a replicated store needs at least 3 nodes, not 2; pass --store HOST for each")
+    voters = len(config.nodes_of("etcd"))
+    if len(config.nodes_of("ledger")) > 1 and voters < 3:
+        raise NodeFailed(
+            f"a replicated ledger needs at least 3 etcd nodes, not {voters}; pass --etcd HOST for each"
+        )
+    for one, other in itertools.permutations(config.nodes, 2):
+        if one.host == other.host and other.port in one.ports:
+            raise NodeFailed(
+                f"{one.name} takes {len(one.ports)} ports from {one.port}, so {other.name} needs others"
+            )
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,0 +1,100 @@
+"""Patroni's `pre_promote` script: a standby is promoted only if it holds every commit that was confirmed.
+
+A confirmed commit is on a majority of the nodes. So the candidate must be level with enough nodes to meet
+any majority, and they must have stopped following the old primary, which can then confirm nothing more.
+A suspect node may have returned on an old disk, so it takes one node more.
+"""
+
+import contextlib
+import os
+import signal
+import sys
+import threading
+import time
+from collections.abc import Collection, Mapping
+from pathlib import Path
+
+from kinmul.config import Config, Node, load
+from kinmul.errors import Unavailable
+from kinmul.ledger import positions
+from kinmul.ledger.positions import Standby
+from kinmul.ops.credentials import Credentials
+from kinmul.ops.postgres_ha import leases, patroni
+from kinmul.ops.postgres_ha.etcd import Etcd
+
+CONFIG_FILE = "promotion.toml"
+_EMPTY = Standby((0, 0), suspect=True)
+_POLL_S = 0.1
+_MAX_POLLS = 6000  # then another node may try
+
+
+def is_quorum(voters: Collection[Standby], nodes: int) -> bool:
+    """Whether one of these is sure to hold each commit, even if one suspect disk has forgotten it."""
+    quorum = nodes - nodes // 2
+    return sum(not voter.suspect for voter in voters) >= quorum or len(voters) > quorum
+
+
+def choose(candidate: str, voters: Mapping[str, Standby], nodes: int) -> str | None:
+    """Who may be promoted: the candidate if it is level with the best. None without a quorum."""
+    if candidate not in voters or not is_quorum(voters.values(), nodes):
+        return None
+    return max(voters, key=lambda name: (voters[name].position, name == candidate))
+
+
+def _poll(config: Config, candidate: Node, node: Node, votes: dict[str, Standby | None]) -> None:
+    """Runs in a thread for each node, so that a frozen one delays nothing."""
+    while True:
+        standby = positions.standby(config, node)
+        fenced = standby and (node == candidate or standby.sources <= {f"{candidate.host}:{candidate.port}"})
+        votes[node.name] = standby if standby and standby.idle and fenced else None
+        time.sleep(_POLL_S)
+
+
+def _remove_partial_segments(data: Path, own: Standby) -> bool:
+    """Removes WAL segments of a later timeline. Returns False if it must be called again.
+
+    After a promotion, standbys fetch the current segment again under the new timeline's name. If that primary
+    died meanwhile, the partial copy hides the whole one, and PostgreSQL would panic on promotion. A segment
+    may not be removed while it can still be written, so streaming is stopped first.
+    """
+    partial = [
+        file for file in data.glob("pg_wal/" + "[0-9A-F]" * 24) if int(file.name[:8], 16) > own.position[0]
+    ]
+    if partial and own.sources:
+        with (data / "postgresql.conf").open("a") as settings:  # Patroni writes this file anew at each change
+            settings.write("primary_conninfo = ''\n")
+        os.kill(int((data / "postmaster.pid").read_text().split()[0]), signal.SIGHUP)
+        return False
+    for file in partial:
+        file.unlink()
+    return True
+
+
+def main(directory: Path, name: str) -> None:
+    config = load(directory / CONFIG_FILE)
+    nodes = {node.name: node for node in config.nodes_of("ledger")}
+    etcd = Etcd(config.nodes_of("etcd"), Credentials.within(directory))
+    votes: dict[str, Standby | None] = dict.fromkeys(nodes)
+    for node in nodes.values():
+        threading.Thread(target=_poll, args=(config, nodes[name], node, votes), daemon=True).start()
+    for polls in range(1, _MAX_POLLS):
+        time.sleep(_POLL_S)
+        with contextlib.suppress(Unavailable):
+            voters = {each: _EMPTY for each, disk in leases.disks(etcd).items() if disk != "data"}
+            voters |= {each: vote for each, vote in votes.items() if vote}
+            chosen = choose(name, voters, len(nodes))
+            if patroni.leader(etcd) != name:
+                time.sleep(5)  # Patroni is about to end this process; failing first would bar us for 20 s
+                sys.exit(f"{name} is no longer the leader")
+            if chosen == name and _remove_partial_segments(directory / "data", voters[name]):
+                return
+            if chosen and chosen != name and not patroni.hand_over(etcd, name, chosen):
+                sys.exit(f"{name} is behind {chosen}")
+            if not chosen and polls % 80 == 0:
+                absent = ", ".join(sorted(nodes.keys() - voters.keys()))
+                print(f"no primary until {absent} is back, on an empty disk if need be", file=sys.stderr)
+    sys.exit("too few nodes answered")
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]), sys.argv[2])

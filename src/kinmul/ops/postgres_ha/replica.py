@@ -1,0 +1,190 @@
+"""The supervisor of one replica. Whatever it was before, it starts as a standby.
+
+Unless it stopped cleanly, its disk may be an old copy, so it is suspect until it has caught up.
+"""
+
+import contextlib
+import logging
+import shutil
+import signal
+import sys
+
+from kinmul.errors import Unavailable
+from kinmul.ledger import positions
+from kinmul.ops import configure, credentials, history, postgres
+from kinmul.ops.children import Child, Children, NodeFailed, Stopping
+from kinmul.ops.postgres import Server
+from kinmul.ops.postgres_ha import leases, patroni, promotion
+from kinmul.ops.postgres_ha.etcd import Etcd
+
+log = logging.getLogger(__name__)
+
+_START_S = 900
+_MAX_EXITS = 5  # of Patroni, without catching up in between; it exits if etcd fails while it starts
+_POLL_S = 0.5  # the limits below count polls, so that time spent frozen is not held against a node
+_LEADERLESS_POLLS = 20  # an election takes about 5
+_STALLED_POLLS = 60
+_NO_TARGET = (0, 0)
+
+
+class Replica:
+    def __init__(self, server: Server, children: Children) -> None:
+        config = server.config
+        if not config.nodes_of("etcd"):
+            raise NodeFailed("several ledger nodes need etcd to choose their primary; add three etcd nodes")
+        self._server, self._children, self._name = server, children, server.node.name
+        self._nodes = {node.name: node for node in config.nodes_of("ledger")}
+        self._suspect, self._stopped = server.directory / positions.SUSPECT, server.data / "kinmul.stopped"
+        self._suspect.touch()
+        self._credentials = credentials.issue(config, server.node, server.directory)
+        configure.save(config, server.directory / promotion.CONFIG_FILE)
+        self._etcd = Etcd(config.nodes_of("etcd"), self._credentials)
+        self._lease = leases.Lease(server, self._etcd)
+        self._target = _NO_TARGET  # where the primary's log ended at some moment since we started
+        self._replayed = self._stalls = self._exits = self._leaderless = 0
+
+    def run(self) -> None:
+        try:
+            while True:
+                self._run_patroni()
+        except Stopping:
+            # Written after PostgreSQL's end, so any disk that has it holds all that this run acknowledged.
+            self._children.stop_all()
+            if self._server.has_data and not self._suspect.exists():
+                configure.write_private(self._stopped, self._lease.run)
+
+    def _run_patroni(self) -> None:
+        children = self._children
+        children.wait_for("etcd, and a ledger node that holds data", self._can_start, timeout_s=_START_S)
+        if self._stopped.exists() and self._stopped.read_text() == self._lease.previous_run:
+            log.info("this disk is as the last run left it, so it counts at once")
+            self._stopped.unlink()
+            self._suspect.unlink(missing_ok=True)
+        self._target, self._stalls = _NO_TARGET, 0
+        with contextlib.suppress(Unavailable):
+            if self._etcd.swap({patroni.LEADER_KEY: self._name}, {patroni.LEADER_KEY: None}):
+                log.info("this node was the primary; letting the others elect one")
+            self._track_progress()  # for a target at once, in case the primary is lost while we start
+        self._become_standby()
+        self._lease.expired.clear()
+        settings = patroni.configure(self._server, self._credentials, self._etcd)
+        argv = postgres.unprivileged(sys.executable, "-m", "patroni", settings)
+        child = children.start("patroni", argv, grace_s=5, death_signal=signal.SIGTERM)
+        log.warning("%s", self._watch(child))
+        child.process.kill()
+        children.stop_all()
+        if self._stalls > _STALLED_POLLS:
+            self._suspect.touch()
+            (self._server.data / "global" / "pg_control").unlink(missing_ok=True)
+
+    def _can_start(self) -> bool:
+        """Whether any node holds data. The first creates it, once all say that they have never held any."""
+        server = self._server
+        with contextlib.suppress(Unavailable):
+            if not self._lease.value or not self._etcd.knows_its_version():
+                return False
+            disks = leases.disks(self._etcd)
+            if self._name in disks and (server.has_data or self._can_copy(disks)):
+                return True
+            if self._lease.value.startswith("emptied") and self._lease.all_are_empty():
+                history.refuse_if_emptied(server.config, server.node, server.directory)
+            if disks == dict.fromkeys(self._nodes, "new") and self._name == next(iter(self._nodes)):
+                for key in ("initialize", "history", "status"):  # of a ledger that was given up
+                    self._etcd.delete_prefix(patroni.PREFIX + key)
+                log.info("creating the ledger")
+                server.create()
+        return False
+
+    def _can_copy(self, disks: dict[str, str]) -> bool:
+        return any(disk == "data" for name, disk in disks.items() if name != self._name)
+
+    def _become_standby(self) -> None:
+        """Makes the data folder that of a standby, and replays its log if it has crashed.
+
+        Patroni would recover a crashed primary as a primary. That writes more log, which would make an old
+        disk look further ahead than it is. A standby writes none.
+        """
+        server, children = self._server, self._children
+        if not server.has_data:
+            shutil.rmtree(server.data, ignore_errors=True)
+            return
+        server.clear_stale_lock(children)
+        (server.data / "standby.signal").touch()
+        if server.needs_crash_recovery():
+            replay = server.start(children, "replay", hot_standby="off", primary_conninfo="")
+            children.wait_for(
+                "crash recovery",
+                lambda: not (replay.alive and server.needs_crash_recovery()),
+                timeout_s=_START_S,
+            )
+            if not replay.alive:
+                log.warning("the data will be copied anew if it does not start: %s", replay.last_words())
+            children.stop(replay)
+
+    def _watch(self, child: Child) -> str:
+        """Returns the reason when Patroni must be started again."""
+        server, stopping, had_data = self._server, 0, self._server.has_data
+        while child.alive:
+            self._children.pause(_POLL_S)
+            if self._lease.expired.is_set():
+                self._lease.expired.clear()
+                if server.has_data and not (server.data / "standby.signal").exists():
+                    return "this primary was out of touch, and may have been replaced; standing by"
+            if not server.has_data:
+                self._suspect.touch()
+                if had_data:  # Patroni could not rewind it, and is copying it anew
+                    self._target = _NO_TARGET
+            with contextlib.suppress(Unavailable):
+                if had_data := server.has_data:
+                    history.record(server.config, server.node, server.directory)
+                    self._track_progress()
+                elif not self._can_copy(leases.disks(self._etcd)):
+                    return "there is no ledger node to copy the data from; waiting for one"
+            if self._stalls > _STALLED_POLLS:
+                return "this standby cannot follow the primary; copying its data anew"
+            if (stopping := stopping + 1 if server.says("stopping") else 0) > _STALLED_POLLS:
+                return "PostgreSQL hangs while shutting down; killing it"
+        self._exits += 1
+        if self._exits > _MAX_EXITS:
+            raise NodeFailed(child.last_words())
+        return child.last_words()
+
+    def _track_progress(self) -> None:
+        """Counts the polls in which we gain nothing on the primary, and notes when we have caught up."""
+        server, leader = self._server, patroni.leader(self._etcd)
+        self._leaderless = 0 if leader else self._leaderless + 1
+        progress = positions.progress(server.config, self._nodes[leader], server.node) if leader else None
+        if progress is None or patroni.leader(self._etcd) != leader:
+            self._track_without_primary()
+            return
+        if self._target[0] != progress.end[0]:
+            self._target, self._stalls = progress.end, 0
+        if leader == self._name or progress.replayed >= self._target[1]:
+            if not server.ready.exists() or self._suspect.exists():
+                log.info("caught up with the primary, %s", leader)
+                self._suspect.unlink(missing_ok=True)
+                server.ready.touch()
+            self._target, self._stalls, self._exits = progress.end, 0, 0
+        elif progress.stranded:  # no time is to be lost, since a failover needs us
+            log.warning("our log ends before the primary's begins at byte %d", progress.oldest)
+            self._stalls = _STALLED_POLLS + 1
+        else:
+            self._stalls = 0 if progress.replayed > self._replayed else self._stalls + 1
+        self._replayed = progress.replayed
+
+    def _track_without_primary(self) -> None:
+        config, self._stalls = self._server.config, 0
+        own = positions.standby(config, self._server.node) if self._suspect.exists() else None
+        if own and own.position[0] == self._target[0] and own.position >= self._target:
+            log.info("caught up with where the primary's log ended when this node started")
+            self._suspect.unlink()
+        # No Patroni stands for election from behind the last timeline in etcd. That is right while the disk
+        # with that timeline may return, but once every node is there it would be a wait for nothing.
+        if self._leaderless > _LEADERLESS_POLLS:
+            self._leaderless, disks = 0, leases.disks(self._etcd)
+            holders = (self._nodes[name] for name, disk in disks.items() if disk == "data")
+            if disks.keys() == self._nodes.keys() and all(
+                positions.standby(config, each) for each in holders
+            ):
+                log.warning("every ledger node is here, and none stands for election; letting them all stand")
+                self._etcd.delete_prefix(patroni.HISTORY_KEY)

@@ -1,0 +1,160 @@
+"""`kinmul up`: a whole cluster on this machine, each node started as an operator would start it."""
+
+import contextlib
+import json
+import shlex
+import signal
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import httpx
+
+from kinmul.config import Config, Node, Role
+from kinmul.errors import Unavailable
+from kinmul.ledger.archive import unarchived_tiles
+from kinmul.ops import configure, draining, layout, ray_node
+from kinmul.ops.admin import admin_client
+from kinmul.ops.children import Child, Children, NodeFailed, require_alive
+
+CONFIGURATION = "cluster.toml"
+DESCRIPTION = "cluster.json"
+_AUTHORITY = "ca.pem"
+_STOP_ORDER: tuple[tuple[Role, ...], ...] = (
+    ("worker",),  # while a coordinator can record that they have left
+    ("coordinator",),
+    ("head", "store", "ledger"),
+    ("etcd",),
+)
+_NO_PROGRESS_S = 300
+_ARCHIVE_STALLED_S = 10
+
+
+def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
+    """Blocks until SIGINT or SIGTERM. It never restarts a node."""
+    configure.save_with_pool(config, directory / CONFIGURATION)
+    if config.tls:
+        (directory / _AUTHORITY).write_text(config.tls.authority)
+    with Children(directory / "logs") as children:
+        cluster = _Cluster(config, directory, children)
+        try:
+            began = time.monotonic()
+            cluster.start()
+            configure.write_private(directory / DESCRIPTION, json.dumps(cluster.describe(), indent=1))
+            say(_welcome(config, directory, time.monotonic() - began))
+            try:
+                cluster.report_deaths(say)
+            finally:
+                _drain_archive(config, say)
+        finally:
+            (directory / DESCRIPTION).unlink(missing_ok=True)
+            cluster.stop()
+
+
+def _drain_archive(config: Config, say: Callable[[str], None]) -> None:
+    """Stopping loses nothing in any case, since the tiles stay on the workers' disks."""
+    with contextlib.suppress(Unavailable):
+        if tiles := sum(unarchived_tiles(config).values()):
+            say(f"Archiving {tiles:,} tiles before stopping.")
+        if tiles and (left := draining.drain_archive(config, _ARCHIVE_STALLED_S, lambda *_: None)):
+            say(f"{left:,} tiles are not archived yet. That will go on when the cluster is started again.")
+
+
+class _Cluster:
+    def __init__(self, config: Config, directory: Path, children: Children) -> None:
+        self._config = config
+        self._directory = directory
+        self._children = children
+        self._started: dict[Node, Child] = {}
+
+    def start(self) -> None:
+        with_data = [node for node in self._config.nodes if node.role in ("ledger", "store")]
+        for node in with_data:
+            self._ready_file(node).unlink(missing_ok=True)
+        for node in self._config.nodes:
+            self._start(node)
+        self._wait_for_workers()
+        for node in with_data:
+            ready = self._ready_file(node).exists
+            self._children.wait_for(node.name, ready, *self._started.values(), timeout_s=_NO_PROGRESS_S)
+
+    def describe(self) -> dict[str, object]:
+        nodes = [
+            {
+                "name": node.name,
+                "role": node.role,
+                "pid": child.process.pid,
+                "dir": str(self._directory / node.name),
+                "ports": list(node.ports),
+                "argv": child.process.args,
+                "workers": node.worker_names,
+            }
+            for node, child in self._started.items()
+        ]
+        trust = {"ca": str(self._directory / _AUTHORITY)} if self._config.tls else {}
+        url = ",".join(layout.urls(self._config))
+        return {"url": url, "token": self._config.secrets.admin_token, **trust, "nodes": nodes}
+
+    def report_deaths(self, say: Callable[[str], None]) -> None:
+        living = list(self._started.values())
+        while True:
+            self._children.pause(10)
+            for child in [child for child in living if not child.alive]:
+                say(f"{child.name} exited with {child.process.returncode}; {DESCRIPTION} has its argv")
+                living.remove(child)
+
+    def stop(self) -> None:
+        for roles in _STOP_ORDER:
+            self._children.stop(*(child for node, child in self._started.items() if node.role in roles))
+
+    def _start(self, node: Node) -> None:
+        argv = [sys.executable, "-Pm", "kinmul", "node", node.role, "--name", node.name]
+        whole = self._directory / CONFIGURATION
+        file = configure.pool_path(whole) if node.role in ("head", "worker") else whole
+        argv += ["--config", str(file), "--dir", str(self._directory / node.name)]
+        grace_s = 20 + (ray_node.leaving_s(self._config) if node.role == "coordinator" else 0)
+        self._started[node] = self._children.start(
+            node.name, argv, grace_s=grace_s, death_signal=signal.SIGTERM
+        )
+
+    def _wait_for_workers(self) -> None:
+        """Returns once every coordinator has heard from them all."""
+        wanted, most = layout.worker_count(self._config), -1
+        deadline = time.monotonic() + _NO_PROGRESS_S
+        with admin_client(self._config, timeout_s=5) as http:
+            while (count := self._count_joined(http)) < wanted:
+                if count > most:
+                    most, deadline = count, time.monotonic() + _NO_PROGRESS_S
+                require_alive(list(self._started.values()))
+                if time.monotonic() > deadline:
+                    stuck = f"{count} of {wanted} workers joined" if count >= 0 else "a coordinator is silent"
+                    raise NodeFailed(f"{stuck} after {_NO_PROGRESS_S} s; see {self._directory}/*/logs")
+                self._children.pause(0.1 + wanted / 1000)
+
+    def _count_joined(self, http: httpx.Client) -> int:
+        """The workers that every coordinator has heard from, or -1 if a coordinator does not answer."""
+        try:
+            pools = [
+                http.get(f"{url}/v1/workers").raise_for_status().json() for url in layout.urls(self._config)
+            ]
+        except httpx.HTTPError:
+            return -1
+        absent = ("down", "draining")
+        joined = ({one["name"] for one in pool if one["state"] not in absent} for pool in pools)
+        return len(set.intersection(*joined))
+
+    def _ready_file(self, node: Node) -> Path:
+        return self._directory / node.name / "ready"
+
+
+def _welcome(config: Config, directory: Path, seconds: float) -> str:
+    description, authority = (shlex.quote(str(directory / name)) for name in (DESCRIPTION, _AUTHORITY))
+    lines = [
+        f"{layout.worker_count(config)} workers are ready after {seconds:.0f} s. In another shell:",
+        f"  export KINMUL_URL={','.join(layout.urls(config))}",
+        f'  export KINMUL_TOKEN=$(grep -Po \'"token": "\\K[^"]+\' {description})',
+        *([f"  export KINMUL_CA={authority}"] if config.tls else []),
+        "Ctrl-C stops the cluster and keeps its data.",
+    ]
+    return "\n".join(lines)

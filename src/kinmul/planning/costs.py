@@ -1,0 +1,226 @@
+"""What a plan will cost. The constants come from benchmarks/kernel.py and from profiles of small jobs."""
+
+import math
+import statistics
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from kinmul.genotypes.chunks import row_bytes
+from kinmul.kernel import residue_type
+from kinmul.planning.plan import Plan
+from kinmul.planning.pool import VNNI, WorkerView
+
+# In raw multiply-adds, so that they scale with the worker's kernel.
+BYTES = 4.2  # of residues under 2⁸
+WORDS = 8.4  # under 2¹³, or under 2¹⁶ with genotypes
+SPLIT_WORDS = 18.0  # under 2¹⁶
+FLOATS = 40.0  # any larger
+TERMS = 4.2  # one limb of a marker's term, for each block of A
+UNPACK = 50.0  # an entry of a share, each time it is laid out for the kernel
+ENCODE = 70.0  # a genotype that goes into a coded share
+MARKER_TERMS = 150_000.0  # for each marker of a task with terms: to make them, or to check by them
+SKETCH = 50.0  # a genotype of a block that is checked
+COMBINE = 18.0  # a term of an interpolation
+PANEL = 256  # the kernel pads a product's longer side to a multiple of this
+# In seconds of one core.
+MAKE_S, CHECK_S = 5e-9, 8e-9  # for an entry: to compress, hash and sync it; to read, test and sync it
+TASK_S = 0.008  # whatever its size: messages, a file and its sync
+MESSAGE_S = 0.0003
+# In seconds of waiting.
+SLOT_S = 0.0008  # the driver calls the workers one after another
+CONNECT_S = 0.02  # a TLS handshake, on machines that are busy with many others
+JOB_S = 0.04
+ENTRY_BYTES = 1.3  # of a compressed tile
+COMPRESSED = 0.8  # of an input chunk's packed size, with common variants; with rare ones it is 0.52
+# Every plan is priced as if this share of its rows had to be fetched. A plan must not depend on what is
+# cached, or the next job would not find its rows where this one leaves them.
+COLD_SHARE = 0.3
+COLD_FETCHES = 2.0  # what a cold job loses, in the time that a spare's rows take on an otherwise idle link
+SLOWEST_SPARE = 3
+
+
+@dataclass(frozen=True)
+class Forecast:
+    seconds: float  # on workers that have nothing else to do
+    cpu_s: float
+    bytes_moved: int
+    table_bytes: int  # before compression
+    multiply_adds: int
+    cold_seconds: float = 0  # if they also have to fetch all their rows. Plans are not chosen by it
+
+
+@dataclass(frozen=True)
+class Timing:
+    product_s: float  # of one stripe at one of the first pq points
+    check_s: float  # to decode one tile if need be, and to check it
+    first_fetch_s: float  # of all that a spare reads for its first stripes
+
+
+@dataclass(frozen=True)
+class Capacity:
+    """A pool as the planner sees it: so many typical workers."""
+
+    workers: int
+    cores: float
+    threads: int
+    core_rate: float
+    byte_price: float  # only VNNI multiplies bytes exactly; other kernels widen them to words
+    memory_bytes: int
+    link_bytes_s: float
+
+    @classmethod
+    def of(cls, pool: Sequence[WorkerView]) -> "Capacity":
+        threads = statistics.median_low(worker.threads for worker in pool)
+        rate = statistics.median(worker.rate / worker.cores for worker in pool)
+        return cls(
+            workers=len(pool),
+            cores=sum(worker.cores for worker in pool),
+            threads=threads,
+            core_rate=2.0 ** (round(2 * math.log2(rate)) / 2),  # so that a restart does not change the plans
+            byte_price=statistics.median_high(BYTES if w.kernel == VNNI else WORDS for w in pool),
+            memory_bytes=min(worker.memory_bytes * threads // worker.threads for worker in pool),
+            link_bytes_s=pool[0].link_bytes_s,
+        )
+
+    def cores_for(self, workers: int) -> float:
+        """Workers that share a core have all of it while their neighbours idle."""
+        return min(workers * self.threads, self.cores)
+
+
+def raw_products(plan: Plan) -> float:
+    """How many ordinary products take as long as all of a tile's."""
+    return sum(1 if product.limb is None else TERMS for product in plan.products)
+
+
+def unit_price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
+    """What this point pays for an entry and a marker of all its products, in raw multiply-adds."""
+    left, right = plan.code.blocks_mixed(point)
+    if plan.code.is_small(point):
+        return min(left * right, max(2.0, plan.relative_price(point))) * raw_products(plan)
+    one_raw = min(left, right) == 1
+    return sum(
+        min(left * right, _residue_price(one_raw, prime, byte_price)) if each.limb is None else left * TERMS
+        for each, prime in plan.layers
+    )
+
+
+def _residue_price(one_raw: bool, prime: int, byte_price: float) -> float:
+    if prime < 1 << 8:
+        return byte_price
+    if prime < 1 << 16:
+        return WORDS if one_raw or prime < 1 << 13 else SPLIT_WORDS
+    return FLOATS
+
+
+def row_prices(plan: Plan, point: int) -> tuple[float, float]:
+    """To read and encode a row of this point's share of A, and of B, for each marker."""
+    passes = len(plan.products) if plan.code.is_small(point) else len(plan.layers)
+    left, right = (
+        passes * (UNPACK + ENCODE * blocks * (blocks > 1)) for blocks in plan.code.blocks_mixed(point)
+    )
+    return left, right
+
+
+def price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
+    """The raw multiply-adds that a point pays for each entry and marker of its reply, encoding included."""
+    tall, wide = plan.reply_shape
+    left, right = row_prices(plan, point)
+    padding = -(-max(tall, wide) // PANEL) * PANEL / max(tall, wide)
+    return unit_price(plan, point, byte_price) * min(2, padding) + left / wide + right / tall
+
+
+def tile_count(plan: Plan) -> int:
+    down, across = plan.grid
+    return down * (down + 1) // 2 if plan.symmetric else down * across
+
+
+def piece_bytes(plan: Plan) -> int:
+    return math.prod(plan.block_shape) * sum(residue_type(prime).itemsize for _, prime in plan.layers)
+
+
+def timing(plan: Plan, pool: Sequence[WorkerView]) -> Timing:
+    return _timing(plan, Capacity.of(pool))
+
+
+def _timing(plan: Plan, capacity: Capacity) -> Timing:
+    entries, link = math.prod(plan.tile_shape) * len(plan.products), capacity.link_bytes_s
+    work = math.prod(plan.reply_shape) * plan.markers * price(plan, 0, capacity.byte_price)
+    product_s = work / capacity.core_rate + TASK_S + plan.systematic * entries * MAKE_S
+    check_s = entries * (CHECK_S + ENTRY_BYTES / link) + TASK_S
+    if plan.rounding:
+        terms_s = plan.markers * MARKER_TERMS / capacity.core_rate
+        product_s, check_s = product_s + terms_s, check_s + terms_s
+    if not plan.systematic:
+        terms = math.prod(plan.tile_shape) * len(plan.layers) * plan.needed
+        check_s += plan.needed * (MESSAGE_S + piece_bytes(plan) / link) + terms * COMBINE / capacity.core_rate
+        check_s += entries * MAKE_S + sum(plan.tile_shape) * plan.markers * SKETCH / capacity.core_rate
+    rows = sum(side * bands for side, bands in zip(plan.tile_shape, plan.stripe_bands, strict=True))
+    return Timing(product_s, check_s, 2 * rows * row_bytes(plan.markers) / link + 0.1)
+
+
+def connecting_s(plan: Plan) -> float:
+    """What a textbook code's decoder may need, to open a connection to each worker that has replied.
+
+    If it were called late meanwhile, its substitute would open hundreds more, and so delay all the others.
+    """
+    return 0 if plan.systematic else plan.needed * CONNECT_S
+
+
+def spare_slowness(plan: Plan, times: Timing) -> float:
+    """A spare of a grid multiplies only in the time that checking the grid's tiles leaves it."""
+    if not (plan.systematic and 1 < plan.needed < plan.workers):
+        return 1
+    checking = plan.needed * times.check_s / (plan.workers - plan.needed) / times.product_s
+    return 1 / max(1 - checking, 1 / SLOWEST_SPARE)
+
+
+def region_rows(plan: Plan) -> float:
+    """Of both cohorts together, in one group's part of the table, which is as square as it can be."""
+    area = plan.a.samples * plan.b.samples / (2 if plan.symmetric else 1) / plan.groups
+    short = min(math.sqrt(area), plan.a.samples, plan.b.samples)
+    return short + area / short
+
+
+def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
+    return predict(plan, Capacity.of([worker for worker in pool if worker.live] or pool))
+
+
+def predict(plan: Plan, capacity: Capacity) -> Forecast:
+    """Forecasts a plan's time by whichever resource of a coding group is busiest.
+
+    That is all its cores together, one grid worker, or a spare's checking, parity or link.
+    """
+    times, tiles, threads = _timing(plan, capacity), tile_count(plan), capacity.threads
+    stripes = -(-plan.stripe_count // plan.groups)  # of the group that has most
+    tiles_each = stripes * tiles / plan.stripe_count
+    last_wave = min(stripes, threads * (plan.workers if plan.needed == 1 else 2))
+    spares = plan.workers - plan.needed
+    checkers = (spares or plan.workers) if plan.systematic and plan.needed > 1 else plan.workers
+    parity_s = parity_ready_s = 0.0
+    if plan.scheme == "polynomial" and spares:
+        parities = last_wave / (min(2, last_wave, spares) if plan.systematic else 1)  # of each spare
+        prices = [plan.relative_price(point) for point in range(plan.needed, plan.workers)]
+        parity_s = parities * times.product_s * sum(prices)
+        # A parity that ends after the grid passes no straggler in time, however many cores are idle.
+        parity_ready_s = plan.systematic * math.ceil(parities / threads) * times.product_s * prices[0]
+    elif plan.scheme == "replicated":
+        parity_s = last_wave * times.product_s
+    sketch_s = region_rows(plan) * plan.markers * len(plan.products) * SKETCH / capacity.core_rate
+    checks_s = tiles_each * (1 + last_wave / stripes) * times.check_s + checkers * sketch_s
+    cpu_s = stripes * plan.needed * times.product_s + parity_s + checks_s
+    crowding = plan.slots * threads / capacity.cores_for(plan.slots)
+    waves = math.ceil(last_wave / threads / (plan.workers if plan.needed == 1 else 1))
+    checking_s = checks_s / checkers / threads
+    making_s = waves * times.product_s + checking_s * (checkers == plan.workers)  # its checks go first
+    busy_s = crowding * max(cpu_s / (plan.workers * threads), making_s, checking_s, parity_ready_s)
+    fetched = region_rows(plan) * row_bytes(plan.markers) * COMPRESSED
+    tail_s = times.check_s * (plan.needed if plan.systematic else 1) + times.product_s * (stripes > last_wave)
+    seconds = JOB_S + plan.slots * SLOT_S + busy_s + COLD_SHARE * fetched / capacity.link_bytes_s + tail_s
+    entries = tiles * math.prod(plan.tile_shape)
+    readers = spares + (plan.p + plan.q) / 2 if plan.systematic else plan.workers
+    moved = plan.groups * readers * fetched + entries * (ENTRY_BYTES + (not plan.systematic) * 4)
+    work = int(entries * plan.markers * raw_products(plan))
+    cpu_s = plan.groups * cpu_s + plan.slots * TASK_S + COLD_SHARE * moved / capacity.link_bytes_s
+    table_bytes = plan.reducer.expected_bytes(plan.a.samples, plan.b.samples)
+    cold_s = seconds + COLD_FETCHES * fetched / capacity.link_bytes_s
+    return Forecast(seconds, cpu_s, int(moved), table_bytes, work, cold_s)

@@ -1,0 +1,125 @@
+"""Cutting a table into tiles and stripes, once its code is chosen."""
+
+import math
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from kinmul.genotypes.chunks import chunk_rows
+from kinmul.planning import costs
+from kinmul.planning.costs import Capacity
+from kinmul.planning.memory import MemoryBudget, product_bytes, terms_bytes, tile_task_bytes
+from kinmul.planning.plan import Plan
+
+# The sides that a tile may have. They are multiples of 8, or it would take up to twice the room compressed.
+SIDES = (4096, 2048, 1536, 1280, 1024, 768, 512, 384, 256, 128, 64, 32, 16, 8)
+# A job's owner, the ledger and the manifest each hold something for every tile.
+MAX_TILES = 1 << 18
+LARGEST_RAW_TILE = 2048 * 2048
+# A task with terms has work for each marker whatever its size, so it may be this large even if that
+# takes long.
+ALLOWED_TERMS_TILE = 1024 * 1024
+LONGEST_TASK_S = 0.4  # a small job waits for one task of a large one
+SHORTEST_TASK_S = 0.04
+ROUNDS = 12  # tasks for each thread, so that the ragged end is a small part of the job
+
+
+def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
+    """Good ways to cut this plan that fit the workers' memory, if need be with fewer tasks at once."""
+    cuts, threads = _grid_cuts if draft.systematic else _textbook_cuts, capacity.threads
+    while threads and not (
+        found := list(cuts(draft, capacity, MemoryBudget(capacity.memory_bytes, threads)))
+    ):
+        threads //= 2
+    return found
+
+
+def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterator[Plan]:
+    """A tile is one block by one, and a stripe is p tiles by q."""
+    # Blocks of whole input chunks, so that a worker fetches no rows of its neighbours'.
+    unit = max(8, min(128, chunk_rows(draft.markers)))
+    heights, widths = (
+        {_even_block(samples, blocks, side, unit if side >= 256 else 8) for side in SIDES}
+        for samples, blocks in ((draft.a.samples, draft.p), (draft.b.samples, draft.q))
+    )
+    thin = min(max(heights), max(widths))  # a thin table has long tiles, so that they are not many and tiny
+    shapes = [(h, w) for h in heights for w in widths if max(h, w) <= 2 * min(h, w) or min(h, w) == thin]
+    if draft.symmetric:
+        shapes = [(side, side) for side in heights]
+    quick = LONGEST_TASK_S * capacity.core_rate / (draft.markers * costs.raw_products(draft))
+    # Rather long tasks than too many tiles. The next smaller shape has at least a third of the area.
+    few = 3 * draft.a.samples * draft.b.samples / MAX_TILES
+    allowed = ALLOWED_TERMS_TILE if draft.rounding else 256 * 256
+    most, largest = min(LARGEST_RAW_TILE, max(allowed, quick, few)), 0
+    for shape in sorted(shapes, key=lambda shape: (-math.prod(shape), shape)):
+        plan = replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q))
+        if math.prod(shape) < largest / 100:
+            return
+        if math.prod(shape) <= most and _fits(plan, budget):
+            largest = largest or math.prod(shape)
+            yield plan
+
+
+def _textbook_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterator[Plan]:
+    """A tile is p blocks by q, and a stripe is enough tiles that encoding a block serves several."""
+    seen: set[tuple[int, int]] = set()
+    for side in SIDES:
+        plan = replace(draft, block_shape=_textbook_blocks(draft, side))
+        if plan.block_shape not in seen and _fits(plan, budget):
+            seen.add(plan.block_shape)
+            yield from (replace(plan, stripe_bands=bands) for bands in _stripe_shapes(plan, capacity, budget))
+        if seen and side <= 512:
+            return
+
+
+def _textbook_blocks(plan: Plan, side: int) -> tuple[int, int]:
+    if plan.symmetric:
+        tile = _even_block(plan.a.samples, 1, side, math.lcm(plan.p, plan.q, 8))
+        return tile // plan.p, tile // plan.q
+    tall = min(4 * side, max(side, side * side // plan.b.samples))
+    wide = min(4 * side, max(side, side * side // plan.a.samples))
+    height = _even_block(plan.a.samples, 1, tall, math.lcm(plan.p, 8))
+    return height // plan.p, _even_block(plan.b.samples, 1, wide, math.lcm(plan.q, 8)) // plan.q
+
+
+def _even_block(samples: int, blocks: int, side: int, unit: int) -> int:
+    """At most about `side` rows, in whole units, such that runs of so many blocks leave little padding."""
+    runs = -(-samples // (blocks * max(side, unit)))
+    rows = -(-samples // (runs * blocks))
+    unit = unit if rows > unit or (blocks == 1 and unit % 128) else 8
+    return -(-rows // unit) * unit
+
+
+def _fits(plan: Plan, budget: MemoryBudget) -> bool:
+    # Terms do not shrink with the tiles, so as a last resort they may take the other place of a worker's two.
+    room = budget.one_tile_task + (budget.threads == 1) * min(terms_bytes(plan), budget.one_tile_task)
+    return tile_task_bytes(plan) <= room and product_bytes(plan) <= budget.one_product
+
+
+def _stripe_shapes(plan: Plan, capacity: Capacity, budget: MemoryBudget) -> set[tuple[int, int]]:
+    """Stripes whose tasks take a good time, as found by growing whichever side saves the most encoding."""
+    piece_s = math.prod(plan.block_shape) * plan.markers * costs.unit_price(plan, 0) / capacity.core_rate
+    thread_s = costs.tile_count(plan) * plan.needed * piece_s / (plan.slots * capacity.threads)
+    task_s = min(thread_s, max(SHORTEST_TASK_S, min(LONGEST_TASK_S, thread_s / ROUNDS)))
+    tall_cost, wide_cost = (
+        rows * each for rows, each in zip(plan.block_shape, costs.row_prices(plan, 0), strict=True)
+    )
+    shapes = set()
+    for area in (task_s / piece_s, min(3 * task_s, thread_s) / piece_s):
+        while True:
+            tall = _even_bands(
+                plan.grid[0], max(math.sqrt(area * wide_cost / tall_cost), area / plan.grid[1])
+            )
+            wide = _even_bands(plan.grid[1], area / tall)
+            tall = _even_bands(plan.grid[0], area / wide)
+            if product_bytes(replace(plan, stripe_bands=(tall, wide))) <= budget.one_product:
+                break
+            area *= 0.7
+        shapes.add((tall, wide))
+    return shapes
+
+
+def _even_bands(bands: int, wanted: float) -> int:
+    """About `wanted` bands, such that the last stripe is nearly as large as the rest."""
+    parts = max(1, round(bands / max(1, wanted)))
+    return -(-bands // parts)

@@ -1,0 +1,223 @@
+"""A job's plan: all that decides its replies and its table, and nothing about who computes them.
+
+The table is cut into *tiles*, and a *stripe* is a rectangle of tiles that a worker answers in one task.
+
+In a systematic code, which is the default, a stripe is p x q tiles. Its rows of A are p *blocks* and its rows
+of B are q, and the reply at each of the first pq points is one of its tiles.
+
+In a textbook code, each tile is p x q blocks and is decoded by itself. Every point answers it with a *piece*.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from kinmul.coding.code import Basis, Code
+from kinmul.genotypes.chunks import digest
+from kinmul.kernel import GenotypeCoding
+from kinmul.reducers.kinds import AnyReducer
+from kinmul.reducers.table import TableReducer
+from kinmul.reducers.terms import Rounding
+
+Scheme = Literal["polynomial", "uncoded", "replicated"]  # the last two are baselines
+
+
+class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
+    """A confirmed cohort. Every figure was computed by the service from the stored chunks."""
+
+    id: str
+    digest: str  # of its index, and so of its content
+    samples: int
+    markers: int
+    max_square_norm: int  # the largest Σ genotype² of any sample
+    missing: int = 0  # calls
+
+
+class Product(msgspec.Struct, frozen=True, omit_defaults=True):
+    """left(A) · right(B)ᵀ, whose entries are proven to lie in [low, high].
+
+    With a `limb`, each marker that is called in both samples adds that limb of the reducer's term, and not 1.
+    """
+
+    left: GenotypeCoding
+    right: GenotypeCoding
+    low: int
+    high: int
+    limb: int | None = None
+
+    def primes_from(self, primes: tuple[int, ...]) -> tuple[int, ...]:
+        """As many of these primes as it takes to tell all possible entries apart."""
+        for count in range(1, len(primes) + 1):
+            if math.prod(primes[:count]) > self.high - self.low:
+                return primes[:count]
+        raise ValueError(f"the primes {primes} cannot tell {self.low} to {self.high} apart")
+
+
+class Request(msgspec.Struct, frozen=True, kw_only=True):
+    """What a researcher asked for. Whatever is None is the planner's to choose."""
+
+    a: CohortFacts
+    b: CohortFacts
+    reducer: AnyReducer = TableReducer()
+    rounding: Rounding | None = None  # if the reducer has terms
+    centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
+    scheme: Scheme = "polynomial"
+    p: int | None = None
+    q: int | None = None
+    workers: int | None = None
+    split_both: bool = False
+    basis: Basis | None = None
+    prime_bits: int | None = None
+
+
+@dataclass(frozen=True)
+class Stripe:
+    rows: range  # bands of A
+    columns: range  # bands of B
+    tiles: tuple[int, ...]
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
+    """Ledgers, backups and provenance hold plans as JSON, so two fields are stored under older names."""
+
+    a: CohortFacts
+    b: CohortFacts
+    products: tuple[Product, ...]
+    reducer: AnyReducer
+    scheme: Scheme
+    basis: Basis
+    p: int
+    q: int
+    workers: int
+    primes: tuple[int, ...]
+    block_shape: tuple[int, int] = msgspec.field(name="grain")  # rows in a block of A, and of B
+    stripe_bands: tuple[int, int]
+    groups: int = msgspec.field(default=1, name="teams")  # coding groups, each of `workers` workers
+    symmetric: bool = False  # tiles below the diagonal are left out; a table's mirror those above
+    pinned: bool = False  # the researcher named the code
+    rounding: Rounding | None = None  # if the reducer has terms
+    centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
+
+    def __post_init__(self) -> None:
+        if self.scheme == "uncoded" and self.stripe_bands != (1, 1):  # as commit 3f03ce4 planned it
+            msgspec.structs.force_setattr(self, "stripe_bands", (1, 1))
+
+    @cached_property
+    def digest(self) -> str:
+        return digest(msgspec.json.encode(self))
+
+    @cached_property
+    def code(self) -> Code:
+        if self.scheme != "polynomial":
+            return Code("grid", 1, 1, 1, self.primes)
+        return Code(self.basis, self.p, self.q, self.workers, self.primes)
+
+    @property
+    def systematic(self) -> bool:
+        return self.basis == "grid" or self.scheme != "polynomial"
+
+    def point_of(self, tile: int) -> int | None:
+        """The point whose reply is this tile, if the code is systematic."""
+        row, column = self.bands_of(tile)
+        return row % self.p * self.q + column % self.q if self.systematic else None
+
+    def tile_at(self, stripe: int, point: int) -> int | None:
+        """The tile that this point's reply is, unless the table does not store it."""
+        return next((tile for tile in self.stripes[stripe].tiles if self.point_of(tile) == point), None)
+
+    def relative_price(self, point: int) -> float:
+        """Roughly how many times as long as the first point's this point's product takes."""
+        if not point >= self.needed > 1:
+            return 1.0
+        if self.basis != "grid":
+            return 3.0 if self.basis == "lagrange" else 1.0
+        if self.rounding:  # a sum of terms passes once over each block of A, with larger tables
+            return 1.5 * self.p
+        # Only shares of two blocks with the smallest weights suit the kernel's lists. Others are dense bytes.
+        return 2.0 if self.needed == 2 or (self.p == self.q == 2 and point < self.needed + 2) else 3.3
+
+    @property
+    def reply_shape(self) -> tuple[int, int]:
+        """The entries that a point computes for a whole stripe."""
+        tall, wide = (1, 1) if self.systematic else self.stripe_bands
+        return tall * self.block_shape[0], wide * self.block_shape[1]
+
+    @property
+    def needed(self) -> int:
+        """Replies that decode a stripe."""
+        return self.p * self.q
+
+    @property
+    def slots(self) -> int:
+        """Workers in all, on a pool that has room for every group."""
+        return self.workers * self.groups
+
+    @cached_property
+    def layers(self) -> tuple[tuple[Product, int], ...]:
+        """Each product with each of its primes. A piece is one array of residues for each, end to end."""
+        return tuple((each, prime) for each in self.products for prime in each.primes_from(self.primes))
+
+    @property
+    def entry_type(self) -> np.dtype[np.signedinteger]:
+        """Of a tile's products, as they travel and are decoded."""
+        return np.dtype("<i8" if self.rounding else "<i4")
+
+    @property
+    def marker_counts(self) -> str | None:
+        """The digest of the counts of each marker's genotypes, if the reducer needs them."""
+        return self.rounding.counts if self.rounding else self.centred_by
+
+    @property
+    def markers(self) -> int:
+        return self.a.markers
+
+    @property
+    def tile_shape(self) -> tuple[int, int]:
+        height, width = self.block_shape
+        return (height, width) if self.systematic else (self.p * height, self.q * width)
+
+    @cached_property
+    def grid(self) -> tuple[int, int]:
+        """Bands of A and of B. Tiles are numbered along the rows of this grid."""
+        height, width = self.tile_shape
+        return -(-self.a.samples // height), -(-self.b.samples // width)
+
+    def bands_of(self, tile: int) -> tuple[int, int]:
+        return divmod(tile, self.grid[1])
+
+    def samples_of(self, tile: int) -> tuple[range, range]:
+        """Its rows and its columns, without those that only pad it at the table's edge."""
+        (row, column), (height, width) = self.bands_of(tile), self.tile_shape
+        return (
+            range(row * height, min((row + 1) * height, self.a.samples)),
+            range(column * width, min((column + 1) * width, self.b.samples)),
+        )
+
+    @cached_property
+    def stripes(self) -> tuple[Stripe, ...]:
+        (down, across), (tall, wide) = self.grid, self.stripe_bands
+        stripes = []
+        for left in range(0, across, wide):
+            for top in range(0, down, tall):
+                rows, columns = range(top, min(top + tall, down)), range(left, min(left + wide, across))
+                tiles = [r * across + c for r in rows for c in columns if r <= c or not self.symmetric]
+                if tiles:
+                    stripes.append(Stripe(rows, columns, tuple(tiles)))
+        return tuple(stripes)
+
+    @property
+    def stripe_count(self) -> int:
+        """The length of `stripes`, without the cost of listing them."""
+        (down, across), (tall, wide) = self.grid, self.stripe_bands
+        if not self.symmetric:
+            return -(-down // tall) * -(-across // wide)
+        return sum(-(-min(left + wide, across, down) // tall) for left in range(0, across, wide))
+
+    @cached_property
+    def tiles(self) -> tuple[int, ...]:
+        """Every tile that is stored."""
+        return tuple(tile for stripe in self.stripes for tile in stripe.tiles)

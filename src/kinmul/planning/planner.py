@@ -1,0 +1,267 @@
+"""Choosing a job's code, fields and cuts: the candidate that the cost model likes best."""
+
+import math
+from collections.abc import Iterator, Sequence
+from functools import cache
+
+from msgspec.structs import replace
+
+from kinmul.coding import field, grid
+from kinmul.coding.code import Basis, root_order
+from kinmul.errors import Refused
+from kinmul.genotypes.chunks import MAX_MARKERS
+from kinmul.kernel import GenotypeCoding
+from kinmul.kernel.operand import CALLED, DOSAGE
+from kinmul.planning import costs
+from kinmul.planning.census import Census
+from kinmul.planning.costs import Capacity
+from kinmul.planning.layout import MAX_TILES, SIDES, layouts
+from kinmul.planning.plan import CohortFacts, Plan, Product, Request
+from kinmul.planning.pool import WorkerView
+
+MAX_WORKERS = 4096
+LOSS = 0.05  # of workers, at random
+SPARE_FRACTION = 0.12
+OVERRUN_ODDS = 0.01  # that such a loss exceeds the spares
+# Other jobs share the pool, so a second of all of it is worth this many seconds of one job's turnaround.
+SHARING = 2.0
+# Regions stay the same while a few workers come and go only if the number of groups does, so it
+# goes in steps.
+GROUP_COUNTS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512)
+FULL_POOL_GAIN_S = 0.5  # what a job must gain to take every worker instead
+DEFAULT_SIZES = (6, 7, 8)  # of a group with 2 x 2 blocks
+BASELINE_SIZE = 3  # one to make a tile, one to take over from it and one to check, all holding its blocks
+PRIME_BITS = (8, 10, 14, 16, 20)
+
+
+def plan(request: Request, pool: Sequence[WorkerView]) -> Plan:
+    return plan_for(request, Census(pool))
+
+
+def plan_for(request: Request, pool: Census) -> Plan:
+    """Raises `Refused` if there is no such code, or if this pool could never run it."""
+    _check_request(request, len(pool.workers))
+    capacity = _usable(request, pool)
+
+    def badness(candidate: Plan) -> float:
+        forecast = costs.predict(candidate, capacity)
+        odd = candidate.groups not in GROUP_COUNTS or (
+            not candidate.pinned and candidate.workers > DEFAULT_SIZES[0]
+        )
+        return forecast.seconds + SHARING * forecast.cpu_s / capacity.cores + odd * FULL_POOL_GAIN_S
+
+    codes = list(_codes(request, capacity))
+    if not codes:
+        raise Refused(
+            "bad-input", "no primes of the size asked for serve this code; leave the choice to the planner"
+        )
+    best, least, too_many_tiles = None, math.inf, []
+    for draft in codes:
+        for cut in layouts(draft, capacity):
+            if (tiles := costs.tile_count(cut)) > MAX_TILES:
+                too_many_tiles.append(tiles)
+                continue
+            for groups in _group_counts(request, cut, capacity):
+                if (score := badness(candidate := replace(cut, groups=groups))) < least:
+                    best, least = candidate, score
+    if best is None and too_many_tiles:
+        raise Refused(
+            "no-room",
+            f"a table of {request.a.samples:,} x {request.b.samples:,} makes {min(too_many_tiles):,} tiles "
+            f"on this pool, and a job may have {MAX_TILES:,}; check that the samples are the rows, and "
+            "split them among several jobs",
+        )
+    if best is None:
+        raise Refused(
+            "no-room",
+            f"no task with {request.a.markers:,} markers fits the {capacity.memory_bytes:,} bytes "
+            "that the smallest worker has; use fewer markers or blocks, or raise worker.memory_bytes",
+        )
+    return best
+
+
+@cache
+def spares(workers: int) -> int:
+    """How many of so many workers must be spare."""
+    count, within, exactly = 0, 0.0, (1 - LOSS) ** workers
+    while (within := within + exactly) <= 1 - OVERRUN_ODDS:
+        exactly *= (workers - count) / (count + 1) * LOSS / (1 - LOSS)
+        count += 1
+    return min(workers - 1, max(count, math.ceil(SPARE_FRACTION * workers)))
+
+
+@cache
+def workers_for(needed: int) -> int:
+    """The fewest workers that leave enough spare beside `needed`."""
+    return next(n for n in range(needed + 1, 2 * needed + 8) if n - spares(n) >= needed)
+
+
+def products_of(request: Request) -> tuple[Product, ...]:
+    codings = request.reducer.codings(has_missing=bool(request.a.missing or request.b.missing))
+    bounds = request.rounding.bounds if request.rounding else ()
+    products = [Product(CALLED, CALLED, -bound, bound, limb) for limb, bound in enumerate(bounds)]
+    for left, right in codings:
+        bound = math.isqrt(_square_norm(request.a, left) * _square_norm(request.b, right))  # Cauchy-Schwarz
+        products.append(Product(left, right, -bound if min(*left, *right) < 0 else 0, bound))
+    return tuple(products)
+
+
+def _square_norm(cohort: CohortFacts, coding: GenotypeCoding) -> int:
+    """A proven bound on Σ coding(genotype)² for any sample."""
+    bound = cohort.markers * max(value * value for value in coding)
+    within_dosage = all(abs(value) <= dosage for value, dosage in zip(coding, DOSAGE, strict=True))
+    return min(bound, cohort.max_square_norm) if within_dosage else bound
+
+
+def _check_request(request: Request, registered: int) -> None:
+    a, b, p, q, workers = request.a, request.b, request.p, request.q, request.workers
+    least, needed = _fewest_on_each_side(request), _fewest_blocks(request)
+    problem = None
+    if a.markers != b.markers:
+        problem = (
+            f"the cohorts have {a.markers:,} and {b.markers:,} markers; pass --align to use those they share"
+        )
+    elif a.markers > MAX_MARKERS:
+        problem = f"with {a.markers:,} markers an entry could overflow int32; use at most {MAX_MARKERS:,}"
+    elif any(value is not None and value < least for value in (p, q)):
+        problem = f"p and q must be at least {least} here, not {p} and {q}"
+    elif request.scheme != "polynomial" and needed > 1:
+        problem = f"the {request.scheme} scheme has no blocks; leave out p and q"
+    elif workers is not None and workers < max(2, needed):
+        problem = (
+            f"this code needs {max(2, needed)} workers (p·q, and never under 2), not {workers}; raise workers"
+        )
+    elif max(needed, workers or 0) > MAX_WORKERS:
+        problem = f"a code may have at most {MAX_WORKERS:,} workers, not {max(needed, workers or 0):,}"
+    elif request.prime_bits not in (None, *PRIME_BITS):
+        problem = f"prime_bits must be one of {PRIME_BITS}, not {request.prime_bits}"
+    if problem:
+        raise Refused("bad-input", problem)
+    if registered < (wanted := workers or _fewest_workers(request)):
+        raise Refused(
+            "too-few-workers",
+            f"this job needs {wanted} workers and the pool has {registered}; add workers or ask for fewer",
+        )
+
+
+def _usable(request: Request, pool: Census) -> Capacity:
+    """With too few alive just now, plan for those who will be back. The job waits for them in the queue."""
+    if len(pool.live) < _fewest_workers(request):
+        return Capacity.of(pool.workers)
+    # If the living only just suffice the job can start, but its code must still have a spare point.
+    if len(pool.live) == _fewest_blocks(request):
+        return Capacity.of(pool.live + [worker for worker in pool.workers if not worker.live][:1])
+    return pool.capacity
+
+
+def _fewest_on_each_side(request: Request) -> int:
+    return 2 if request.split_both and request.scheme == "polynomial" else 1
+
+
+def _fewest_blocks(request: Request) -> int:
+    least = _fewest_on_each_side(request)
+    return (request.p or least) * (request.q or least)
+
+
+def _fewest_workers(request: Request) -> int:
+    return max(2, _fewest_blocks(request))
+
+
+def _codes(request: Request, capacity: Capacity) -> Iterator[Plan]:
+    """Plans with their codes chosen, and their cuts and groups not yet."""
+    products = products_of(request)
+    span = max(product.high - product.low + 1 for product in products)
+    same = request.a.digest == request.b.digest
+    draft = Plan(
+        a=request.a,
+        b=request.b,
+        products=products,
+        reducer=request.reducer,
+        rounding=request.rounding,
+        centred_by=request.centred_by,
+        scheme=request.scheme,
+        basis="grid",
+        p=1,
+        q=1,
+        workers=2,
+        primes=grid_primes(span),
+        block_shape=(1, 1),
+        stripe_bands=(1, 1),
+        symmetric=request.reducer.is_symmetric(same_genotypes=same),
+        pinned=(request.p, request.q, request.workers) != (None, None, None),
+    )
+    if request.scheme != "polynomial":
+        total = request.workers or capacity.workers
+        yield replace(draft, workers=total if total < 2 * BASELINE_SIZE else BASELINE_SIZE)
+        return
+    for p, q, workers in (
+        _named_sizes(request, capacity) if draft.pinned else _default_sizes(request, capacity)
+    ):
+        on_grid = workers - p * q <= len(grid.spare_weights(p, q))
+        if on_grid and request.basis in (None, "grid") and not request.prime_bits:
+            yield replace(draft, p=p, q=q, workers=workers)
+        elif request.basis == "grid":
+            raise Refused(
+                "bad-input",
+                f"there is no grid code with {p} x {q} blocks on {workers} workers; leave out basis",
+            )
+        else:
+            for basis, bits in _textbook_families(request, p, q):
+                if primes := _primes(
+                    span, workers, root_order(basis, p, q), bits, request.prime_bits is None
+                ):
+                    yield replace(draft, basis=basis, p=p, q=q, workers=workers, primes=primes)
+
+
+def grid_primes(span: int) -> tuple[int, ...]:
+    return grid.PRIMES[: 1 + sum(math.prod(grid.PRIMES[:count]) < span for count in (1, 2))]
+
+
+def _textbook_families(request: Request, p: int, q: int) -> list[tuple[Basis, int]]:
+    """Winners of journal/race-of-the-codes.md. Primes of a byte pay only when both sides are mixed."""
+    families: list[tuple[Basis, int]] = [("lagrange", 16)]
+    if p > 2 and q > 1:
+        families.append(("monomial", 8))
+    return sorted({(request.basis or basis, request.prime_bits or bits) for basis, bits in families})
+
+
+def _default_sizes(request: Request, capacity: Capacity) -> list[tuple[int, int, int]]:
+    """Candidates for (p, q, N). Both inputs are split unless the pool or a cohort is too small for that."""
+    pool = capacity.workers
+    p, q = (2 if request.split_both or cohort.samples > SIDES[-1] else 1 for cohort in (request.a, request.b))
+    if p * q >= pool and not request.split_both:
+        p, q = (1, 1) if pool == 2 else (1, 2) if request.a.samples <= request.b.samples else (2, 1)
+    most = min(pool, p * q + len(grid.spare_weights(p, q)))
+    return [(p, q, size) for size in sorted({min(most, p * q + size - 4) for size in DEFAULT_SIZES})]
+
+
+def _named_sizes(request: Request, capacity: Capacity) -> list[tuple[int, int, int]]:
+    """As many blocks as leave enough workers spare, on whichever sides the request leaves open."""
+    p, q, least = request.p, request.q, _fewest_on_each_side(request)
+    workers = request.workers or min(capacity.workers, workers_for((p or 2) * (q or 2)))
+    most = max(workers - spares(workers), _fewest_blocks(request))
+    if not p:
+        p = max(least, most // q) if q else max(least, math.isqrt(most))
+    return [(p, q or max(least, most // p), workers)]
+
+
+def _group_counts(request: Request, cut: Plan, capacity: Capacity) -> list[int]:
+    if request.scheme != "polynomial" and request.workers:
+        return [request.workers // cut.workers]
+    most = 1 if cut.pinned else max(1, min(capacity.workers // cut.workers, cut.stripe_count))
+    return sorted({most, *(count for count in GROUP_COUNTS if count <= most)})
+
+
+@cache
+def _largest_primes(bits: int, workers: int, order: int) -> tuple[int, ...]:
+    primes = field.primes_below(1 << bits, least=workers + 1, order=order)
+    return tuple(prime for prime, _ in zip(primes, range(6), strict=False))
+
+
+def _primes(span: int, workers: int, order: int, bits: int, may_widen: bool) -> tuple[int, ...]:
+    """The fewest primes of this size whose product reaches `span`; none if there are not enough."""
+    candidates = _largest_primes(bits, workers, order)
+    for count in range(1, len(candidates) + 1):
+        if math.prod(candidates[:count]) >= span:
+            return candidates[:count]
+    return _primes(span, workers, order, 16, False) if may_widen else ()

@@ -1,0 +1,1 @@
+"""What the parts say to each other: tasks, reply tags and the HTTP API's models."""

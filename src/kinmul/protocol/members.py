@@ -1,0 +1,22 @@
+"""A worker as the rest of the cluster knows it."""
+
+import msgspec
+
+
+class Member(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    machine: str
+    host: str
+    port: int
+    pid: int
+    actor: str  # new for every process, since a restarted worker holds nothing of what it was told
+    node_start: str  # new whenever its node is started
+    version: str
+    protocol: int
+    cores: float
+    rate: float  # byte multiply-adds a second, over all its cores
+    memory_bytes: int
+    kernel: str
+    # Only the ledger's record counts for these two, never the worker's own.
+    quarantined: str | None = None  # the reason
+    draining: bool = False

@@ -1,0 +1,573 @@
+"""The bodies of the HTTP API, shared by the service and its client.
+
+Every route under /v1 needs `Authorization: Bearer TOKEN`, and any coordinator serves any request. Each may be
+repeated safely, except that a repeated delete answers not-found and a repeated POST /v1/users is refused.
+An error is a `Problem`, with the status that `STATUS` gives for its reason.
+
+    POST   /v1/uploads                    NewUpload    -> Upload       the same key resumes it
+    POST   /v1/uploads/{id}/urls          UploadChunks -> Urls         where to PUT each chunk
+    POST   /v1/uploads/{id}/arrived       Arrived      -> 204          optional; confirms those chunks now
+    POST   /v1/uploads/{id}/derive        Derivation   -> DerivedChunks made by workers from its parent
+    POST   /v1/uploads/{id}/complete      Completion   -> CohortInfo   the cohort has the upload's ID
+    GET    /v1/cohorts                                 -> [CohortInfo] yours and the shared ones
+    GET    /v1/cohorts/{id or name}                    -> CohortInfo
+    GET    /v1/cohorts/{id or name}/labels             -> Labels
+    POST   /v1/cohorts/{id or name}/counts CountRequest -> Counts      of each marker's calls
+    PATCH  /v1/cohorts/{id or name}       CohortChange -> CohortInfo
+    DELETE /v1/cohorts/{id}                            -> 204
+    POST   /v1/plans                      Submission   -> DryRun       accepts nothing
+    POST   /v1/jobs                       Submission   -> JobInfo      the same key gives the same job
+    GET    /v1/jobs?state=&search=&limit=&before=      -> [JobInfo]    newest first; `before` is a job's ID
+    GET    /v1/shared-jobs?limit=&before=              -> [JobInfo]    those that are shared with you
+    GET    /v1/queue?limit=&everyone=                  -> [JobInfo]    the running, then the queued in order
+    GET    /v1/jobs/{id}?wait=SECONDS&archived=        -> JobInfo      answers early once it has ended
+    GET    /v1/jobs/{id}/timeline                      -> [Span]
+    POST   /v1/jobs/{id}/cancel                        -> JobInfo
+    DELETE /v1/jobs/{id}                               -> 204
+    GET    /v1/jobs/{id}/manifest?compact=             -> Manifest
+    POST   /v1/jobs/{id}/urls             TileRequest  -> Urls         where to GET each tile
+    POST   /v1/jobs/{id}/tiles            BundleRequest -> Bundle      small tiles themselves
+    POST   /v1/jobs/{id}/above            AboveRequest -> Bundle       the large entries of a table's tiles
+    GET    /v1/jobs/{id}/pairs?limit=                  -> RelatedPairs closest first
+    POST   /v1/jobs/{id}/corrupt          CorruptChunk -> Verdict
+    PUT    /v1/shares/{id}/{user or group}             -> 204          of a cohort or a job; DELETE ends it
+    GET    /v1/groups                                  -> [GroupInfo]  those that you are in
+    PUT    /v1/groups/{group}/members/{user}           -> 204          DELETE removes the member
+    DELETE /v1/groups/{group}                          -> 204
+    GET    /v1/audit?subject=&actor=&limit=&before=    -> [AuditEntry] about what you own, newest first
+    GET    /v1/me                                      -> UserInfo
+    POST   /v1/me/token                                -> Token        replaces yours when it is first used
+    GET    /v1/workers                                 -> [WorkerInfo]
+
+For administrators only, as is `everyone=true`, which lists everybody's jobs, groups and audit entries, and
+opens other users' jobs to status, timeline and cancel, though never their tables:
+
+    GET    /v1/users                                   -> [UserInfo]
+    POST   /v1/users                      NewUser      -> Token
+    POST   /v1/users/{name}/token         TokenTerms   -> Token        replaces the old one
+    DELETE /v1/users/{name}/token                      -> 204          revokes it; the user's data stays
+    GET    /v1/users/{name}/data?limit=&before=        -> [StoredItem]
+    DELETE /v1/users/{name}/data                       -> 204          erases it for good
+    POST   /v1/workers/{name}/release                  -> 204          ends quarantine and draining
+    POST   /v1/workers/{name}/drain                    -> 204
+    DELETE /v1/workers/{name}                          -> 204          forgets it until it registers again
+    GET    /v1/service                                 -> ServiceInfo
+
+Those that change a share, a group, a token or a worker take `?key=`. Of all requests with one key only the
+first changes anything, so a copy that arrives late undoes no later change.
+"""
+
+import re
+from collections.abc import Mapping, Sequence
+from datetime import datetime
+from typing import Annotated, Any, Literal
+
+from pydantic import AfterValidator, BaseModel, ConfigDict, Field, WithJsonSchema
+
+from kinmul.errors import Reason
+from kinmul.reducers.grm import Method
+from kinmul.reducers.interface import Kind
+
+MAX_BATCH = 1024  # chunks in one request for URLs
+MAX_BUNDLE = 128  # tiles in one request for their contents
+MAX_WAIT_S = 30  # of one long poll
+QUEUED_HEADER = "Kinmul-Queued"  # on a 503: the user's earlier requests are being served, so do not give up
+TIMELINE_PAGE = 20_000  # spans
+URL_LIFE_S = 900
+RENEW_STREAMS_S = 2.0
+
+STATUS: dict[str, int] = {
+    "bad-input": 400,
+    "unauthorized": 401,
+    "not-found": 404,
+    "no-room": 409,
+    "too-few-workers": 409,
+    "unavailable": 503,
+}
+
+State = Literal["queued", "running", "done", "failed", "cancelled"]
+ENDED: tuple[State, ...] = ("done", "failed", "cancelled")
+AuditAction = Literal[
+    "upload", "read", "use", "share", "unshare", "delete", "add-member", "remove-member",
+    "issue-token", "renew-token", "revoke-token", "list", "erase",
+]  # fmt: skip
+WorkerState = Literal["live", "slow", "down", "draining", "quarantined", "incompatible"]
+
+
+def _check_cohort_name(name: str) -> str:
+    if re.fullmatch("c-[0-9a-f]{20}", name):
+        raise ValueError("it has the form of a cohort's ID, so choose another name")
+    if name in (".", ".."):
+        raise ValueError("it cannot be part of a URL, so choose another name")
+    return name
+
+
+def _check_user_name(name: str) -> str:
+    if re.fullmatch("[cj]-[0-9a-f]{20}", name):  # the audit log would take the two for one subject
+        raise ValueError("it has the form of a cohort's or a job's ID, so choose another name")
+    return name
+
+
+def describe_faults(errors: Sequence[Mapping[str, Any]]) -> str:
+    """The first few of Pydantic's validation errors, in one line."""
+    return "; ".join(f"{'.'.join(map(str, fault['loc']))[:100]}: {fault['msg']}" for fault in errors[:3])
+
+
+Name = Annotated[str, Field(pattern=r"^[^\x00-\x1f\x7f/]+$", max_length=200)]
+CohortName = Annotated[Name, AfterValidator(_check_cohort_name)]
+GroupName = Annotated[str, Field(pattern=r"^[A-Za-z0-9._@-]{1,64}:[A-Za-z0-9._-]{1,64}$")]  # OWNER:NAME
+Key = Annotated[str, Field(pattern=r"^[^\x00-\x1f\x7f]+$", max_length=200)]
+Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
+Count = Annotated[int, Field(ge=1, lt=2**31)]
+Index = Annotated[int, Field(ge=0, lt=2**31)]
+Blocks = Annotated[int, Field(ge=1, le=65535)]
+# Described as a plain array, since few tools understand JSON Schema's tuples.
+Shape = Annotated[
+    tuple[int, int],
+    WithJsonSchema({"type": "array", "items": {"type": "integer"}, "minItems": 2, "maxItems": 2}),
+]
+NumberList = Annotated[
+    str,
+    Field(
+        description="Base64 of a zstd frame of the differences between neighbours, as little-endian int32."
+    ),
+]
+Texts = Annotated[list[str], Field(fail_fast=True)]
+
+
+class RequestBody(BaseModel):
+    """A request. A misspelt field is an error, not a silent default."""
+
+    model_config = ConfigDict(frozen=True, extra="forbid", allow_inf_nan=False)
+
+
+class ResponseBody(BaseModel):
+    """A response. Fields that a newer service adds are ignored."""
+
+    model_config = ConfigDict(frozen=True)
+
+
+class Problem(ResponseBody):
+    reason: Reason | Literal["unavailable"]
+    message: str
+
+
+class NewUpload(RequestBody):
+    key: Key
+    samples: Count
+    markers: Count
+    first_chunk: Digest | None = None  # to learn whether you have stored some of these chunks before
+    parent: Name | None = None  # a stored cohort from which workers are to derive the chunks
+
+
+class Markers(RequestBody):
+    """One entry a marker in each list that the source has. Genotypes count the `counted` allele."""
+
+    names: Texts | None = None
+    chromosomes: Texts | None = None
+    positions: Annotated[list[Annotated[int, Field(ge=-(2**62), le=2**62)]], Field(fail_fast=True)] | None = (
+        None
+    )
+    counted: Texts | None = None
+    other: Texts | None = None
+
+
+class Step(RequestBody):
+    """One thing that was done to a cohort, and its size after that."""
+
+    step: str  # "read", "stored", or the option that asked for it, such as "maf"
+    value: float | str | None = None  # a threshold, or what was read, listed or aligned with
+    samples: int
+    markers: int
+    counts: dict[str, int] = {}  # of what it left out or corrected
+
+
+class Labels(RequestBody):
+    samples: Texts | None = None
+    families: Texts | None = None
+    markers: Markers = Markers()
+    alignment: dict[str, object] | None = None  # what was matched, corrected and dropped
+    sources: list[str] = Field(default=[], max_length=1000, fail_fast=True)  # file names
+    steps: list[Step] = Field(default=[], max_length=1000, fail_fast=True)
+
+
+class Completion(RequestBody):
+    digests: list[Digest] = Field(fail_fast=True)  # of every chunk, in order
+    labels: Labels = Labels()
+    name: CohortName | None = None  # if another of your cohorts has this name, it loses it
+    shared: bool = False
+    earlier: Name | None = None  # a cohort of your own, from which to copy the chunks that you did not send
+
+
+class CohortInfo(ResponseBody):
+    id: str
+    name: str | None
+    user: str
+    shared: bool  # with everyone
+    shared_with: list[str] = []  # users and groups; only the owner is told
+    source: str | None = None  # the name of its first file, or of the cohort that it was derived from
+    samples: int
+    markers: int
+    missing: int  # calls
+    digest: str
+    size_bytes: int
+    created_at: datetime
+    revision: int  # counts changes of name and sharing
+    has_marker_labels: bool = False
+    parent: str | None = None  # the cohort that it was derived from
+    borrowed_from: str | None = None  # its original, if that is another user's; it goes with that share
+
+
+class CohortChange(RequestBody):
+    """With `revision`, a cohort is changed only if it still has that revision.
+
+    So a copy of the request that arrives late undoes no later change.
+    """
+
+    name: CohortName | None = None
+    shared: bool | None = None
+    revision: Index | None = None
+
+
+class EarlierCohort(ResponseBody):
+    """One of your own that has the same first chunk. None of its chunks needs to be sent again."""
+
+    id: str
+    digests: list[str]
+
+
+class Upload(ResponseBody):
+    id: str
+    chunks: int
+    staged: list[int]  # chunks that have arrived; their hashes are checked on completion
+    cohort: CohortInfo | None = None  # set if this upload was completed already
+    earlier: EarlierCohort | None = None
+
+
+class Chunks(RequestBody):
+    chunks: list[Index] = Field(max_length=MAX_BATCH, fail_fast=True)
+
+
+class UploadChunks(Chunks):
+    sizes: Annotated[list[Count], Field(max_length=MAX_BATCH, fail_fast=True)] | None = Field(
+        default=None, description="The bytes of each chunk, if it is sent compressed."
+    )
+
+
+class ArrivedChunk(RequestBody):
+    chunk: Index
+    digest: Digest
+
+
+class Arrived(RequestBody):
+    chunks: list[ArrivedChunk] = Field(max_length=MAX_BATCH, fail_fast=True)
+    earlier: Name | None = None  # as in `Completion`
+
+
+class CountRequest(RequestBody):
+    rows: NumberList | None = None  # the samples to count over, in ascending order; None is all
+
+
+class Counts(ResponseBody):
+    counts: NumberList  # every marker's calls of 0 copies, then those of 1, of 2, and the missing ones
+
+
+class Derivation(RequestBody):
+    first_chunk: Index
+    rows: NumberList  # the parent's samples that make this chunk and those after it, in ascending order
+    columns: NumberList  # the parent's markers, in their new order
+    swapped: NumberList  # the places among `columns` of the markers that are to count their other allele
+
+
+class DerivedChunks(ResponseBody):
+    digests: list[str]
+
+
+class TileRequest(Chunks):
+    partial: bool = Field(
+        default=False,
+        description="Answer once the first tile can be read, with no URLs for those still being archived.",
+    )
+    download: Key | None = Field(
+        default=None,
+        description="Names a long download, the same in all its requests, so that it is given `streams`.",
+    )
+
+
+class Urls(ResponseBody):
+    urls: list[list[str]]  # for each chunk, one URL for each endpoint of the store
+    authority: str = ""  # PEM text to trust for these URLs, where the operator's S3 has a CA of its own
+    streams: int | None = None  # how many tiles a download may fetch at once; it asks again every 2 s
+
+
+class BundleRequest(RequestBody):
+    chunks: list[Index] = Field(min_length=1, max_length=MAX_BUNDLE, fail_fast=True)
+
+
+class AboveRequest(BundleRequest):
+    minimum: int = Field(ge=0, le=2**31)
+
+
+class Bundle(ResponseBody):
+    """Tiles in base64. Fetch one that is null by its URL, and ask again for one that is left out."""
+
+    chunks: dict[int, str | None]
+
+
+class RelatedPair(ResponseBody):
+    """The columns of a .kin0 file."""
+
+    fid1: str | None
+    iid1: str
+    fid2: str | None
+    iid2: str
+    nsnp: int
+    hethet: int
+    ibs0: int
+    kinship: float | None  # null if a sample has no heterozygous call
+    degree: str
+
+
+class RelatedPairs(ResponseBody):
+    total: int  # of which `pairs` are the closest
+    pairs: list[RelatedPair]
+
+
+class Submission(RequestBody):
+    a: Name  # a cohort's ID or name
+    b: Name | None = None  # None is A with itself
+    key: Key | None = None
+    reducer: Kind = "table"
+    minimum: float | None = None  # keep only the entries or pairs of at least this value
+    method: Method | None = None  # of a relationship matrix; by default "gcta"
+    missing: Literal["refuse", "pairwise"] = "refuse"
+    all_chromosomes: bool = False  # kinship: accept cohorts with markers on X, Y or MT, and count those
+    scheme: Literal["polynomial", "uncoded", "replicated"] = "polynomial"
+    p: Blocks | None = None
+    q: Blocks | None = None
+    workers: Blocks | None = None
+    reuse: bool = True
+    split_both: bool = False  # only codes with p, q >= 2
+    basis: Literal["grid", "monomial", "lagrange"] | None = Field(
+        default=None, description="For experiments."
+    )
+    prime_bits: int | None = Field(default=None, ge=2, le=31, description="For experiments.")
+
+
+class PlanInfo(ResponseBody):
+    scheme: Literal["polynomial", "uncoded", "replicated"]
+    basis: str
+    p: int
+    q: int
+    workers: int  # N, the code's points
+    teams: int = 1  # coding groups of so many workers each, on different stripes
+    primes: list[int]
+    grain: tuple[int, int]  # the block shape: rows in a block of A, and of B
+    stripe_bands: tuple[int, int]  # tiles down and across a stripe
+    tolerates: int  # workers that may be lost at once without a point being moved
+    digest: str
+
+
+class DryRun(ResponseBody):
+    plan: PlanInfo
+    shape: Shape
+    stripes: int
+    reused: bool  # the table is stored already, so nothing would be computed
+    seconds: float
+    cold_seconds: float = 0  # if the workers first have to fetch the cohorts
+    cpu_s: float
+    bytes_moved: float
+    table_bytes: float
+    multiply_adds: float
+
+
+class TileCounts(ResponseBody):
+    total: int
+    decoded: int  # from other replies, because their own were late
+    repeated: int  # multiplied a second time
+    archived: int  # in the store; the other checked tiles are on the workers' disks
+
+
+class JobInfo(ResponseBody):
+    """A job's report."""
+
+    id: str
+    key: str | None
+    user: str
+    state: State
+    a: str
+    b: str
+    a_name: str | None = None  # the cohort's name when the job was accepted, or else that of its file
+    b_name: str | None = None
+    shared_with: list[str] = []  # users and groups; only the job's user is told
+    shape: Shape
+    markers: int
+    reducer: Kind
+    plan: PlanInfo
+    workers: list[str]
+    owner: str | None  # the coordinator that runs it, or last did
+    epoch: int
+    stripes: int
+    stripes_done: int
+    tiles: TileCounts
+    waiting_for: str | None
+    forecast_s: float | None = None  # from its start to its end, on idle workers that lack its cohorts
+    seconds_left: float | None = None  # by its recent pace, while it runs and waits for nothing
+    slow_because: str | None = None  # if it is, or was, well behind its forecast
+    place: int | None  # in the queue, from 1
+    quarantined: list[str]
+    reused: bool
+    repairing: bool  # it is done, and tiles that were lost are being recomputed
+    error: str | None  # why it failed, or why its repair did
+    cpu_s: dict[str, float]
+    table_bytes: int
+    accepted_at: datetime
+    started_at: datetime | None
+    ended_at: datetime | None
+    expires_at: datetime | None
+
+
+class Span(ResponseBody):
+    """A stretch of one worker's time, in seconds since the job was first taken up."""
+
+    worker: str
+    kind: str
+    stripe: int
+    start_s: float
+    end_s: float
+    outcome: str
+
+
+class Manifest(ResponseBody):
+    """Where a table's tiles lie. The fields call them chunks, as Zarr does.
+
+    Tile number = row band · grid[1] + column band. `shape`, `chunk_shape`, `grid` and `chunks` describe the
+    table as it is stored. If `transposed`, this job's table is the transpose of that one (for pairs, the two
+    samples change places). The sample IDs are always those of this job's own rows and columns.
+    """
+
+    job: str
+    reducer: Kind
+    minimum: float | None
+    within: bool  # kinship of one cohort with itself: each pair once
+    shape: Shape
+    markers: int
+    chunk_shape: Shape
+    grid: Shape
+    symmetric: bool  # only tiles with row band <= column band are stored
+    transposed: bool
+    chunks: dict[int, str]  # the digest of each
+    row_samples: list[str] | None
+    row_families: list[str] | None
+    column_samples: list[str] | None
+    column_families: list[str] | None
+    provenance: dict[str, object]
+    same_as: dict[str, str] = {}  # in a compact manifest: for each list of IDs that is left out, an equal one
+
+    def compacted(self) -> "Manifest":
+        """Leaves out each list of IDs that equals an earlier one.
+
+        One cohort whose FIDs are its IIDs has the same list four times, which can outweigh a sparse answer.
+        """
+        fields = "row_samples", "row_families", "column_samples", "column_families"
+        lists = [getattr(self, field) for field in fields]
+        firsts = {field: fields[lists.index(ids)] for field, ids in zip(fields, lists, strict=True) if ids}
+        same_as = {field: first for field, first in firsts.items() if field != first}
+        return self.model_copy(update=dict.fromkeys(same_as) | {"same_as": same_as})
+
+    def expanded(self) -> "Manifest":
+        lists = {field: list(getattr(self, first)) for field, first in self.same_as.items()}
+        return self.model_copy(update={**lists, "same_as": {}})
+
+
+class CorruptChunk(RequestBody):
+    chunk: Index
+
+
+class Verdict(ResponseBody):
+    """`intact`: read the tile again. `repairing`: wait for the job, then fetch its manifest again."""
+
+    outcome: Literal["intact", "repairing", "lost"]
+    message: str
+
+
+class TokenTerms(RequestBody):
+    """What is left out stays as it was for the user's last token, or else follows the service's policy."""
+
+    lifetime_s: float | None = Field(default=None, ge=0, le=100 * 365 * 86400, description="0 is for ever.")
+    renewable: bool | None = None  # by its holder, until it expires
+
+
+class NewUser(TokenTerms):
+    name: Annotated[
+        str, Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9._@-]*$", max_length=64), AfterValidator(_check_user_name)
+    ]
+    admin: bool = False
+
+
+class Token(ResponseBody):
+    name: str
+    token: str
+    expires_at: datetime | None = None
+
+
+class UserInfo(ResponseBody):
+    name: str
+    admin: bool
+    revoked: bool
+    stored_bytes: int
+    quota_bytes: int  # 0 is no limit
+    expires_at: datetime | None = None  # of the token
+    expired: bool = False
+    renewable: bool = True
+    erased: bool = False
+
+
+class GroupInfo(ResponseBody):
+    name: str  # OWNER:NAME
+    owner: str
+    members: list[str]
+
+
+class AuditEntry(ResponseBody):
+    """`detail` is the recipient of a share (* for everyone), the job that used a cohort, or the member."""
+
+    id: int
+    at: datetime
+    actor: str | None  # None is the service itself
+    action: AuditAction
+    subject: str  # the ID of a cohort or a job, or the name of a group or a user
+    owner: str  # of the subject
+    detail: str | None
+
+
+class StoredItem(ResponseBody):
+    """What an administrator may know of somebody else's cohort or job."""
+
+    id: str
+    kind: Literal["cohort", "job"]
+    name: str | None  # for a job, that of its first cohort
+    size_bytes: int
+    created_at: datetime
+    shared: bool
+
+
+class WorkerInfo(ResponseBody):
+    name: str
+    machine: str
+    pid: int  # on that machine
+    state: WorkerState
+    quarantined: str | None  # why
+    note: str | None = None  # why it is quarantined or incompatible
+    cores: float
+    rate: float  # byte multiply-adds a second
+    memory_bytes: int
+    backlog_s: float
+    kernel: str
+    version: str
+
+
+class ServiceInfo(ResponseBody):
+    coordinator: str
+    version: str
+    warnings: list[str]  # ways in which the ledger or the store could lose confirmed data

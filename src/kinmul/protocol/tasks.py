@@ -1,0 +1,200 @@
+"""What coordinators and workers say to each other.
+
+An assignment states all that a coordinator wants of a worker now, and a report states what is finished.
+Neither is a change to apply, so one that is lost, late or repeated does no harm.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from kinmul.planning.plan import CohortFacts, Plan
+from kinmul.protocol.tiles import Holding, Release
+
+PROTOCOL = 10  # raised whenever nodes of two versions could misunderstand each other
+
+DECODED = -1  # in place of a point, for a tile that was decoded
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True):
+    pass
+
+
+class Source(Message, frozen=True):
+    """Where a reply or a decoded tile is, or soon will be."""
+
+    slot: int
+    task: int  # that makes it
+    point: int
+
+
+class Multiply(Message, frozen=True, tag=True):
+    """Answer a stripe at a point, and hold the reply. If that is a tile, sync it too."""
+
+    id: int
+    stripe: int
+    point: int
+    priority: int = 0  # among the job's own products; lower goes first
+
+
+class Decode(Message, frozen=True, tag=True):
+    """Make a tile from the first pq of these replies to arrive, then sync and hold it."""
+
+    id: int
+    stripe: int
+    tile: int
+    replies: tuple[Source, ...]
+    timeout_s: float  # after which a silent source is given up
+
+
+class Check(Message, frozen=True, tag=True):
+    """Fetch a tile as soon as it is made, test it against the inputs, and sync it."""
+
+    id: int
+    stripe: int
+    tile: int
+    source: Source
+    timeout_s: float
+
+
+class Audit(Message, frozen=True, tag=True):
+    """The tile that `source` made of these replies failed its check. Find out why."""
+
+    id: int
+    stripe: int
+    tile: int
+    replies: tuple[Source, ...]
+    timeout_s: float
+    source: Source
+
+
+Task = Multiply | Decode | Check | Audit
+
+Status = Literal[
+    "done",
+    "short",  # what it needed could not be had; `faults` says whose it was
+    "wrong",  # a check failed, or an audit found good replies that make another tile than the disputed one
+    "unavailable",  # the store or a disk did not answer, which can only cost time
+    "error",
+]
+FaultKind = Literal["silent", "gone", "spoiled", "wrong"]  # only an audit finds a reply wrong
+
+
+class Fault(Message, frozen=True):
+    task: int  # of the source
+    kind: FaultKind
+    detail: str = ""
+
+
+class Outcome(Message, frozen=True):
+    job: str
+    epoch: int
+    task: int
+    status: Status
+    cpu_s: float = 0
+    wall_s: float = 0  # that it took to get so much CPU
+    source_cpu_s: float = 0  # that the maker of a checked tile used
+    digest: str = ""  # of the stored bytes
+    entries_hash: str = ""
+    size: int = 0
+    used: tuple[int, ...] = ()  # the tasks whose replies were decoded
+    faults: tuple[Fault, ...] = ()
+    detail: str = ""
+
+
+class Address(Message, frozen=True):
+    name: str
+    host: str
+    port: int
+
+
+class JobSpec(Message, frozen=True):
+    """What a worker is told once about a job, and again when its workers change."""
+
+    plan: Plan
+    roster: tuple[Address, ...]  # by slot
+
+
+class JobAssignment(Message, frozen=True):
+    job: str
+    epoch: int
+    rank: float  # lower goes first
+    remaining_s: float
+    tasks: tuple[Task, ...]
+    keep: tuple[int, ...]  # finished tasks whose results may still be asked for
+    report_delay_s: float = 0  # for which it may gather outcomes before it reports them
+    spec: bytes | None = None
+    absent: tuple[int, ...] = ()  # the slots of workers that are down, which are not asked for inputs
+
+
+class Assignment(Message, frozen=True):
+    coordinator: str  # one for each run of a coordinator
+    sequence: int
+    hold_s: float  # the longest that the worker may hold its report back
+    jobs: tuple[JobAssignment, ...]
+    releases: tuple[Release, ...] = ()  # if these are lost, the tiles go when the whole table is archived
+    pool: bytes = b""  # every worker's address, until this one has acknowledged it; it decides chunks' homes
+    absent: tuple[Address, ...] = ()  # workers that do not answer, which are not asked for inputs
+
+
+class Load(Message, frozen=True):
+    """A job that has unfinished tasks on a worker."""
+
+    rank: float
+    remaining_s: float
+
+
+class Report(Message, frozen=True):
+    outcomes: tuple[Outcome, ...] = ()
+    needs_spec: tuple[str, ...] = ()  # jobs
+    loads: tuple[Load, ...] = ()  # from other coordinators
+    draining: bool = False
+    stalled: float = 0  # the share of recent time in which it could not run
+    holdings: tuple[Holding, ...] = ()
+    silent: tuple[tuple[str, float], ...] = ()  # workers that did not answer its probes, and when
+
+
+class Confirm(Message, frozen=True):
+    """Test a staged chunk, put it beyond the reach of the upload's URLs, and keep it for the pool."""
+
+    cohort: str
+    samples: int  # of the whole cohort
+    markers: int
+    index: int
+    digest: str
+    earlier: str = ""  # a cohort of the same user's to take the chunk from, if it is not staged
+
+
+class Confirmed(Message, frozen=True):
+    max_square_norm: int = 0
+    missing: int = 0
+    bad: str = ""  # what is wrong with the chunk
+    no_room: str = ""
+    unavailable: str = ""
+
+
+class CountCalls(Message, frozen=True):
+    """Count each marker's codes over some samples. Lists of numbers are as `numbers.compress` makes them."""
+
+    cohort: CohortFacts
+    rows: bytes
+
+
+class Derive(Message, frozen=True):
+    """Make a chunk of an upload from these samples and markers of its parent, and answer with its digest."""
+
+    upload: str
+    index: int
+    parent: CohortFacts
+    rows: bytes
+    columns: bytes
+    swapped: bytes  # the places among `columns` of the markers that are to count their other allele
+    stage_if: tuple[bytes, ...] = ()  # the digests that other workers have answered
+
+
+class Adopt(Message, frozen=True):
+    """Keep a new cohort's index for the pool."""
+
+    cohort: str
+    index: bytes
+    chunks: int

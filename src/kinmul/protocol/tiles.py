@@ -1,0 +1,75 @@
+"""Checked tiles, which lie on the workers' disks until they are archived."""
+
+import msgspec
+
+
+class VerifiedTile(msgspec.Struct, frozen=True):
+    tile: int
+    digest: str  # BLAKE3 of the stored bytes
+    size: int
+    entries_hash: str  # a recomputed tile must match this, even if it compresses differently
+    holders: tuple[str, ...]  # the workers that have synced it: its maker, and then its checkers
+    decoded: bool = False  # from other replies, and not multiplied directly
+    repeated: bool = False  # it took a second attempt at multiplying
+
+
+class Holding(msgspec.Struct, frozen=True, array_like=True):
+    """A worker has tiles of this job. It numbers all that it writes, and `newest` is the job's highest."""
+
+    job: str
+    newest: int
+
+
+class Release(msgspec.Struct, frozen=True, array_like=True):
+    """Tiles that a worker need no longer keep: those with these digests, and all up to this number.
+
+    Tiles of a repair that began after the ledger was asked have higher numbers, and stay. An owner also names
+    the `tasks` of its `epoch` that it has abandoned. Their tiles go unless another task wrote the same bytes.
+    """
+
+    job: str
+    digests: tuple[str, ...] = ()
+    up_to: int = 0
+    epoch: int = 0
+    tasks: tuple[int, ...] = ()
+
+
+class Copy(msgspec.Struct, frozen=True, array_like=True):
+    """Copy these tiles to the store, in this order."""
+
+    tiles: tuple[tuple[str, str, int], ...]  # job, digest, and the epoch that committed it
+    awaited: bool = False  # by a reader, a job or a shutdown, so it yields to nobody
+
+
+class Copied(msgspec.Struct, frozen=True, array_like=True):
+    """Positions in the request. A tile that is in neither list may be asked for again."""
+
+    stored: tuple[int, ...] = ()
+    lacking: tuple[int, ...] = ()  # neither this worker nor the store has a sound copy
+    no_room: str = ""
+    unavailable: str = ""
+
+
+class ReadPart(msgspec.Struct, frozen=True, array_like=True):
+    """Send these bytes of a tile's file, or none if it is gone. The caller checks the digest."""
+
+    job: str
+    digest: str
+    start: int
+    size: int
+
+
+class TileAt(msgspec.Struct, frozen=True, array_like=True):
+    digest: str
+    rows: tuple[int, int]  # its first sample of A, and the one after its last
+    columns: tuple[int, int]
+
+
+class Select(msgspec.Struct, frozen=True, array_like=True):
+    """Find the entries of at least `minimum` in these tiles, which lie on this worker or in the store."""
+
+    table: str
+    tile_shape: tuple[int, int]
+    markers: int
+    minimum: int
+    tiles: tuple[TileAt, ...]

@@ -1,0 +1,1 @@
+"""Turning checked products into what a job returns: a table, related pairs or a relationship matrix."""

@@ -1,0 +1,44 @@
+"""The stored form of a reduced tile: a dense array, or records that are laid out field by field."""
+
+import numpy as np
+from numcodecs import blosc
+from numpy.typing import NDArray
+
+blosc.use_threads = False  # callers bring their own threads, and the bytes must not depend on how many
+
+
+def lay_out(reduced: NDArray[np.generic]) -> NDArray[np.generic]:
+    """What is hashed and compressed. Records become their number, and then each field as one array."""
+    if reduced.dtype.names is None:
+        return np.ascontiguousarray(reduced)
+    records = np.asarray(reduced, reduced.dtype)
+    fields = (np.ascontiguousarray(records[name]).view("<i4") for name in reduced.dtype.names)
+    return np.concatenate([np.array([len(reduced)], "<i4"), *fields])
+
+
+def compress(laid_out: NDArray[np.generic]) -> bytes:
+    """Blosc lz4 with bitshuffle, so that a dense tile is a Zarr v3 chunk."""
+    return bytes(blosc.compress(laid_out, b"lz4", 5, blosc.BITSHUFFLE))
+
+
+def expand(data: bytes | memoryview) -> bytes:
+    return bytes(blosc.decompress(data))
+
+
+def compress_tile(entries: NDArray[np.int32]) -> bytes:
+    """A table's tile is little-endian int32 in C order."""
+    return compress(np.ascontiguousarray(entries, "<i4"))
+
+
+def expand_tile(data: bytes | memoryview, shape: tuple[int, int]) -> NDArray[np.int32]:
+    """Tiles at the table's edge have the full shape too, filled with zeros."""
+    return np.frombuffer(expand(data), "<i4").reshape(shape)
+
+
+def expand_records(data: bytes | memoryview, dtype: np.dtype[np.void]) -> NDArray[np.void]:
+    laid_out = expand(data)
+    records, offset = np.empty(int.from_bytes(laid_out[:4], "little"), dtype), 4
+    for name in dtype.names or ():
+        records[name] = np.frombuffer(laid_out, dtype[name], len(records), offset)
+        offset += len(records) * dtype[name].itemsize
+    return records

@@ -1,0 +1,108 @@
+"""Sums in which each marker has weights of its own, as exact integer products. docs/grm.md has the proof.
+
+Such a sum has a real *term* for each marker and each pair of genotypes. The terms are rounded to whole units
+of 2^-fraction_bits, and those that pass 31 bits are cut into *limbs*. Each limb is one of the job's products,
+and is coded and checked like any other.
+"""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.errors import Refused
+
+MOST_ERROR = 1e-7  # of a mean of terms
+FRACTION_BITS = (
+    23  # of a term: the fewest for MOST_ERROR, since the kernel's sums then run longest in 32 bits
+)
+MEAN_BITS = 28  # the digits beyond these are mostly noise, which would not compress
+LONGEST_LIMB = 31  # bits, with the sign. The kernel takes such terms in one pass
+LARGEST_SUM = 1 << 45  # of a limb, so that the primes that tell ± this apart multiply to under 2⁶²
+_SLAB = 4096  # markers that are cut at a time, so that only the result is large
+
+Counts = NDArray[np.int64]  # (markers, 4): how many samples have 0, 1 or 2 copies, or no call
+RealTerms = NDArray[np.float64]  # (markers, 3, 3), by the genotypes of the row's sample and of the column's
+
+
+class Rounding(msgspec.Struct, frozen=True, kw_only=True):
+    """How one job's terms become integers."""
+
+    counts: str  # the digest of the cohort's `Counts`, from which the terms are made
+    fraction_bits: int
+    limb_bits: int  # in each limb but the highest, which takes the rest
+    bounds: tuple[int, ...]  # on the size of each limb's sums, the lowest limb first
+    error: float  # a proven bound on the absolute error of what `mean` returns
+    mean_bits: int | None = None  # to which that is rounded. Early plans have none, and use `fraction_bits`
+
+    def limbs(self, terms: RealTerms) -> list[NDArray[np.int32]]:
+        return list(_cut(terms, self.fraction_bits, self.limb_bits, len(self.bounds)))
+
+    def mean(
+        self, sums: Sequence[NDArray[np.signedinteger]], markers: NDArray[np.signedinteger] | int
+    ) -> NDArray[np.float64]:
+        """From each limb's sums over so many markers. The mean over no markers is NaN."""
+        total, bits = sums[-1].astype(np.int64), self.mean_bits or self.fraction_bits
+        for lower in reversed(sums[:-1]):
+            total <<= self.limb_bits
+            total += lower
+        mean = np.rint(total / np.maximum(markers, 1) * 2.0 ** (bits - self.fraction_bits))
+        mean *= 2.0**-bits
+        mean[np.equal(markers, 0)] = np.nan
+        return mean
+
+    def describe(self) -> str:
+        """A sentence for a methods section. Its figure is rounded up."""
+        return (
+            f"Each marker's terms were rounded to multiples of 2^-{self.fraction_bits}, which changes no "
+            f"entry by more than {min(1.05 * self.error, MOST_ERROR):.1e}."
+        )
+
+
+def choose_rounding(terms: RealTerms, counts: str) -> Rounding:
+    """The longest limbs whose sums stay within LARGEST_SUM, and as few of them as the largest term needs."""
+    largest = np.abs(terms).max(axis=(1, 2))
+    total, most = math.fsum(largest), float(largest.max())
+    error = 2.0**-FRACTION_BITS / 2 + 2.0**-MEAN_BITS / 2 + 2.0**-49 * most
+    if error >= MOST_ERROR or total >= 2.0 ** (61 - FRACTION_BITS):
+        raise Refused(
+            "bad-input",
+            f"the weights of these {len(terms):,} markers reach {most:,.0f} and add up to {total:,.0f}, "
+            f"which is too much for an error under {MOST_ERROR}; leave out the rarest markers with --maf",
+        )
+    # No limb is larger than its term, nor than 2^(limb_bits − 1).
+    sizes, limb_bits = np.rint(largest * 2.0**FRACTION_BITS).astype(np.int64), LONGEST_LIMB
+    while np.minimum(sizes, 1 << limb_bits - 1).sum() > LARGEST_SUM:
+        limb_bits -= 1
+    cut = _cut(terms, FRACTION_BITS, limb_bits, limbs=1 + int(sizes.max()).bit_length() // limb_bits)
+    return Rounding(
+        counts=counts,
+        fraction_bits=FRACTION_BITS,
+        mean_bits=MEAN_BITS,
+        limb_bits=limb_bits,
+        bounds=tuple(int(np.abs(limb).max(axis=(1, 2)).sum()) for limb in cut),
+        error=error,
+    )
+
+
+def pack_counts(counts: Counts) -> bytes:
+    return counts.astype("<i4").tobytes()
+
+
+def unpack_counts(data: bytes | bytearray | memoryview) -> Counts:
+    return np.frombuffer(data, "<i4").reshape(-1, 4).astype(np.int64)
+
+
+def _cut(terms: RealTerms, fraction_bits: int, limb_bits: int, limbs: int) -> NDArray[np.int32]:
+    """Limbs that are centred on zero, the lowest first."""
+    cut = np.empty((limbs, *terms.shape), np.int32)
+    for at in range(0, len(terms), _SLAB):
+        rest = np.rint(terms[at : at + _SLAB] * 2.0**fraction_bits).astype(np.int64)
+        for limb in cut[:-1]:
+            higher = (rest + (1 << limb_bits - 1)) >> limb_bits
+            limb[at : at + _SLAB] = rest - (higher << limb_bits)
+            rest = higher
+        cut[-1, at : at + _SLAB] = rest
+    return cut

@@ -1,0 +1,80 @@
+"""A large set of samples of which no two are related: an independent set in the graph of related pairs.
+
+Finding the largest is NP-hard. So each family, a connected part of the graph, is pruned by two greedy rules,
+and the larger result is kept. One of them is the rule of `plink2 --king-cutoff`, with its order of ties, so
+the set is never smaller than plink2's. journal/an-unrelated-set.md compares them with the optimum.
+"""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+Relatives = dict[int, set[int]]  # of each sample that has any
+
+
+def choose(samples: int, related: Iterable[tuple[int, int]]) -> list[int]:
+    """The samples to keep, in order. Each of the others is related to one that is kept."""
+    graph: Relatives = defaultdict(set)
+    for first, second in related:
+        graph[first].add(second)
+        graph[second].add(first)
+    kept = set(range(samples)) - graph.keys()
+    for family in _families(graph):
+        kept |= max(
+            keep_least_related(family, drop_most_related(family)), keep_least_related(family), key=len
+        )
+    return sorted(kept)
+
+
+def drop_most_related(family: Relatives) -> set[int]:
+    """Drops the relative of a sample that has only one, or else the sample that has most.
+
+    Returns the rest.
+    """
+    left = {sample: set(relatives) for sample, relatives in family.items()}
+
+    def urgency(sample: int) -> tuple[bool, int, int]:
+        return len(left[sample]) != 1, -len(left[sample]), sample
+
+    queue = sorted(map(urgency, left))
+    while queue:
+        *_, sample = entry = heapq.heappop(queue)
+        if left.get(sample) and entry == urgency(sample):  # otherwise it has been queued again since
+            dropped = min(left[sample]) if len(left[sample]) == 1 else sample
+            for relative in left.pop(dropped):
+                left[relative].remove(dropped)
+                heapq.heappush(queue, urgency(relative))
+    return set(left)
+
+
+def keep_least_related(family: Relatives, start: Iterable[int] = ()) -> set[int]:
+    """Keeps those of `start`, and then always the sample that rules out the fewest others."""
+    left = {sample: set(relatives) for sample, relatives in family.items()}
+    queue = sorted((len(relatives), sample) for sample, relatives in left.items())
+    kept = set()
+
+    def keep(sample: int) -> None:
+        kept.add(sample)
+        gone = {sample} | left[sample]
+        for relative in set().union(*map(left.pop, gone)) - gone:
+            left[relative] -= gone
+            heapq.heappush(queue, (len(left[relative]), relative))
+
+    for sample in start:
+        keep(sample)
+    while queue:
+        if (sample := heapq.heappop(queue)[1]) in left:  # counts only fall, so its first entry is its newest
+            keep(sample)
+    return kept
+
+
+def _families(graph: Relatives) -> Iterator[Relatives]:
+    seen: set[int] = set()
+    for founder in graph:
+        if founder not in seen:
+            seen.add(founder)
+            members = [founder]
+            for sample in members:  # which grows meanwhile
+                members += graph[sample] - seen
+                seen |= graph[sample]
+            yield {sample: graph[sample] for sample in members}

@@ -1,0 +1,124 @@
+"""When a task counts as late. Nothing in a job's last wave waits for this, unless several workers fail."""
+
+from collections import deque
+from collections.abc import Mapping
+
+from kinmul.planning.costs import connecting_s
+from kinmul.protocol.tasks import Audit, Decode, Multiply
+from kinmul.scheduling.state import JobState, Run, RunState, SlotState
+
+# Late is half as long again as four in five recent tasks took. The slack covers a report's way back.
+QUANTILE, FACTOR, SLACK_S = 0.8, 1.5, 0.03
+# When more than this share of the workers are late, they have a common cause, such as other jobs or a busy
+# store, and repeating their work would add to it. The rest must then be this many times later.
+LATE_SHARE, COMMON_CAUSE_FACTOR = 0.15, 8
+HUNG_S = 120.0  # a worker can go on answering while its disk hangs
+
+
+class Pace:
+    """How long tasks of one kind take.
+
+    The first to end are the fastest, so a guess holds until enough have. The slowest worker is left out, or
+    one that had most tasks of a kind would set the pace by which it is judged.
+    """
+
+    def __init__(self, guess_s: float, enough: int) -> None:
+        self.usual_s = guess_s
+        self._enough = enough
+        self._samples: deque[tuple[float, int]] = deque(maxlen=max(32, 2 * enough))
+        self._changed = False
+
+    def observe(self, seconds: float, slot: int) -> None:
+        self._samples.append((seconds, slot))
+        self._changed = True
+
+    def update(self) -> None:
+        if self._changed and len(self._samples) >= self._enough:
+            slowest = max(self._samples)[1]
+            others = sorted(seconds for seconds, slot in self._samples if slot != slowest)
+            self.usual_s = others[int(QUANTILE * len(others))] if others else self.usual_s
+            self._changed = False
+
+
+class Lateness:
+    def __init__(self, state: JobState, product_s: float, check_s: float, fetch_s: float) -> None:
+        self._state = state
+        self._guesses = {"product": product_s, "tile": check_s}
+        self._fetch_s = fetch_s
+        self._paces: dict[tuple[str, bool], Pace] = {}
+
+    def observe(self, run: Run) -> None:
+        """Call it before the run is marked as finished."""
+        undisturbed = not (run.slot.outranked or run.excused_until)
+        if undisturbed and run.since is not None and self._state.now > run.since:
+            self._pace(run).observe((self._state.now - run.since) / self._size(run), run.slot.index)
+        if run.slot.state is SlotState.LAGGING and run.state is RunState.RUNNING:
+            run.slot.state = SlotState.PROMPT
+
+    def allow_for(self, ahead_s: Mapping[str, float]) -> None:
+        """Time that a worker has given to more urgent jobs does not count against its tasks."""
+        for slot in self._state.slots:
+            was_outranked, slot.ahead_s = slot.outranked, ahead_s.get(slot.name, 0)
+            if was_outranked and not slot.outranked:
+                for run in (*slot.products.values(), *slot.tile_tasks.values()):
+                    run.excused_until = self._state.now
+
+    def mark_late_runs(self, report_delay_s: float) -> None:
+        state = self._state
+        for pace in self._paces.values():
+            pace.update()
+        runs = [run for slot in state.slots for run in (*slot.products.values(), *slot.tile_tasks.values())]
+        late = {run.slot for run in runs if run.state is RunState.LATE and run.slot.up}
+        waits = self._waits_for_outranked()
+        for run in runs:
+            if waits and run.slot.outranked:
+                continue
+            age_s = 0 if run.since is None else state.now - max(run.since, run.excused_until)
+            if run.state is RunState.LATE and age_s > HUNG_S and age_s > 10 * self._limit_s(run):
+                state.drop(run, "lost")
+            elif run.state is RunState.RUNNING and age_s > self._limit_s(run) + report_delay_s:
+                rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots))
+                if rare or age_s > COMMON_CAUSE_FACTOR * self._limit_s(run):
+                    late.add(run.slot)
+                    self._give_up_on(run)
+
+    def _waits_for_outranked(self) -> bool:
+        """A few such workers are stragglers like any other.
+
+        Many are, once a whole group has nothing to do.
+        """
+        state = self._state
+        if sum(slot.outranked for slot in state.slots) < max(2, LATE_SHARE * len(state.slots)):
+            return False
+        members = (group.present() for group in state.groups if not group.backlog(state.plan.needed))
+        return not any(each and not any(slot.outranked or slot.products for slot in each) for each in members)
+
+    def _give_up_on(self, run: Run) -> None:
+        state, slot = self._state, run.slot
+        state.mark_late(run)
+        if slot.state is SlotState.PROMPT:
+            slot.state = SlotState.LAGGING
+            state.instructions.send.add(slot.name)  # sending its assignment again shows whether it is alive
+            state.underfilled.update(dict.fromkeys(slot.group.present() if slot.group else ()))
+        if isinstance(run.task, Multiply):
+            for waiting in [each for each in slot.products.values() if each.state is RunState.WAITING]:
+                state.drop(waiting)
+
+    def _limit_s(self, run: Run) -> float:
+        return (FACTOR * self._pace(run).usual_s * self._size(run) + SLACK_S) * 2.0 ** min(run.attempt, 6)
+
+    def _size(self, run: Run) -> float:
+        """How many ordinary products a task counts as: parity costs more, and a spare also has to check."""
+        plan = self._state.plan
+        if not isinstance(run.task, Multiply):
+            return 1
+        checking = plan.systematic and 1 < plan.needed <= (run.slot.point or 0)
+        return max(plan.relative_price(run.task.point), self._state.spare_slowness * checking)
+
+    def _pace(self, run: Run) -> Pace:
+        kind = "product" if isinstance(run.task, Multiply) else type(run.task).__name__
+        if (kind, run.cold) not in self._paces:
+            guess_s = self._guesses["product" if kind == "product" else "tile"] + run.cold * self._fetch_s
+            guess_s += connecting_s(self._state.plan) * isinstance(run.task, Decode | Audit)
+            self._paces[kind, run.cold] = Pace(guess_s, max(1, len(self._state.slots) // 4))
+        return self._paces[kind, run.cold]

@@ -1,0 +1,94 @@
+"""When a running job should end, and why it is behind its forecast if it is."""
+
+from collections import defaultdict, deque
+from collections.abc import Iterator
+
+from kinmul.protocol.tasks import Outcome
+from kinmul.scheduling.state import JobState, SlotState
+
+# A job is slow once it has taken this much longer than was forecast for the tiles that it has, and a second
+# besides. At first it has none, so the tiles of so many seconds count as being on their way.
+SLOW_FACTOR, SLOW_S, START_S = 1.25, 1.0, 3.0
+MANY = 0.2  # of a job's workers. Its spares make up for fewer
+SHORT_OF_CPU = 0.7  # of a core, for a thread that wants all of it
+LAGGING_S = 0.5
+# The pace is that of the latest third of the run, or of this long if that is more. The forecast counts for as
+# much as this share of its own length would, which carries the estimate until the first tiles are checked.
+RECENT_S, FORECAST_WEIGHT = 5.0, 0.25
+
+
+class Outlook:
+    def __init__(self, state: JobState, forecast_s: float, tiles: int, earlier_s: float) -> None:
+        """The forecast is for all of the job's `tiles`. Earlier owners have taken `earlier_s` over some."""
+        self._state = state
+        self._forecast_s, self._tiles, self._earlier_s = forecast_s, tiles, earlier_s
+        self._began = state.now
+        self._tiles_left = deque([(state.now, state.tiles_left)])  # and when
+        self._cpu_s = self._wall_s = 0.0
+        self._lasted_s: dict[str, float] = defaultdict(float)  # by cause
+        self._said: dict[str, str] = {}  # by cause, the last time that it held
+        self._cause: str | None = None
+        if earlier_s > SLOW_S:
+            self._lasted_s["takeover"] = earlier_s - forecast_s * (1 - state.tiles_left / tiles)
+            self._said["takeover"] = "it was interrupted, and a coordinator has had to take it up again"
+
+    @property
+    def seconds_left(self) -> float:
+        (then, before), now, left = self._tiles_left[0], self._state.now, self._state.tiles_left
+        checked = before - left + FORECAST_WEIGHT * self._tiles
+        return left * (now - then + FORECAST_WEIGHT * self._forecast_s) / checked
+
+    @property
+    def slow_because(self) -> str | None:
+        """What holds it up now, or else what has done so for longest. None if it is on time."""
+        due_s = self._forecast_s * (1 - self._state.tiles_left / self._tiles)
+        due_s = min(self._forecast_s, due_s + START_S)
+        if self._earlier_s + self._state.now - self._began < SLOW_FACTOR * due_s + SLOW_S:
+            return None
+        longest = max(self._lasted_s, key=self._lasted_s.__getitem__, default=None)
+        if cause := (self._state.tiles_left and self._cause) or longest:
+            return self._said[cause]
+        return "its tasks take longer on these workers than the cost model expects"
+
+    def count(self, outcome: Outcome) -> None:
+        """Older outcomes fade, so that this follows the machines' load."""
+        self._cpu_s += outcome.cpu_s - self._cpu_s / len(self._state.slots)
+        self._wall_s += outcome.wall_s - self._wall_s / len(self._state.slots)
+
+    def look(self, lag_s: float) -> None:
+        """Call it a few times a second. `lag_s` is as in `TimePassed`."""
+        now, history = self._state.now, self._tiles_left
+        self._cause, sentence = next(self._causes(lag_s), (None, ""))
+        if self._cause:
+            self._said[self._cause] = sentence
+            self._lasted_s[self._cause] += now - history[-1][0]
+        history.append((now, self._state.tiles_left))
+        while history[1][0] < now - max(RECENT_S, (now - self._began) / 3):
+            history.popleft()
+
+    def _causes(self, lag_s: float) -> Iterator[tuple[str, str]]:
+        """Those that hold now, each with its sentence. One that could explain another comes before it."""
+        slots, planned = self._state.slots, self._state.plan.slots
+        members = [slot for slot in slots if slot.group]
+        of_all = f"of its {len(members)} workers"
+        if (down := sum(not slot.up for slot in members)) > MANY * len(members):
+            yield "down", f"{down} {of_all} have stopped answering, and the pool has none to replace them"
+        if (lent := sum(slot.outranked for slot in members)) > MANY * len(members):
+            yield "outranked", f"{lent} {of_all} have had to do more urgent jobs first"
+        if len(members) < (1 - MANY) * planned:
+            yield "few", f"it has had {len(members)} workers of the {planned} that it was planned for"
+        if lag_s > LAGGING_S:
+            yield "coordinator", f"its coordinator or Ray's head has been overloaded, by {lag_s:.1f} s a task"
+        if (cold := sum(not slot.warm and bool(slot.products) for slot in members)) > len(members) / 2:
+            yield "fetching", f"{cold} {of_all} have had to fetch their genotypes before they could begin"
+        if self._cpu_s < SHORT_OF_CPU * self._wall_s:
+            share = self._cpu_s / self._wall_s
+            yield (
+                "cpu",
+                f"its workers' machines have been busy, and gave it {share:.0%} of the CPU it asked for",
+            )
+        if (late := sum(slot.state is not SlotState.PROMPT for slot in slots)) > MANY * len(slots):
+            yield (
+                "late",
+                f"{late} of its {len(slots)} workers have been late or lost, and others did their tasks",
+            )

@@ -1,0 +1,315 @@
+"""All that a job's scheduler knows: its workers, their tasks, and the stripes and tiles that are not done."""
+
+import itertools
+import statistics
+from collections import Counter, deque
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from kinmul.planning.plan import Plan
+from kinmul.planning.pool import WorkerView
+from kinmul.protocol.tasks import DECODED, Multiply, Source, Task
+from kinmul.scheduling.events import Instructions
+from kinmul.scheduling.fairness import NOTICEABLE_S
+from kinmul.scheduling.verdicts import Verdicts
+
+DEEPEST_QUEUE = 12  # products that are dealt to a thread at once
+LAST_WAVE = 2  # stripes for each thread
+
+
+class SlotState(Enum):
+    PROMPT = auto()
+    LAGGING = auto()  # its last task was late, so others take its share of the work
+    DOWN = auto()
+    QUARANTINED = auto()
+
+
+_UP = SlotState.PROMPT, SlotState.LAGGING
+
+
+class RunState(Enum):
+    WAITING = auto()  # behind the worker's other products, or for a reply that is still being made
+    RUNNING = auto()
+    LATE = auto()  # it goes on, and may still finish first, but another worker gets the same task
+    FINISHED = auto()  # the worker holds its result for others to fetch
+    DROPPED = auto()
+
+
+_UNDER_WAY = RunState.RUNNING, RunState.FINISHED
+TRANSITIONS = {
+    RunState.WAITING: {RunState.RUNNING, RunState.LATE, RunState.FINISHED, RunState.DROPPED},
+    RunState.RUNNING: {RunState.LATE, RunState.FINISHED, RunState.DROPPED},
+    RunState.LATE: {RunState.FINISHED, RunState.DROPPED},
+    RunState.FINISHED: {RunState.DROPPED},
+    RunState.DROPPED: set(),
+}
+
+
+class TileState(Enum):
+    OPEN = auto()  # it is being made and checked, perhaps in several ways at once
+    DISPUTED = auto()  # it failed a check, and waits for an audit to name the culprit
+    VERIFIED = auto()
+
+
+@dataclass(slots=True, eq=False)
+class Slot:
+    """A worker's place in a job. It keeps the place for as long as the job runs."""
+
+    index: int
+    name: str
+    machine: str
+    threads: int
+    state: SlotState
+    group: "Group | None" = None
+    point: int | None = None
+    side: str = ""  # of a network partition
+    resting_until: float = 0  # after an error
+    ahead_s: float = 0  # of more urgent jobs, which pause this one's tasks
+    sent_up_to: int = -1  # the newest task that has gone out in an assignment
+    newest: int = -1
+    warm: bool = False  # it has finished a task, and so has fetched its first inputs
+    products: dict[int, "Run"] = field(default_factory=dict)  # unfinished, by task ID
+    tile_tasks: dict[int, "Run"] = field(default_factory=dict)  # decoding, checking and auditing
+    held: dict[int, "Run"] = field(default_factory=dict)  # finished, and still needed
+
+    @property
+    def up(self) -> bool:
+        return self.state in _UP
+
+    @property
+    def outranked(self) -> bool:
+        return self.ahead_s > NOTICEABLE_S
+
+    def takes_work(self, now: float) -> bool:
+        return self.up and now >= self.resting_until
+
+    def is_prompt(self, now: float) -> bool:
+        return self.state is SlotState.PROMPT and now >= self.resting_until
+
+
+@dataclass(slots=True, eq=False)
+class Run:
+    """A task in a worker's hands."""
+
+    task: Task
+    slot: Slot
+    stripe: "Stripe"
+    attempt: int  # how many other runs were already doing the same
+    needs: tuple["Run", ...] = ()  # whose results it fetches
+    state: RunState = RunState.WAITING
+    since: float | None = None  # when nothing was left for it to wait for
+    excused_until: float = 0  # its worker was doing more urgent jobs
+    cold: bool = False  # it has inputs to fetch first
+    copy_counts: bool = False  # its worker is, or may yet be, a holder of the tile that it has synced
+
+    @property
+    def point(self) -> int:
+        return self.task.point if isinstance(self.task, Multiply) else DECODED
+
+    @property
+    def source(self) -> Source:
+        return Source(self.slot.index, self.task.id, self.point)
+
+    @property
+    def available(self) -> bool:
+        """Whether its result can be fetched now."""
+        return self.state is RunState.FINISHED and self.slot.up
+
+    @property
+    def dependable(self) -> bool:
+        """Whether its result is there or is expected in time."""
+        if self.state in _UNDER_WAY:
+            return self.slot.up
+        return self.state is RunState.WAITING and self.slot.up and all(run.dependable for run in self.needs)
+
+
+@dataclass(slots=True, eq=False)
+class Candidate:
+    """An unverified tile: a raw reply, or what a decoder makes of pq replies."""
+
+    maker: Run
+    verdicts: Verdicts  # of its checks, or of its audits once it is disputed
+    reviews: list[Run] = field(default_factory=list)  # those checks or audits
+    failed_by: Slot | None = None
+
+
+@dataclass(slots=True, eq=False)
+class Tile:
+    index: int
+    point: int | None  # whose reply is this tile, in a systematic code
+    state: TileState = TileState.OPEN
+    candidates: list[Candidate] = field(default_factory=list)
+    failures: Counter[Slot] = field(default_factory=Counter)  # of each worker at it
+    repeated: bool = False
+    setbacks: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class Stripe:
+    index: int
+    tiles: dict[int, Tile]  # that are not verified
+    group: "Group | None" = None
+    last_wave: bool = False
+    answers: int = 0  # products that have ever finished
+    replies: dict[int, list[Run]] = field(default_factory=dict)  # by point, once that has been dealt
+
+    def best_reply(self, point: int) -> Run | None:
+        runs = [run for run in self.replies.get(point, ()) if run.dependable]
+        return max(runs, key=lambda run: run.available, default=None)
+
+
+@dataclass(slots=True, eq=False, repr=False)
+class Group:
+    """A coding group: a worker for each point, and for each point the stripes that it has yet to be dealt."""
+
+    members: list[Slot | None]
+    queues: list[deque[Stripe]]
+
+    def backlog(self, needed: int) -> int:
+        """Products that have yet to be dealt, without parity, which nothing has to wait for."""
+        return sum(map(len, self.queues[:needed]))
+
+    def present(self, first: int = 0) -> list[Slot]:
+        return [slot for slot in self.members[first:] if slot and slot.up]
+
+    @property
+    def ahead_s(self) -> float:
+        """For how long most of its members are lent to more urgent jobs."""
+        return statistics.median_low([slot.ahead_s for slot in self.present()] or [0])
+
+    def assign(self, slot: Slot, point: int) -> None:
+        if former := self.members[point]:
+            former.group = former.point = None
+        self.members[point], slot.group, slot.point = slot, self, point
+
+
+class JobState:
+    def __init__(self, plan: Plan, done: Collection[int], now: float) -> None:
+        self.plan = plan
+        self.now = self._began = now
+        self.slots: list[Slot] = []
+        self.by_name: dict[str, Slot] = {}
+        self.groups: list[Group] = []
+        self.stripes = {stripe.index: stripe for stripe in _unfinished(plan, done)}
+        self.tiles_left = sum(len(stripe.tiles) for stripe in self.stripes.values())
+        self.spare_slowness = 1.0  # how many times as long a grid's spare takes for a product
+        self.machines: set[str] = set()  # of the whole pool, answering or not
+        self.reserve: list[WorkerView] = []  # the pool's live workers that have no slot
+        self.unsettled: dict[Stripe, None] = {}  # those that may lack a task, in order
+        self.underfilled: dict[Slot, None] = {}  # those that may have room for a product
+        self.instructions = Instructions()
+        self.dropped: list[Run] = []  # since the last instructions
+        self.timeline: list[tuple[str, str, int, float, float, str]] = []  # its owner takes the rows away
+        self._ids = itertools.count()
+
+    @property
+    def on_one_machine(self) -> bool:
+        return len(self.machines) == 1
+
+    def has_room_to_repeat(self, slot: Slot) -> bool:
+        """Beside its own products, a worker may be given as many of a colleague that has failed."""
+        return len(slot.products) < 2 * DEEPEST_QUEUE * slot.threads
+
+    def has_room_for_tile_task(self, slot: Slot) -> bool:
+        """Whether a worker is under its limit of decodes, checks and audits.
+
+        A lone spare checks every product that the grid has in hand. For each tile of the last wave it may
+        also have a decode, and a check of one. A textbook code's tile tasks are spread over all its workers.
+        """
+        makers = max(2, self.plan.needed) if self.plan.systematic else 2
+        return len(slot.tile_tasks) < makers * (DEEPEST_QUEUE + 2 * LAST_WAVE) * slot.threads
+
+    def spares(self, group: Group | None) -> list[Slot]:
+        """The members that hold every block of the group. With a single block, that is all of them."""
+        return group.present(self.plan.needed if self.plan.needed > 1 else 0) if group else []
+
+    def enlist(self, worker: WorkerView) -> Slot:
+        state = SlotState.LAGGING if worker.slow else SlotState.PROMPT
+        slot = Slot(len(self.slots), worker.name, worker.machine, worker.threads, state)
+        slot.ahead_s, slot.side = worker.backlog_s, worker.side
+        self.slots.append(slot)
+        self.by_name[slot.name] = slot
+        self.instructions.enlist.append(slot.name)
+        return slot
+
+    def recruit(self, worker: WorkerView) -> Slot:
+        self.reserve.remove(worker)
+        return self.enlist(worker)
+
+    def next_id(self) -> int:
+        return next(self._ids)
+
+    def issue(self, run: Run, *, can_wait: bool = False) -> Run:
+        """Every report is answered with an assignment, so a task that `can_wait` needs no call of its own.
+
+        It goes out after the worker's next report, or else when it is time for it to start.
+        """
+        slot = run.slot
+        if not (can_wait and (slot.products or slot.tile_tasks)):
+            self.instructions.send.add(slot.name)
+        _unfinished_like(run)[run.task.id], slot.newest = run, run.task.id
+        self._unsettle(run)
+        return run
+
+    def start(self, run: Run) -> None:
+        if run.state is RunState.WAITING:
+            run.since, run.cold = self.now, not run.slot.warm
+            self._move(run, RunState.RUNNING)
+            if run.task.id > run.slot.sent_up_to:
+                self.instructions.send.add(run.slot.name)
+
+    def mark_late(self, run: Run) -> None:
+        run.since = self.now if run.since is None else run.since
+        self._move(run, RunState.LATE)
+        self.unsettled[run.stripe] = None
+
+    def finish(self, run: Run) -> None:
+        self._leave(run, "done")
+        self._move(run, RunState.FINISHED)
+        run.slot.held[run.task.id], run.slot.warm = run, True
+        run.stripe.answers += isinstance(run.task, Multiply)
+        self._unsettle(run)
+
+    def drop(self, run: Run, how: str = "passed") -> None:
+        if run.state is RunState.FINISHED:
+            del run.slot.held[run.task.id]
+            self.underfilled[run.slot] = None
+        elif run.state is not RunState.DROPPED:
+            self._leave(run, how)
+            if isinstance(run.task, Multiply):  # the others only wait, and can go with its next assignment
+                self.instructions.send.add(run.slot.name)
+        else:
+            return
+        self._move(run, RunState.DROPPED)
+        self.dropped.append(run)
+        self.unsettled[run.stripe] = None
+
+    def _unsettle(self, run: Run) -> None:
+        """Nothing follows from a textbook code's replies until there are pq, and there may be hundreds."""
+        if self.plan.systematic or run.stripe.answers >= self.plan.needed:
+            self.unsettled[run.stripe] = None
+
+    def _leave(self, run: Run, how: str) -> None:
+        del _unfinished_like(run)[run.task.id]
+        self.underfilled[run.slot] = None
+        if run.since is not None or how == "done":
+            span = ((self.now if run.since is None else run.since), self.now)
+            began, ended = (round(each - self._began, 3) for each in span)
+            kind = type(run.task).__name__.lower()
+            self.timeline.append((run.slot.name, kind, run.stripe.index, began, ended, how))
+
+    def _move(self, run: Run, state: RunState) -> None:
+        if state not in TRANSITIONS[run.state]:
+            raise ValueError(f"{run.task} cannot go from {run.state.name} to {state.name}")
+        run.state = state
+
+
+def _unfinished_like(run: Run) -> dict[int, Run]:
+    return run.slot.products if isinstance(run.task, Multiply) else run.slot.tile_tasks
+
+
+def _unfinished(plan: Plan, done: Collection[int]) -> Iterator[Stripe]:
+    for index, stripe in enumerate(plan.stripes):
+        if tiles := {tile: Tile(tile, plan.point_of(tile)) for tile in stripe.tiles if tile not in done}:
+            yield Stripe(index, tiles)

@@ -1,0 +1,303 @@
+"""Who decodes, checks and audits each tile.
+
+These tasks are handed out together with the products that they follow, and fetch what they need as soon as it
+exists. So a tile goes from step to step among the workers, and the coordinator hears only of the check.
+
+In a group's last wave every tile has two checkers, and a spare is ready to decode it from its parity and the
+other replies. Whichever way is first verified counts, so no one worker is waited for.
+"""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from kinmul.planning.costs import connecting_s
+from kinmul.planning.pool import WorkerView
+from kinmul.protocol.tasks import Audit, Check, Decode, Multiply, Source
+from kinmul.scheduling.state import Candidate, JobState, Run, RunState, Slot, Stripe, Tile, TileState
+from kinmul.scheduling.verdicts import Verdicts
+
+MOST_AT_ONCE = 4  # decoders of a tile, or checkers of one attempt at it, not counting workers that are down
+OTHER_BLOCK = 8  # tasks more that a spare must have, before the other spare fetches a block in its place
+RELIEF_CHECKS = 4  # that each thread of an idle member takes on at once
+SILENCE_S = 3.0  # after which a task gives up on a worker that it fetches from
+
+
+class Tiles:
+    def __init__(self, state: JobState) -> None:
+        self._state = state
+        self._plan = state.plan
+
+    def staff(self, stripe: Stripe) -> bool:
+        """Gives a stripe's tiles the tasks that they lack. False if no worker can take one of them yet."""
+        answered = self._answers(stripe)
+        staffed = True
+        for tile in stripe.tiles.values():
+            if tile.state is TileState.OPEN:
+                self._add_raw_replies(stripe, tile)
+                staffed &= self._add_decoders(stripe, tile, answered)
+            for candidate in tile.candidates:
+                staffed &= self._add_reviewers(stripe, tile, candidate)
+                self._start_ready(candidate)
+        return staffed
+
+    def relieve_checkers(self, waited_s: float) -> None:
+        """Members with nothing left to multiply also check the tiles that have waited so long for a check.
+
+        A spare has more to fetch than the grid, so in a cold job its checks would end long after the
+        products. It works from the front of its queue, and the others from the back.
+        """
+        state = self._state
+        for group in state.groups if self._plan.systematic else ():
+            members = group.present()
+            idle = [each for each in members if each.is_prompt(state.now) and not each.products]
+            checks = [run for each in members if idle for run in each.tile_tasks.values()]
+            for run in sorted(checks, key=lambda run: (run.stripe.last_wave, -run.task.id)):
+                if isinstance(run.task, Check) and run.since is not None and state.now > run.since + waited_s:
+                    self._relieve(run, run.stripe.tiles[run.task.tile], idle)
+
+    def _relieve(self, check: Run, tile: Tile, idle: list[Slot]) -> None:
+        candidate = next((each for each in tile.candidates if check in each.reviews), None)
+        if not (candidate and tile.point is not None and candidate.maker.available) or candidate.failed_by:
+            return
+        if len(candidate.reviews) > 1 + check.stripe.last_wave:
+            return
+        free = [
+            slot
+            for slot in idle
+            if len(slot.tile_tasks) < RELIEF_CHECKS * slot.threads
+            and self._block_of(slot.point or 0) == self._block_of(tile.point)
+        ]
+        if slot := self._independent(free, tile, candidate):
+            candidate.reviews.append(self._review(slot, check.stripe, tile, candidate))
+            self._start_ready(candidate)
+
+    def discard(self, tile: Tile, candidate: Candidate) -> None:
+        """A raw reply outlives this, since other tiles may be decoded from it."""
+        tile.candidates.remove(candidate)
+        for run in candidate.reviews:
+            self._state.drop(run)
+        if isinstance(candidate.maker.task, Decode):
+            self._state.drop(candidate.maker)
+        if candidate.failed_by:
+            tile.state = TileState.OPEN
+
+    def verdicts_on(self, maker: Run, *others: Slot) -> Verdicts:
+        suspects = [maker.slot, *(run.slot for run in maker.needs), *others]
+        return Verdicts(suspects, on_one_machine=self._state.on_one_machine)
+
+    def _answers(self, stripe: Stripe) -> list[Run]:
+        """A finished reply for each point that has one, if those are enough to decode."""
+        if len(stripe.replies) < self._plan.needed or (self._plan.systematic and not stripe.last_wave):
+            return []
+        found = [
+            run for point in sorted(stripe.replies) if (run := stripe.best_reply(point)) and run.available
+        ]
+        return found if len(found) >= self._plan.needed else []
+
+    def forget_lost(self, tile: Tile) -> None:
+        for candidate in list(tile.candidates):
+            maker = candidate.maker
+            # A decoder needs its replies until it has finished, and an auditor needs them again.
+            needs = maker.needs if maker.state is not RunState.FINISHED or candidate.failed_by else ()
+            lost = sum(run.state is RunState.DROPPED for run in needs)
+            unreachable = candidate.failed_by and not all(run.available for run in (maker, *needs))
+            if (
+                maker.state is RunState.DROPPED
+                or (lost and len(needs) - lost < self._plan.needed)
+                or unreachable
+            ):
+                self.discard(tile, candidate)
+            else:
+                candidate.reviews = [run for run in candidate.reviews if run.state is not RunState.DROPPED]
+
+    def _add_raw_replies(self, stripe: Stripe, tile: Tile) -> None:
+        known = {candidate.maker for candidate in tile.candidates}
+        for run in stripe.replies.get(tile.point, ()) if tile.point is not None else ():
+            if run not in known and run.state is not RunState.DROPPED:
+                tile.candidates.append(Candidate(run, self.verdicts_on(run)))
+
+    def _add_decoders(self, stripe: Stripe, tile: Tile, answered: list[Run]) -> bool:
+        makers = [candidate.maker for candidate in tile.candidates]
+        decoders = [run for run in makers if isinstance(run.task, Decode)]
+        if any(run.available for run in makers) or sum(run.slot.up for run in decoders) >= MOST_AT_ONCE:
+            return True
+        if self._plan.systematic:
+            if stripe.last_wave and not any(run.dependable for run in decoders):
+                self._decode_from_parity(stripe, tile, answered, decoders)
+            return True
+        wanted = (2 if stripe.last_wave else 1) - sum(run.dependable for run in decoders)
+        for _ in range(wanted if answered else 0):
+            if (slot := self._decoder(stripe, tile, answered, {run.slot for run in decoders})) is None:
+                return any(run.dependable for run in decoders)
+            replies = answered + self._expected(stripe) if stripe.last_wave else answered
+            decoders.append(self._decode(slot, stripe, tile, replies, len(decoders)))
+        return True
+
+    def _expected(self, stripe: Stripe) -> list[Run]:
+        """Replies that are still being made. A decoder takes them if a worker stalls after it has replied."""
+        return [run for run in map(stripe.best_reply, sorted(stripe.replies)) if run and not run.available]
+
+    def _decode_from_parity(
+        self, stripe: Stripe, tile: Tile, answered: list[Run], decoders: list[Run]
+    ) -> None:
+        """A spare decodes, from pq replies that are there or else from those that are expected."""
+        needed, points = self._plan.needed, sorted(stripe.replies.keys() - {tile.point})
+        replies = answered or [run for point in points if (run := stripe.best_reply(point))]
+        replies = replies[:needed]
+        is_new = len(replies) == needed and not any(run.needs == tuple(replies) for run in decoders)
+        if is_new and replies[-1].point >= needed and self._state.has_room_for_tile_task(replies[-1].slot):
+            self._decode(replies[-1].slot, stripe, tile, replies, len(decoders))
+
+    def _decoder(self, stripe: Stripe, tile: Tile, answered: list[Run], busy: set[Slot]) -> Slot | None:
+        """A worker that has replied is a suspect anyway, so choosing one leaves more machines to check."""
+        repliers = [run.slot for run in answered[: self._plan.needed]]
+        turn = tile.index % len(repliers)
+        for tier in repliers[turn:] + repliers[:turn], self._state.slots:
+            if slot := self._least_busy(tile, (slot for slot in tier if slot not in busy), prompt=True):
+                return slot
+        return self._least_busy(tile, (slot for slot in self._state.slots if slot not in busy), prompt=False)
+
+    def _decode(self, slot: Slot, stripe: Stripe, tile: Tile, replies: list[Run], attempt: int) -> Run:
+        timeout_s = _timeout_s(tile) + connecting_s(self._plan)
+        task = Decode(self._state.next_id(), stripe.index, tile.index, _sources(replies), timeout_s)
+        run = self._state.issue(Run(task, slot, stripe, attempt, needs=tuple(replies)))
+        tile.candidates.append(Candidate(run, self.verdicts_on(run)))
+        return run
+
+    def _add_reviewers(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> bool:
+        maker, verdicts = candidate.maker, candidate.verdicts
+        # Until a decoder has said which replies it used, it may be unknown who the suspects are.
+        if not (maker.dependable if self._plan.systematic else maker.available):
+            return True
+        # A decode that may never be needed is not worth sending anybody for blocks.
+        near_only = isinstance(maker.task, Decode) and not maker.available
+        while sum(run.slot.up for run in candidate.reviews) < MOST_AT_ONCE:
+            on_time = [run.slot for run in candidate.reviews if run.dependable]
+            if not verdicts.could_be_settled_by(on_time):
+                slot = self._near(stripe, tile, candidate) or (
+                    None if near_only else self._far(stripe, tile, candidate)
+                )
+                if slot is None:
+                    return near_only
+            elif stripe.last_wave and len(on_time) == 1 and not candidate.failed_by:
+                if (
+                    slot := self._near(stripe, tile, candidate) or self._second(stripe, tile, candidate)
+                ) is None:
+                    return True
+            else:
+                return True
+            candidate.reviews.append(self._review(slot, stripe, tile, candidate))
+        return True
+
+    def _near(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
+        """A prompt, independent member of the group that has the tile's blocks already."""
+        members = self._state.spares(stripe.group)
+        if stripe.group and tile.point is not None and (owner := stripe.group.members[tile.point]):
+            members = [*members, owner]
+        return self._independent(members, tile, candidate)
+
+    def _second(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
+        """Where a textbook code's spares have replied, it is the others that are independent."""
+        if self._plan.systematic or not stripe.group:
+            return None
+        return self._independent(stripe.group.present(), tile, candidate)
+
+    def _independent(self, slots: list[Slot], tile: Tile, candidate: Candidate) -> Slot | None:
+        asked = {run.slot for run in candidate.reviews}
+        eligible = (slot for slot in slots if slot not in asked and _suits(tile, candidate, slot))
+        return self._least_busy(tile, eligible, prompt=True)
+
+    def _far(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
+        """Suspects are asked only when the whole pool has nobody else who is prompt."""
+        state, verdicts = self._state, candidate.verdicts
+        asked = {run.slot for run in candidate.reviews}
+        if not state.reserve and not any(s.takes_work(state.now) and s not in asked for s in state.slots):
+            return None
+        heard = verdicts.domains_heard(run.slot for run in candidate.reviews if run.dependable)
+        neighbours = sorted(
+            stripe.group.present() if stripe.group else [], key=lambda s: not self._shares_block(s, tile)
+        )
+        outsiders = [slot for slot in state.slots if slot.group is None]
+
+        def unheard(worker: Slot | WorkerView) -> bool:
+            return verdicts.domain(worker) not in heard
+
+        rules: list[tuple[Callable[[Slot | WorkerView], bool], bool]]
+        rules = [
+            (partial(_suits, tile, candidate), True),
+            (partial(_suits, tile, candidate), False),
+            (verdicts.is_independent, False),
+            (unheard, True),
+            (unheard, False),
+        ]
+        for eligible, prompt in rules:
+            for tier in neighbours[:2] if self._plan.systematic else [], neighbours, outsiders, state.slots:
+                if slot := self._least_busy(
+                    tile, (s for s in tier if s not in asked and eligible(s)), prompt=prompt
+                ):
+                    return slot
+            if prompt and (worker := next(filter(eligible, state.reserve), None)):
+                return state.recruit(worker)
+        return None
+
+    def _shares_block(self, slot: Slot, tile: Tile) -> bool:
+        """Whether this grid worker has one of the tile's two blocks, and did not make it."""
+        if slot.point is None or tile.point in (None, slot.point):
+            return False
+        mine, tiles = divmod(slot.point, self._plan.q), divmod(tile.point or 0, self._plan.q)
+        return mine[0] == tiles[0] or mine[1] == tiles[1]
+
+    def _least_busy(self, tile: Tile, slots: Iterable[Slot], *, prompt: bool) -> Slot | None:
+        now = self._state.now
+        able = (
+            s for s in slots if (s.is_prompt(now) and s not in tile.failures if prompt else s.takes_work(now))
+        )
+        able = (slot for slot in able if self._state.has_room_for_tile_task(slot))
+        return min(able, key=lambda slot: (tile.failures[slot], self._burden(slot, tile)), default=None)
+
+    def _burden(self, slot: Slot, tile: Tile) -> int:
+        """The spares divide the larger cohort's blocks between them, so each has fewer to fetch."""
+        if tile.point is None or slot.point is None or slot.point < self._plan.needed:
+            return len(slot.tile_tasks)
+        return len(slot.tile_tasks) + OTHER_BLOCK * (self._block_of(slot.point) != self._block_of(tile.point))
+
+    def _block_of(self, point: int) -> int:
+        """The larger cohort's block that a point of the grid multiplies, or that a spare checks."""
+        plan, by_rows = self._plan, self._plan.a.samples >= self._plan.b.samples
+        if point >= plan.needed:
+            return (point - plan.needed) % (plan.p if by_rows else plan.q)
+        return point // plan.q if by_rows else point % plan.q
+
+    def _review(self, slot: Slot, stripe: Stripe, tile: Tile, candidate: Candidate) -> Run:
+        maker, where = candidate.maker, (self._state.next_id(), stripe.index, tile.index)
+        task: Check | Audit
+        if candidate.failed_by:
+            task = Audit(*where, _sources(maker.needs or [maker]), _timeout_s(tile), maker.source)
+        else:
+            task = Check(*where, maker.source, _timeout_s(tile))
+        attempt = sum(not run.dependable for run in candidate.reviews)
+        can_wait = maker.state is RunState.WAITING and not stripe.last_wave
+        return self._state.issue(Run(task, slot, stripe, attempt, needs=(maker,)), can_wait=can_wait)
+
+    def _start_ready(self, candidate: Candidate) -> None:
+        """A task's clock starts once what it fetches is known to exist."""
+        for run in (candidate.maker, *candidate.reviews):
+            waiting = run.state is RunState.WAITING and not isinstance(run.task, Multiply)
+            if waiting and sum(each.available for each in run.needs) >= min(
+                len(run.needs), self._plan.needed
+            ):
+                self._state.start(run)
+
+
+def _suits(tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:
+    """Independent, and able to reach the maker. Sides are only hints, so they count until a task fails."""
+    reaches = worker.side == candidate.maker.slot.side or tile.setbacks > 0
+    return reaches and candidate.verdicts.is_independent(worker)
+
+
+def _sources(runs: Iterable[Run]) -> tuple[Source, ...]:
+    return tuple(run.source for run in runs)
+
+
+def _timeout_s(tile: Tile) -> float:
+    return SILENCE_S * 2.0 ** min(tile.setbacks, 3)

@@ -1,0 +1,77 @@
+"""Finds out whether an operator's S3 lets a signed upload copy another object.
+
+AWS refuses a request with an `x-amz-` header that its signature does not cover. Ceph RGW 16 obeys such a
+header. Whoever holds one upload URL could then copy any object whose key they know into their own cohort.
+"""
+
+import logging
+import ssl
+
+import httpx
+
+from kinmul.config import Config
+from kinmul.errors import Refused, Unavailable
+from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
+from kinmul.store import signatures
+from kinmul.store.keys import PROBES
+
+TIMEOUT_S = 10
+URL_LIFE_S = 600  # as much as two clocks may differ
+_SOURCE, _TARGET = f"{PROBES}copy-source", f"{PROBES}copy-target"
+
+# httpx logs every URL, and these would let whoever reads the log try a copy.
+logging.getLogger("httpx").addFilter(lambda record: "X-Amz-Signature" not in record.getMessage())
+
+
+class UploadGuard:
+    """Keeps a coordinator from signing uploads until the store has once been seen not to copy."""
+
+    def __init__(self) -> None:
+        self._passed = False
+
+    async def require_safe(self, config: Config) -> None:
+        if not self._passed and (found := await problem(config, config.store_urls)):
+            raise Unavailable(f"uploads are switched off: {found}")
+        self._passed = True
+
+
+async def problem(config: Config, endpoints: list[str]) -> str:
+    """What is unsafe about the store, or an empty string. The bundled store is safe, and is not probed."""
+    if not config.external.store_urls:
+        return ""
+    trust = ssl.create_default_context(cadata=config.external.store_authority or None)
+    async with httpx.AsyncClient(verify=trust, timeout=None) as http:
+
+        async def send(attempt: Attempt) -> bool:
+            try:
+                return await _copies(http, config, attempt.endpoint)
+            except httpx.ConnectError as error:
+                raise Unreachable(f"no connection: {error}") from error
+            except httpx.TransportError as error:
+                raise TryAgain(type(error).__name__) from error
+
+        policy = Policy("endpoint of the store", min_delay_s=0.1)
+        if not await policy.call(2 * endpoints, send, timeout_s=TIMEOUT_S):
+            return ""
+    return (
+        f"bucket '{config.bucket}' lets a signed upload copy other people's objects; "
+        "the operator must give it the bucket policy that docs/ceph.md describes"
+    )
+
+
+async def _copies(http: httpx.AsyncClient, config: Config, endpoint: str) -> bool:
+    """A plain upload comes first, so that a refusal of the second can only be due to its header."""
+    source, target = signatures.upload_urls(config, endpoint, [(_SOURCE, 1), (_TARGET, 1)], URL_LIFE_S)
+    if not (plain := await _put(http, source, {})).is_success:
+        raise TryAgain(f"HTTP {plain.status_code} for a signed upload")
+    copy = await _put(http, target, {"x-amz-copy-source": f"/{config.bucket}/{_SOURCE}"})
+    if not copy.is_success and copy.status_code not in (400, 403, 501):
+        raise TryAgain(f"HTTP {copy.status_code} for a signed upload")
+    return copy.is_success and bool(copy.content)  # a copy is answered with XML, and an upload with nothing
+
+
+async def _put(http: httpx.AsyncClient, url: str, headers: dict[str, str]) -> httpx.Response:
+    answer = await http.put(url, headers=headers, content=b"?")
+    if answer.status_code == httpx.codes.INSUFFICIENT_STORAGE or "<Code>QuotaExceeded<" in answer.text:
+        raise Refused("no-room", "the store is full; delete cohorts or tables that are no longer needed")
+    return answer

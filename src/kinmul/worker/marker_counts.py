@@ -1,0 +1,45 @@
+"""How often each genotype occurs at each marker of a job's cohort, from which the job's terms are made.
+
+The counts are stored beside the cohort before the job is accepted, and the plan has their digest. Backups
+leave them out, and a reused result may be repaired from another copy of the cohort. So a worker that cannot
+find them counts the whole cohort itself, which is slow and gives the same bytes.
+"""
+
+from functools import partial
+
+import numpy as np
+
+from kinmul.errors import Corrupt, KinmulError
+from kinmul.genotypes import chunks
+from kinmul.genotypes.packing import count_by_marker
+from kinmul.reducers.terms import pack_counts
+from kinmul.worker.context import JobContext
+from kinmul.worker.inputs import Input
+from kinmul.worker.turns import Effort
+
+
+async def fetch(context: JobContext, effort: Effort) -> bytes:
+    """As `pack_counts` lays them out. Only a relationship matrix has any."""
+    if not (digest := context.plan.marker_counts):
+        return b""
+    source, inputs = (await context.sides())[0], context.equipment.inputs
+    async with context.counting:
+        try:
+            return bytes(await inputs.whole(source, digest))
+        except Corrupt:
+            counts = await _count_again(context, source, effort)
+        if chunks.digest(counts) != digest:
+            raise KinmulError(
+                f"{context.equipment.name} counts other genotypes than the job was planned with"
+            )
+        await inputs.keep(digest, counts)
+        return counts
+
+
+async def _count_again(context: JobContext, source: Input, effort: Effort) -> bytes:
+    equipment, markers = context.equipment, source.cohort.markers
+    counts = np.zeros((markers, 4), np.int64)
+    for index in range(len(source.digests)):
+        loaded = await equipment.inputs.load(source, [index], effort)
+        counts += await equipment.tile_threads.run(effort, partial(count_by_marker, loaded[index], markers))
+    return pack_counts(counts)

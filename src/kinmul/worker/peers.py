@@ -1,0 +1,203 @@
+"""The HTTP routes between workers, from both sides.
+
+GET /chunks/COHORT/DIGEST[?wait]
+    200 with an input chunk as it is stored; 202 while this worker is still fetching it, so ask again, with
+    `wait`; 404 if it cannot.
+POST /chunks/COHORT/DIGEST
+    202: this worker is a home of that chunk, and now fetches it.
+GET /pieces/JOB/PLAN/EPOCH/STRIPE/TILE/POINT/TASK
+    200 with a piece of a reply, whose tag and checksum are in a header; 202 while it is being made; 404 if
+    the reply is gone.
+GET /alive
+    204.
+GET /store-traffic
+    The bytes that this worker has sent to the store, and those that the store has confirmed.
+"""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+from http import HTTPStatus
+
+import msgspec
+from aiohttp import web
+
+from kinmul.errors import KinmulError, Unavailable
+from kinmul.net import http
+from kinmul.net.policy import Attempt, Declined, Policy, Unreachable
+from kinmul.protocol.replies import WHOLE, Piece, Tag
+from kinmul.protocol.tasks import Address
+from kinmul.store.client import Store
+from kinmul.worker.room import Claim
+
+COMING_S = 0.1  # a worker that is still fetching a chunk says so this often, or it would look frozen
+COOL_DOWN_S = 5.0
+IDLE_LINK_S = 0.02  # twice what a chunk takes at 1 Gbit/s
+OFFER_S = 2.0
+PROBE_S = 5.0  # after which a probe is sent anew, since a broken link may have lost it
+MAX_PIECES = 4096  # asked for at once; the tasks that a worker has in hand bound them
+_PIECES = "Kinmul-Pieces"  # the tag, checksum and size of each piece in the body. A sound worker sends one
+
+_decode_pieces = msgspec.json.Decoder(list[tuple[Tag, int, int, str, float]]).decode
+
+
+def endpoint(peer: Address) -> str:
+    return f"{peer.host}:{peer.port}"
+
+
+class Peers:
+    """The other workers, as this one asks them."""
+
+    def __init__(self, client: http.HttpClient) -> None:
+        self._client = client
+        # One frozen peer can hold up every chunk on its way, so the bucket covers two tasks' transfers.
+        # Fetches must not queue: two workers might each wait for a chunk that is in the other's queue.
+        self.chunks = Policy(
+            "peer",
+            min_delay_s=0.05,
+            idle_s=IDLE_LINK_S,
+            burst=12,
+            cool_down_s=COOL_DOWN_S,
+            in_flight=http.MAX_ASKING,
+        )
+        self._offers = Policy("peer", min_delay_s=OFFER_S, in_flight=http.MAX_ASKING // 8)
+        # These wait for products to end, so they must not take each other's places, or those of chunks.
+        self._waiting = client.unbounded()
+        # The bucket covers the 44 spare points of the largest code, 256 of 300.
+        self.pieces = Policy(
+            "peer", min_delay_s=0.05, burst=64, cool_down_s=COOL_DOWN_S, in_flight=MAX_PIECES
+        )
+        # A systematic code's replies are asked for before they exist, so their latency is kept apart.
+        self._coming = Policy("peer", min_delay_s=0.05, cool_down_s=COOL_DOWN_S, in_flight=MAX_PIECES)
+
+    async def close(self) -> None:
+        await self._client.close()
+        await self._waiting.close()
+
+    def cool_down(self, peer: Address) -> None:
+        for policy in (self.chunks, self.pieces):
+            policy.cool_down(endpoint(peer))
+
+    def is_cooling(self, peer: Address) -> bool:
+        return any(policy.failed_at(endpoint(peer)) for policy in (self.chunks, self.pieces))
+
+    async def chunk(
+        self, attempt: Attempt, cohort: str, digest: str, silence_s: float, wait: bool
+    ) -> http.Bytes | None:
+        """None while the peer is still fetching it. It says so at once, or with `wait` after `COMING_S`."""
+        target = f"/chunks/{cohort}/{digest}{'?wait' * wait}"
+        reply = await self._client.request(attempt, "GET", target, None, silence_s)
+        if reply.status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
+            raise Declined(f"HTTP {reply.status}")
+        return reply.body if reply.status == HTTPStatus.OK else None
+
+    async def probe(self, peer: Address) -> bool:
+        """Whether it answers. This must not queue behind the chunks that are asked of it."""
+        try:
+            await self._waiting.request(Attempt(endpoint(peer)), "GET", "/alive", None, PROBE_S)
+        except Unreachable:
+            return False
+        return True
+
+    async def offer(self, home: Address, cohort: str, digest: str) -> bool:
+        """Tells a home of a new chunk to fetch it. False if it may not have heard."""
+        send = partial(self._client.request, method="POST", target=f"/chunks/{cohort}/{digest}")
+        try:
+            reply = await self._offers.call([endpoint(home)], send, timeout_s=OFFER_S)
+        except Unavailable:
+            return False
+        return reply.status == HTTPStatus.ACCEPTED
+
+    async def piece(
+        self, peer: Address, tag: Tag, timeout_s: float, claim: Claim | None = None
+    ) -> list[Piece]:
+        """Waits for as long as the peer says that it is coming. Empty if it is gone.
+
+        A `claim` takes room only once the piece exists. If there is none, the piece stays with its maker, and
+        is asked for again when there is.
+
+        Raises `Unavailable` if the peer is silent, or `msgspec.DecodeError` if the answer is unreadable.
+        """
+        has_room = claim.ask if claim else lambda _: True
+        reply = await self._ask_for_piece(peer, tag, timeout_s, has_room)
+        if claim and reply.status == HTTPStatus.INSUFFICIENT_STORAGE:
+            await claim.settled.wait()
+            reply = await self._ask_for_piece(peer, tag, timeout_s, has_room)
+        return _unpack(reply) if reply.status == HTTPStatus.OK else []
+
+    async def _ask_for_piece(
+        self, peer: Address, tag: Tag, timeout_s: float, has_room: Callable[[int], bool]
+    ) -> http.Reply:
+        target = "/".join(["/pieces", *map(str, msgspec.structs.astuple(tag))])
+
+        async def send(attempt: Attempt) -> http.Reply:
+            while (
+                reply := await self._waiting.request(attempt, "GET", target, has_room=has_room)
+            ).status == HTTPStatus.ACCEPTED:
+                attempt.progress(postpone_backup=True)
+            if reply.status not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND, HTTPStatus.INSUFFICIENT_STORAGE):
+                raise Unreachable(f"HTTP {reply.status}")
+            return reply
+
+        try:
+            policy = self._coming if tag.tile == WHOLE else self.pieces
+            return await policy.call([endpoint(peer)], send, timeout_s=timeout_s)
+        except Unavailable:
+            self.cool_down(peer)
+            raise
+
+
+def routes(
+    chunk: Callable[[str, str, float], Awaitable[http.Bytes | None]],
+    pieces: Callable[[Tag], Awaitable[list[Piece] | None]],
+    store: Store,
+) -> dict[tuple[str, str], http.Handler]:
+    """`chunk` takes the cohort, the digest and how long it may wait, and gives None if that is too short."""
+
+    async def get_chunk(request: web.Request) -> http.Reply:
+        path, wait_s = request.match_info, COMING_S * ("wait" in request.query)
+        try:
+            data = await chunk(path["cohort"], path["digest"], wait_s)
+        except KinmulError:
+            return http.Reply(HTTPStatus.NOT_FOUND)
+        return http.Reply(HTTPStatus.ACCEPTED) if data is None else http.Reply(HTTPStatus.OK, data)
+
+    async def post_chunk(request: web.Request) -> http.Reply:
+        await get_chunk(request)
+        return http.Reply(HTTPStatus.ACCEPTED)
+
+    async def get_piece(request: web.Request) -> http.Reply:
+        job, plan, *numbers = (request.match_info[name] for name in Tag.__struct_fields__)
+        if (answer := await pieces(Tag(job, plan, *map(int, numbers)))) is None:
+            return http.Reply(HTTPStatus.ACCEPTED)
+        return _pack(answer) if answer else http.Reply(HTTPStatus.NOT_FOUND)
+
+    async def get_alive(_: web.Request) -> http.Reply:
+        return http.Reply(HTTPStatus.NO_CONTENT)
+
+    async def get_traffic(_: web.Request) -> http.Reply:
+        counts = {"bytes_sent": store.bytes_sent, "bytes_confirmed": store.bytes_confirmed}
+        return http.Reply(HTTPStatus.OK, msgspec.json.encode(counts), {"Content-Type": "application/json"})
+
+    return {
+        ("GET", "/pieces/" + "/".join(f"{{{name}}}" for name in Tag.__struct_fields__)): get_piece,
+        ("GET", "/chunks/{cohort}/{digest:[0-9a-f]{64}}"): get_chunk,
+        ("GET", "/alive"): get_alive,
+        ("GET", "/store-traffic"): get_traffic,
+        ("POST", "/chunks/{cohort}/{digest:[0-9a-f]{64}}"): post_chunk,
+    }
+
+
+def _pack(pieces: list[Piece]) -> http.Reply:
+    described = msgspec.json.encode([(p.tag, p.checksum, len(p.data), p.digest, p.cpu_s) for p in pieces])
+    body = pieces[0].data if len(pieces) == 1 else b"".join(piece.data for piece in pieces)
+    return http.Reply(HTTPStatus.OK, body, {_PIECES: described.decode()})
+
+
+def _unpack(reply: http.Reply) -> list[Piece]:
+    pieces, rest = [], memoryview(reply.body)
+    for tag, checksum, size, digest, cpu_s in _decode_pieces(
+        reply.headers.get(_PIECES, "").encode(errors="replace")
+    ):
+        pieces.append(Piece(tag, checksum, rest[:size], digest, cpu_s))
+        rest = rest[size:]
+    return pieces

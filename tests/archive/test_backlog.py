@@ -1,0 +1,119 @@
+"""The archiver's decisions, on a clock that the test sets."""
+
+from kinmul.coordinator.archive import backlog as rules
+from kinmul.coordinator.archive.backlog import Backlog, Call
+from kinmul.ledger.archive import UnarchivedTile
+from kinmul.protocol.tiles import Copied
+
+POOL = {f"w{number}" for number in range(8)}
+
+
+def tile(number: int, table: str = "t", holders: tuple[str, ...] = ()) -> UnarchivedTile:
+    return UnarchivedTile(
+        table, number, 1, "digest", 2_000_000, holders or (f"w{number % 8}", f"w{(number + 1) % 8}")
+    )
+
+
+def backlog_of(*tiles: UnarchivedTile, streams: int = 4, silent: frozenset[str] = frozenset()) -> Backlog:
+    backlog = Backlog(streams)
+    backlog.see_pool(POOL, POOL - silent, 0)
+    for each in tiles:
+        backlog.add(each)
+    return backlog
+
+
+def calls_at(backlog: Backlog, now: float) -> list[Call]:
+    assert backlog.plan(now) == []
+    return backlog.start(now)
+
+
+def answer(backlog: Backlog, calls: list[Call], now: float, kind: str = "stored") -> None:
+    for call in calls:
+        backlog.ended(call, Copied(**{kind: tuple(range(len(call.entries)))}), now)
+
+
+def test_while_a_cohort_is_uploaded_only_tiles_that_are_awaited_get_all_the_streams():
+    backlog = backlog_of(*map(tile, range(1024)), streams=16)
+    backlog.yielding = True
+    assert [call.awaited for call in calls_at(backlog, 0)] == [False] * 4
+    backlog.hurry(["t"], 0)
+    assert [call.awaited for call in calls_at(backlog, 0)] == [True] * 12
+
+
+def test_a_reader_of_a_whole_table_yields_to_an_upload_too():
+    backlog = backlog_of(streams=16)
+    backlog.want([tile(number) for number in range(128)], 0)
+    backlog.yielding = True
+    assert [call.for_reader for call in calls_at(backlog, 0)] == [True] * 4
+
+
+def test_a_large_table_takes_few_calls_and_keeps_every_stream_busy_to_its_end():
+    backlog, rounds = backlog_of(*map(tile, range(1024))), []
+    while calls := calls_at(backlog, len(rounds) / 100):
+        rounds.append(calls)
+        answer(backlog, calls, len(rounds) / 100)
+    copied = [entry.tile.tile for calls in rounds for call in calls for entry in call.entries]
+    assert sorted(copied) == list(range(1024))
+    assert sum(map(len, rounds)) < 1024 / 4 + 12  # four tiles a call, but for the last
+    assert {len(calls) for calls in rounds[:-1]} == {4}
+    assert max(len(call.entries) for call in rounds[-2]) == 1
+
+
+def test_a_small_table_does_not_wait_behind_a_large_one():
+    backlog = backlog_of(*map(tile, range(1024)), tile(7, "small"))
+    assert "small" in {entry.tile.table_id for call in calls_at(backlog, 0) for entry in call.entries}
+
+
+def test_a_readers_tile_starts_at_once_even_from_the_end_of_a_running_batch():
+    backlog = backlog_of(*map(tile, range(1024)))
+    last = calls_at(backlog, 0)[0].entries[-1].tile
+    assert calls_at(backlog, 0.01) == []
+    backlog.want([last], 0.01)
+    [call] = calls_at(backlog, 0.01)
+    assert (call.holder, [entry.tile for entry in call.entries]) == (last.holders[0], [last])
+
+
+def test_the_second_holder_is_asked_when_the_first_is_late_and_sooner_for_a_reader():
+    backlog = backlog_of(tile(0), tile(2))
+    backlog.want([tile(2)], 0)
+    assert [call.holder for call in calls_at(backlog, 0)] == ["w2", "w0"]
+    assert calls_at(backlog, 0.1) == []
+    answer(backlog, hedge := calls_at(backlog, 0.5), 0.55)
+    assert [call.holder for call in hedge + calls_at(backlog, 1.5)] == ["w3", "w1"]
+    backlog.add(tile(8))
+    assert [call.holder for call in calls_at(backlog, 1.6)] == ["w1"], "w0 is still late"
+
+
+def test_calls_to_workers_that_have_fallen_silent_do_not_hold_their_streams():
+    backlog = backlog_of(*(tile(number, holders=("w0", "w1")) for number in range(6)))
+    assert len(calls_at(backlog, 0)) == 4
+    backlog.see_pool(POOL, POOL - {"w0"}, 0.5)
+    assert [call.holder for call in calls_at(backlog, 0.5)] == ["w1", "w1"]
+
+
+def test_a_tile_is_lost_only_when_both_holders_lack_it():
+    backlog = backlog_of(tile(0))
+    answer(backlog, calls_at(backlog, 0), 0, "lacking")
+    backlog.ended(calls_at(backlog, 0)[0], Copied(unavailable="the store is away"), 0)
+    answer(backlog, calls_at(backlog, 100), 100, "lacking")
+    assert [entry.tile for entry in backlog.plan(100)] == [tile(0)]
+
+
+def test_paused_holders_are_waited_for_but_not_by_a_reader_and_the_store_is_looked_at_first():
+    backlog = backlog_of(tile(0), tile(8), silent=frozenset({"w0", "w1"}))
+    assert calls_at(backlog, rules.READER_AWAY_S) == []
+    backlog.want([tile(8)], rules.READER_AWAY_S)
+    [look] = calls_at(backlog, rules.READER_AWAY_S)
+    answer(backlog, [look], rules.READER_AWAY_S, "lacking")
+    [lost] = backlog.plan(rules.READER_AWAY_S)
+    assert lost.tile == tile(8)
+    lost.reported_lost = True
+    answer(backlog, calls_at(backlog, rules.AWAY_S), rules.AWAY_S, "lacking")
+    assert [entry.tile for entry in backlog.plan(rules.AWAY_S)] == [tile(0)]
+
+
+def test_a_coordinator_that_was_cut_off_gives_no_holder_up_when_it_is_back():
+    backlog = backlog_of(tile(0), silent=frozenset(POOL))
+    backlog.see_pool(POOL, set(), 100)
+    backlog.see_pool(POOL, POOL - {"w0", "w1"}, 101)
+    assert calls_at(backlog, 101) == []

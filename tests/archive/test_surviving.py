@@ -1,0 +1,173 @@
+"""What "done" promises: the table reads back exactly, whatever then happens to the workers."""
+
+import shutil
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from kinmul.config import MIB
+from tests import logs, matrices
+from tests.archive.support import (
+    A,
+    B,
+    assert_exact,
+    done_but_unarchived,
+    one_of_each_kind,
+    restart,
+    store_down,
+    tile_files,
+    upload,
+)
+from tests.cluster import Cluster, Node, running, wait_until
+from tests.store.images import mounted
+
+TABLE = matrices.product(A, B)
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with running(workers=6, coordinators=2) as started:
+        yield started
+
+
+def test_every_workers_disk_is_wiped_and_the_cohorts_are_deleted(cluster: Cluster):
+    cohorts = upload(cluster)
+    with store_down(cluster):
+        expected = one_of_each_kind(cluster, *cohorts)
+        manifests = [each.job.result().manifest for each in expected]
+        for node in cluster.workers:
+            node.wipe()
+        for node in cluster.workers:
+            node.restart()
+        for cohort in cohorts:
+            cohort.delete()
+    assert_exact(cluster, expected)
+    assert [each.job.result(120, archived=True).manifest for each in expected] == manifests
+    assert all(each.job.report()["epoch"] > 1 for each in expected[:3])
+
+
+def test_the_power_of_all_machines_is_cut(tmp_path: Path):
+    with mounted(tmp_path, "ext4", 4096 * MIB) as image:
+        for folder in (tmp_path, *tmp_path.parents[:2]):
+            folder.chmod(folder.stat().st_mode | 0o011)  # PostgreSQL does not run as root
+        cluster = Cluster(image.point / "cluster")
+        cluster.dir.mkdir()
+        try:
+            with logs.watched(cluster.dir):
+                cluster.start("--workers", "4")
+                cohorts = upload(cluster)
+                cluster.role("store")[0].freeze()
+                expected = one_of_each_kind(cluster, *cohorts)
+                image.cut_power()
+                cluster.kill()
+                image.remount()
+                cluster.start()
+                assert_exact(cluster, expected)
+                epochs = [cluster.connect().job(each.job.id).report()["epoch"] for each in expected[:3]]
+                assert epochs == [1, 1, 1], "the tiles were synced, so none was computed again"
+        finally:
+            cluster.stop()
+            cluster.kill()
+
+
+@pytest.mark.parametrize("fault", ["wiped", "paused"])
+def test_any_one_machine_can_be_lost_without_computing_again(cluster: Cluster, fault: str):
+    cohorts = upload(cluster)
+    with store_down(cluster):
+        job = done_but_unarchived(cluster, *cohorts)
+        names = [path.name for path in tile_files(*cluster.workers, job=job)]
+        assert all(names.count(f"{job.id}.{digest}") >= 2 for digest in job.result().manifest.chunks.values())
+        victim = max(cluster.workers, key=lambda node: len(tile_files(node, job=job)))
+        victim.wipe() if fault == "wiped" else victim.freeze()
+    try:
+        assert np.array_equal(job.result()[:], TABLE)
+        job.wait(120, archived=True)
+        assert job.report()["epoch"] == 1
+    finally:
+        victim.thaw() if fault == "paused" else restart(cluster, victim)
+    wait_until(lambda: not tile_files(*cluster.workers), "the archived tiles to leave every disk")
+
+
+def test_tiles_that_were_never_accepted_leave_their_maker_before_the_table_is_archived(cluster: Cluster):
+    cohorts = upload(cluster)
+    with store_down(cluster):
+        with cluster.holding("check"):
+            # Without parity, since a decoder would fetch the tiles and could hand them to a check.
+            job = cluster.connect().submit(*cohorts, scheme="uncoded", reuse=False)
+            [maker, *_] = wait_until(lambda: [w for w in cluster.workers if tile_files(w, job=job)], "a tile")
+            maker.freeze()
+        try:
+            job.wait(120)
+        finally:
+            maker.thaw()
+        wait_until(lambda: not tile_files(maker, job=job), "the tiles that nobody checked to go")
+        names = [path.name for path in tile_files(*cluster.workers, job=job)]
+        assert all(names.count(f"{job.id}.{digest}") >= 2 for digest in job.result().manifest.chunks.values())
+    assert np.array_equal(job.result()[:], TABLE)
+    cluster.wait_for_state("live")
+
+
+def test_a_reader_does_not_wait_for_paused_holders(cluster: Cluster):
+    cohorts = upload(cluster)
+    with store_down(cluster):
+        job = done_but_unarchived(cluster, *cohorts)
+        files = {node.name: {path.name for path in tile_files(node, job=job)} for node in cluster.workers}
+        holders = (
+            [node for node in cluster.workers if name in files[node.name]]
+            for name in set().union(*files.values())
+        )
+        paused = min(holders, key=len)
+        for node in paused:
+            node.freeze()
+    try:
+        assert np.array_equal(job.result()[:], TABLE)
+        assert job.report()["epoch"] > 1
+    finally:
+        for node in paused:
+            node.thaw()
+    cluster.wait_for_state("live")
+
+
+def test_rotten_tiles_are_computed_again_unasked_and_by_the_other_coordinator(cluster: Cluster):
+    cohorts = upload(cluster)
+    with store_down(cluster):
+        job = done_but_unarchived(cluster, *cohorts)
+        owner = cluster[job.report()["owner"]]
+        owner.kill()
+        for path in tile_files(*cluster.workers, job=job):
+            path.write_bytes(path.read_bytes()[:-1] + b"rot")
+        for node in cluster.workers:  # an attempt that is under way has the sound bytes in its memory
+            node.actor().kill()
+    try:
+        job.wait(120, archived=True)
+        assert job.report()["owner"] != owner.name
+        assert np.array_equal(job.result()[:], TABLE)
+    finally:
+        owner.restart()
+
+
+def has_started(node: Node) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", node.ports[0])) == 0
+
+
+def test_workers_that_are_stopped_archive_their_tiles_first():
+    with running(workers=3) as cluster:
+        cohorts = upload(cluster)
+        [coordinator] = cluster.role("coordinator")
+        with store_down(cluster):
+            job = done_but_unarchived(cluster, *cohorts)
+            coordinator.kill()
+            for node in cluster.workers:  # so that no attempt is left that could archive them
+                node.restart()
+            wait_until(lambda: all(map(has_started, cluster.workers)), "the workers")
+        for node in cluster.workers:
+            node.stop()
+            shutil.rmtree(node.dir / node.name / "tiles")
+        coordinator.restart()
+        restart(cluster, *cluster.workers)
+        assert np.array_equal(job.result(120, archived=True)[:], TABLE)
+        assert job.report()["epoch"] == 1

@@ -1,0 +1,211 @@
+"""One configuration and one folder of backups, but several incarnations of the ledger."""
+
+import json
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import psycopg
+import pytest
+import typer
+from typer.testing import CliRunner
+
+from kinmul.cli.backup import backup, restore
+from kinmul.errors import Refused
+from kinmul.ledger import connect
+from kinmul.ops.backup import archive
+from kinmul.ops.backup.archive import Archive, file_digest
+from tests.backup.test_backup import empty_prefix, genotypes, objects
+from tests.cluster import Cluster, running, wait_until
+from tests.matrices import product
+
+A = genotypes(1)
+RUNNING = "('members', 'migrations', 'users')"
+
+app = typer.Typer()
+app.command()(backup)
+app.command()(restore)
+
+
+class Site:
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self.cluster, self.folder = cluster, folder
+
+    def run(self, command: str, *options: str) -> dict[str, Any]:
+        argv = [command, str(self.folder), "--config", str(self.cluster.dir / "cluster.toml"), "--json"]
+        return json.loads(CliRunner().invoke(app, [*argv, *options], catch_exceptions=False).stdout)
+
+    def back_up(self, *options: str) -> str:
+        return self.run("backup", *options)["snapshot"]
+
+    def refusal(self) -> str:
+        with pytest.raises(Refused) as refused:
+            self.run("restore")
+        return str(refused.value)
+
+    def sql(self, query: str) -> list[Any]:
+        with psycopg.connect(connect.dsn(self.cluster.config), autocommit=True) as connection:
+            cursor = connection.execute(query)
+            return [row[0] for row in cursor] if cursor.description else []
+
+    def rebuild(self) -> None:
+        """Leaves the ledger as a new one would be, which is quicker than starting another cluster."""
+        tables = f"SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename NOT IN {RUNNING}"
+        for table in ("tiles", "jobs", *self.sql(tables)):
+            self.sql(f"DELETE FROM {table}")
+        self.sql("DELETE FROM users WHERE name <> 'admin'")
+
+    def add_user(self, name: str) -> str:
+        return self.cluster.connect().add_user(name)
+
+    def users(self) -> set[str]:
+        return set(self.sql("SELECT name FROM users")) - {"admin"}
+
+    def snapshots(self) -> set[str]:
+        return {folder.name for folder in self.folder.glob("snapshots/[!.]*")}
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with running(workers=3) as started:
+        yield started
+
+
+@pytest.fixture
+def site(cluster: Cluster, tmp_path: Path) -> Site:
+    fresh = Site(cluster, tmp_path)
+    fresh.rebuild()
+    return fresh
+
+
+def test_a_rebuilt_cluster_prunes_nothing_and_its_empty_snapshots_are_passed_over(site: Site) -> None:
+    client = site.cluster.connect(site.add_user("ann"))
+    job = client.submit(client.upload(A))
+    job.result()
+    real, stored = site.back_up("--keep", "2"), objects(site.folder)
+    site.rebuild()
+    empty_prefix(site.cluster, f"tables/{job.id}/")
+    empty = [site.back_up("--keep", "2") for _ in range(3)]
+    assert site.snapshots() == {real, *empty[1:]} and objects(site.folder) == stored
+    assert site.run("restore")["snapshot"] == real
+    assert np.array_equal(client.job(job.id).result()[:], product(A, A))
+
+
+def test_a_rebuilt_cluster_that_was_used_makes_the_operator_choose(site: Site) -> None:
+    site.add_user("ann")
+    real = site.back_up()
+    site.rebuild()
+    site.add_user("newcomer")
+    other = site.back_up("--keep", "1")
+    site.rebuild()
+    message = site.refusal()
+    assert real in message and other in message and "--snapshot" in message and not site.users()
+    site.run("restore", "--snapshot", real)
+    assert site.users() == {"ann"}
+
+
+def test_a_ledger_restored_from_an_older_snapshot_leaves_the_later_ones(site: Site) -> None:
+    site.add_user("ann")
+    older = site.back_up()
+    site.add_user("bob")
+    later = site.back_up()
+    site.rebuild()
+    site.run("restore", "--snapshot", older)
+    branch = [site.back_up("--keep", "1") for _ in range(2)][-1]
+    assert site.snapshots() == {older, later, branch}
+    site.rebuild()
+    message = site.refusal()
+    assert later in message and branch in message and older not in message
+
+
+def test_after_a_plain_restore_the_new_ledgers_snapshots_are_the_default(site: Site) -> None:
+    site.add_user("ann")
+    first = site.back_up()
+    site.rebuild()
+    site.run("restore")
+    second = site.back_up("--keep", "1")
+    site.rebuild()
+    assert site.run("restore")["snapshot"] == second and first in site.snapshots()
+
+
+def test_a_clock_that_was_ahead_decides_nothing(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    class Ahead(datetime):
+        @classmethod
+        def now(cls, tz: Any = None) -> Any:
+            return datetime(2999, 1, 1, tzinfo=UTC)
+
+    site.add_user("ann")
+    with monkeypatch.context() as patched:
+        patched.setattr(archive, "datetime", Ahead)
+        site.back_up()
+    site.add_user("bob")
+    site.back_up()
+    site.rebuild()
+    site.run("restore")
+    assert site.users() == {"ann", "bob"}
+    with monkeypatch.context() as patched:
+        patched.setattr(archive, "datetime", Ahead)
+        early = site.back_up()
+    last = site.back_up("--keep", "1")
+    assert last in site.snapshots() and early not in site.snapshots()
+
+
+def test_snapshots_that_name_no_ledger_are_neither_pruned_nor_ranked(site: Site) -> None:
+    site.add_user("ann")
+    old = [site.back_up(), site.back_up()]
+    site.rebuild()
+    empty = site.back_up()
+    site.rebuild()
+    for path in site.folder.glob("snapshots/*/manifest.json"):
+        fields = json.loads(path.read_text())
+        path.write_text(json.dumps({k: v for k, v in fields.items() if k not in ("history", "counts")}))
+        path.with_suffix(".blake3").write_text(file_digest(path))
+    site.back_up("--keep", "1")
+    assert site.snapshots() > {*old, empty}
+    message = site.refusal()
+    assert all(f"{name}: 1 users" in message for name in old) and empty not in message
+
+
+def test_a_folder_of_empty_snapshots_is_not_restored_unasked(site: Site) -> None:
+    site.back_up()
+    assert "empty" in site.refusal()
+
+
+def test_a_cluster_that_deleted_everything_is_not_fresh_and_its_snapshot_is_not_the_default(
+    site: Site,
+) -> None:
+    cohort = site.cluster.connect().upload(A)
+    full = site.back_up()
+    cohort.delete()
+    wait_until(lambda: not site.sql("SELECT id FROM cohorts"), "the cohort to be collected")
+    assert "only into a fresh one" in site.refusal()
+    site.back_up()
+    site.rebuild()
+    assert full in site.refusal()
+
+
+def test_a_renamed_snapshot_keeps_its_objects(site: Site) -> None:
+    cohort = site.cluster.connect().upload(A)
+    snapshots = site.folder / "snapshots"
+    (snapshots / site.back_up()).rename(snapshots / "published")
+    cohort.delete()
+    site.back_up("--keep", "1")
+    assert objects(site.folder, f"cohorts/{cohort.id}/*")
+
+
+def test_the_last_copy_of_a_tile_that_the_store_lost_is_not_pruned(site: Site) -> None:
+    client = site.cluster.connect()
+    job = client.submit(client.upload(A))
+    job.result()
+    site.back_up()
+    copies = objects(site.folder, "tables/*/*")
+    site.sql("UPDATE tiles SET good = false")  # as a report leaves them when no repair is possible
+    site.back_up("--keep", "1")
+    assert copies and objects(site.folder, "tables/*/*") == copies
+
+
+def test_a_second_backup_is_refused_while_one_runs(site: Site) -> None:
+    with Archive(site.folder).locked(writing=True), pytest.raises(Refused, match="another backup"):
+        site.back_up()

@@ -1,0 +1,249 @@
+"""Small jobs at real marker counts, carried out by the workers' own code inside one process.
+
+Nothing here runs the start-up tests. `python -m tests.check.jobs NAME FOLDER` prints what became of each
+tile as JSON, so that a test can run it on a copy of the source that has a bug.
+"""
+
+import asyncio
+import json
+import sys
+from collections.abc import Sequence
+from dataclasses import asdict, dataclass, replace
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+import kinmul
+from kinmul import kernel
+from kinmul.config import Node
+from kinmul.genotypes import chunks, packing
+from kinmul.kernel.forms import Form
+from kinmul.ops import configure
+from kinmul.planning import planner
+from kinmul.planning.plan import CohortFacts, Plan, Request
+from kinmul.protocol.tasks import DECODED, Address, Audit, Check, Decode, JobSpec, Multiply, Source
+from kinmul.reducers import storage, terms
+from kinmul.reducers.kinds import BY_KIND
+from kinmul.reducers.kinship import PAIR
+from kinmul.worker import auditing, multiplying, service, tile_tasks
+from kinmul.worker.context import JobContext
+from kinmul.worker.turns import Effort
+from tests import matrices
+
+SAMPLES = 150, 210  # neither fills its last tile, nor its last input chunk
+TILE = 96, 128
+WORDS, THREE_WORDS, BYTES = (65521, 65519), (65521, 65519, 65479), (251, 241, 239)
+
+
+@dataclass(frozen=True)
+class Job:
+    basis: str
+    p: int
+    q: int
+    points: Sequence[int]  # those that reply
+    primes: tuple[int, ...]
+    markers: int = 60_003
+    frequency: float = 0.45  # of the counted allele
+    reducer: str = "table"
+    missing: bool = False
+    form: Form | None = None  # for the kernel, where it would choose another for such small blocks
+
+
+# Between them they reach every form of the kernel, and every branch of the encoder and the decoder.
+JOBS = {
+    "rare": Job("lagrange", 1, 2, range(2), WORDS, frequency=0.1, form=Form.LISTS),
+    "common": Job("lagrange", 1, 2, range(2), WORDS, form=Form.QUADS),
+    "turned": Job("grid", 2, 2, range(4), WORDS, frequency=0.9, form=Form.LISTS),
+    "centred": Job("lagrange", 1, 2, range(2), WORDS, frequency=0.5, form=Form.LISTS),
+    "long": Job("lagrange", 1, 2, range(2), WORDS, markers=200_001),
+    "spares": Job("lagrange", 2, 2, range(2, 6), WORDS),
+    "block by block": Job("lagrange", 2, 2, range(2, 6), WORDS, form=Form.QUADS),
+    "bytes": Job("monomial", 4, 4, range(1, 17), BYTES, markers=40_002),
+    "words": Job("monomial", 4, 4, range(1, 17), WORDS, markers=9001),
+    "kinship": Job("lagrange", 1, 2, range(2), WORDS, markers=40_002, reducer="kinship"),
+    "missing": Job("lagrange", 1, 2, range(2), WORDS, markers=9001, reducer="kinship", missing=True),
+    "raw": Job("grid", 2, 2, range(4), WORDS),
+    "raw missing": Job("grid", 2, 2, range(4), WORDS, markers=9001, reducer="kinship", missing=True),
+    "parity": Job("grid", 2, 2, (0, 3, 4, 5), WORDS),
+    "parity missing": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, markers=9001, reducer="kinship", missing=True),
+    "differences": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, form=Form.DIFFERENCES),
+    "small": Job("grid", 2, 2, (0, 3, 6, 7), WORDS, form=Form.SMALL),
+    "grm": Job("grid", 2, 2, range(4), THREE_WORDS, markers=9001, frequency=0.3, reducer="grm", missing=True),
+    "grm parity": Job("grid", 2, 2, (0, 3, 4, 5), THREE_WORDS, markers=9001, reducer="grm"),
+    "grm textbook": Job(
+        "monomial", 2, 2, range(1, 5), THREE_WORDS, markers=9001, reducer="grm", missing=True
+    ),
+    "grm rare": Job("grid", 2, 2, (0, 3, 4, 5), THREE_WORDS, markers=33_001, frequency=0.01, reducer="grm"),
+    "long parity": Job("grid", 2, 2, (0, 1, 2, 7), WORDS, markers=200_001),
+}
+
+
+@dataclass
+class Tile:
+    right: bool  # whether what its maker stored is what plain numpy computes
+    check: str
+    audit: str | None  # the status of an audit, if the check failed
+
+
+class Store(dict):
+    async def put(self, key, data):
+        self[key] = data
+
+    async def get_checked(self, key, digest):
+        return self[key]
+
+
+class Rig:
+    """One worker that has every thread of one job."""
+
+    def __init__(self, job: Job, folder: Path) -> None:
+        self.job, self.folder = job, folder
+        self.codes = [_draw(job, samples) for samples in SAMPLES]
+        self.replies = tuple(Source(0, point, point) for point in job.points)
+        self.made: dict[int, Source] = {}  # by tile
+        self.store = Store()
+        self._bytes: dict[str, bytes] = {}  # by digest, as read from the maker's disk
+
+    async def start(self, *, keep_counts: bool = True) -> None:
+        node = Node(name="worker", role="worker", host="127.0.0.1", port=1)
+        config = configure.fresh([node, msgspec.structs.replace(node, name="store", role="store")])
+        site = service.Site(node.name, "machine", "start", node.host, node.port, self.folder, cores=2)
+        self.equipment = replace(service._equip(config, site), store=self.store)
+        rounding = await self._round(keep_counts) if self.job.reducer == "grm" else None
+        self.plan = _plan(self.job, *[await self._keep(codes) for codes in self.codes], rounding)
+        roster = (Address(node.name, node.host, node.port),) * self.plan.workers
+        self.context = JobContext("job", 1, JobSpec(self.plan, roster), self.equipment)
+
+    async def make_tiles(self) -> dict[int, str]:
+        """Their digests. A tile is decoded unless it is a reply."""
+        for point in self.job.points:
+            await multiplying.multiply(self.context, Multiply(point, 0, point), Effort(0))
+        digests = {}
+        for tile in range(4):
+            if (point := self.plan.point_of(tile)) in self.job.points:
+                source = Source(0, point, point)
+            else:
+                source = Source(0, 100 + tile, DECODED)
+                await tile_tasks.decode(
+                    self.context, Decode(source.task, 0, tile, self.replies, 1), Effort(0)
+                )
+            (piece,) = await self.equipment.held.wait_for(
+                self.context.tag(0, tile, source.point, source.task)
+            )
+            self.made[tile], digests[tile] = source, piece.digest
+            self._bytes[piece.digest] = await self.equipment.tiles.get("job", piece.digest)
+        return digests
+
+    async def check(self, tile: int) -> str:
+        task = Check(200, 0, tile, self.made[tile], 1)
+        return (await tile_tasks.verify(self.context, task, Effort(0)))["status"]
+
+    async def audit(self, tile: int) -> str:
+        source = self.made[tile]
+        task = Audit(200, 0, tile, self.replies if source.point == DECODED else (source,), 1, source)
+        return (await auditing.audit(self.context, task, Effort(0)))["status"]
+
+    def is_right(self, tile: int, digest: str) -> bool:
+        top, left = tile // 2 * TILE[0], tile % 2 * TILE[1]
+        a, b = self.codes[0][top : top + TILE[0]], self.codes[1][left : left + TILE[1]]
+        if self.job.reducer == "kinship":
+            return np.array_equal(storage.expand_records(self._stored(digest), PAIR), _pairs(a, b, top, left))
+        padding = (0, TILE[0] - len(a)), (0, TILE[1] - len(b))
+        if self.job.reducer == "grm":
+            values = np.frombuffer(storage.expand(self._stored(digest))).reshape(-1, *TILE)[0]
+            wanted = matrices.relationships(a, b, self.codes[0])[0]
+            return bool(np.abs(values[: len(a), : len(b)] - wanted).max() <= self.plan.rounding.error + 1e-13)
+        return np.array_equal(
+            storage.expand_tile(self._stored(digest), TILE), np.pad(matrices.product(a, b), padding)
+        )
+
+    def verifies(self, digests: dict[int, str]) -> bool:
+        """What `kinmul verify` says of the table that these tiles would make."""
+        tiles = [storage.expand_tile(self._stored(digests[tile]), TILE) for tile in range(4)]
+        np.save(self.folder / "table.npy", np.block([tiles[:2], tiles[2:]])[: SAMPLES[0], : SAMPLES[1]])
+        try:
+            kinmul.verify(self.folder / "table.npy", *self.codes)
+        except kinmul.Corrupt:
+            return False
+        return True
+
+    def _stored(self, digest: str) -> bytes:
+        return self._bytes[digest]
+
+    async def _round(self, keep_counts: bool) -> terms.Rounding:
+        """B is standardised by A's frequencies, so that tiles are not symmetric and show more bugs."""
+        counts = (self.codes[0][:, :, None] == np.arange(4)).sum(axis=0)
+        data = terms.pack_counts(counts)
+        if keep_counts:
+            await self.equipment.inputs.keep(chunks.digest(data), data)
+        return terms.choose_rounding(BY_KIND["grm"]().terms(counts), chunks.digest(data))
+
+    async def _keep(self, codes: np.ndarray) -> CohortFacts:
+        (samples, markers), step = codes.shape, chunks.chunk_rows(codes.shape[1])
+        parts = [packing.pack(codes[top : top + step]).tobytes() for top in range(0, samples, step)]
+        index = chunks.write_index(samples, markers, [chunks.digest(part) for part in parts])
+        for data in (*parts, index):
+            await self.equipment.inputs.keep(chunks.digest(data), data)
+        facts = {"max_square_norm": 4 * markers, "missing": int((codes == 3).sum())}
+        return CohortFacts(
+            id=str(samples), digest=chunks.digest(index), samples=samples, markers=markers, **facts
+        )
+
+
+def _draw(job: Job, samples: int) -> np.ndarray:
+    draws = np.frombuffer(np.random.default_rng(samples).bytes(samples * job.markers), np.uint8)
+    shares = np.cumsum([(1 - job.frequency) ** 2, 2 * job.frequency * (1 - job.frequency)])
+    codes = (draws >= int(256 * shares[0])).view(np.int8) + (draws >= int(256 * shares[1]))
+    if job.missing:
+        codes[draws % 16 == 0] = 3
+    return codes.reshape(samples, job.markers)
+
+
+def _plan(job: Job, a: CohortFacts, b: CohortFacts, rounding: terms.Rounding | None) -> Plan:
+    reducer = BY_KIND[job.reducer]()
+    return Plan(
+        a=a,
+        b=b,
+        products=planner.products_of(Request(a=a, b=b, reducer=reducer, rounding=rounding)),
+        rounding=rounding,
+        reducer=reducer,
+        scheme="polynomial",
+        basis=job.basis,
+        p=job.p,
+        q=job.q,
+        workers=job.points[-1] + 1,
+        primes=job.primes,
+        block_shape=TILE if job.basis == "grid" else (TILE[0] // job.p, TILE[1] // job.q),
+        stripe_bands=(2, 2),
+    )
+
+
+def _pairs(a: np.ndarray, b: np.ndarray, top: int, left: int) -> np.ndarray:
+    pairs, product = np.empty((len(a), len(b)), PAIR), matrices.product
+    pairs["row"], pairs["column"] = np.ogrid[top : top + len(a), left : left + len(b)]
+    pairs["nsnp"], pairs["hethet"] = product(a < 3, b < 3), product(a == 1, b == 1)
+    pairs["het1"], pairs["het2"] = product(a == 1, b < 3), product(a < 3, b == 1)
+    pairs["ibs0"] = product(a == 0, b == 2) + product(a == 2, b == 0)
+    return pairs.ravel()
+
+
+async def _report(job: Job, folder: Path) -> dict:
+    kernel.product = partial(kernel.product, prefer=job.form)
+    rig = Rig(job, folder)
+    await rig.start()
+    try:
+        digests = await rig.make_tiles()
+    except kinmul.KinmulError as error:
+        return {"refused": str(error)}
+    tiles = [
+        Tile(rig.is_right(tile, digest), await rig.check(tile), None) for tile, digest in digests.items()
+    ]
+    if failed := [number for number, tile in enumerate(tiles) if tile.check != "done"]:
+        tiles[failed[0]].audit = await rig.audit(failed[0])
+    return {"tiles": list(map(asdict, tiles)), "verifies": job.reducer == "table" and rig.verifies(digests)}
+
+
+if __name__ == "__main__":
+    print(json.dumps(asyncio.run(_report(JOBS[sys.argv[1]], Path(sys.argv[2])))))

@@ -1,0 +1,94 @@
+"""The import contracts say what may be called. This looks at what really runs, and at the C."""
+
+import contextlib
+import re
+import sys
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import kinmul
+from kinmul.worker import service
+from tests.check.jobs import JOBS, Rig
+
+PACKAGE = Path(kinmul.__file__).parent
+PRODUCT = "kernel/", "coding/", "planning/geometry.py", "worker/multiplying.py", "worker/inputs.py:Input."
+# Every task has a flag to stop or pause it, and reckons how much memory it needs.
+HOUSEKEEPING = {
+    "kernel/operand.py:Stop.__init__",
+    "kernel/operand.py:Stop.pause",
+    "kernel/operand.py:residue_type",
+}
+
+
+class Recorder:
+    """Notes the functions of kinmul that run, in this thread and in all that start after it."""
+
+    def __init__(self) -> None:
+        self._seen: set[str] = set()
+
+    def __call__(self, frame, event, argument) -> None:
+        file = frame.f_code.co_filename.removeprefix(f"{PACKAGE}/")
+        if event == "call" and file != frame.f_code.co_filename:
+            self._seen.add(f"{file}:{frame.f_code.co_qualname}")
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[set[str]]:
+        self._seen = seen = set()
+        yield seen
+        self._seen = set()
+
+
+@pytest.fixture
+def recorder(monkeypatch):
+    monkeypatch.setattr(service, "Heap", lambda _: None)  # it would retune this process's allocator
+    recorder = Recorder()
+    threading.setprofile(recorder)
+    sys.setprofile(recorder)
+    yield recorder
+    sys.setprofile(None)
+    threading.setprofile(None)
+
+
+def among(functions: set[str], *prefixes: str) -> set[str]:
+    return {function for function in functions if function.startswith(prefixes)}
+
+
+@pytest.mark.parametrize("job", ["spares", "parity"])
+async def test_the_product_the_check_and_verify_run_no_code_of_each_other(job, recorder, tmp_path):
+    rig = Rig(JOBS[job], tmp_path)
+    await rig.start()
+    await rig.context.sides()
+    with recorder.watching() as product:
+        digests = await rig.make_tiles()
+    with recorder.watching() as check:
+        assert [await rig.check(tile) for tile in digests] == ["done"] * 4
+    with recorder.watching() as verify:
+        assert rig.verifies(digests)
+    assert all(among(product, part) for part in PRODUCT)
+    assert among(check, "check/") and among(verify, "client/recheck.py")
+    assert not among(product, "check/", "client/")
+    assert among(check, *PRODUCT, "client/") <= HOUSEKEEPING
+    assert not among(verify, *PRODUCT, "check/", "worker/")
+
+
+def test_the_two_c_libraries_have_no_header_in_common():
+    for folder in (PACKAGE / "kernel" / "c", PACKAGE / "check" / "c"):
+        files = list(folder.glob("*.[ch]"))
+        included = {name for file in files for name in re.findall(r'#\s*include\s*"(.*)"', file.read_text())}
+        assert files and included <= {file.name for file in files}
+
+
+async def test_the_check_of_a_relationship_matrix_makes_its_own_terms(recorder, tmp_path):
+    rig = Rig(JOBS["grm parity"], tmp_path)
+    await rig.start()
+    await rig.context.sides()
+    with recorder.watching() as product:
+        digests = await rig.make_tiles()
+    with recorder.watching() as check:
+        assert [await rig.check(tile) for tile in digests] == ["done"] * 4
+    terms = "reducers/grm.py:GrmReducer.terms", "reducers/terms.py:_cut", "reducers/terms.py:unpack_counts"
+    assert among(product, *terms) >= set(terms) and not among(product, "check/")
+    assert among(check, "check/terms.py") and among(check, *PRODUCT, *terms) <= HOUSEKEEPING

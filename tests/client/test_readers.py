@@ -1,0 +1,89 @@
+"""Downloads share a fixed number of the store's streams."""
+
+import contextlib
+import itertools
+import os
+import threading
+import time
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from kinmul.client import transfer
+from kinmul.client.transfer import Transfer, in_parallel
+from kinmul.coordinator.http import tables
+from kinmul.coordinator.readers import Readers
+from kinmul.errors import Unavailable
+from kinmul.genotypes.chunks import digest
+from kinmul.ledger.archive import UnarchivedTile
+from kinmul.ledger.tables import StoredTile
+from kinmul.ops.configure import fresh, with_settings
+from kinmul.protocol.models import RENEW_STREAMS_S, TileRequest
+from tests.cluster import wait_until
+from tests.net.fake_s3 import fake_s3
+from tests.net.test_overload import researcher
+
+
+def test_each_download_gets_its_share_and_has_it_all_back_when_the_others_have_ended():
+    readers = Readers(with_settings(fresh([]), ["policy.read_streams=60"]))
+    shares = [readers.streams_for("ada", str(download), 0) for download in range(110)]
+    assert (shares[0], shares[11], shares[-1]) == (60, 5, 1)
+    assert readers.streams_for("ada", "0", RENEW_STREAMS_S) == 1
+    assert readers.streams_for("ada", "0", 4 * RENEW_STREAMS_S) == 60
+
+
+def test_a_download_keeps_to_its_share(monkeypatch):
+    under_way, most, counting = 0, 0, threading.Lock()
+    objects = [os.urandom(100) for _ in range(40)]
+
+    def call_blocking(*_, **__):
+        nonlocal under_way, most
+        with counting:
+            most = max(most, under_way := under_way + 1)
+        time.sleep(0.01)
+        with counting:
+            under_way -= 1
+
+    with fake_s3(1) as coordinator:
+        service = researcher(coordinator)
+        signed = service.call
+        monkeypatch.setattr(service, "call", lambda *asked: signed(*asked).model_copy(update={"streams": 3}))
+        monkeypatch.setattr(service.connections.chunks, "call_blocking", call_blocking)
+        download = Transfer(service, "/urls", range(40))
+        assert len(list(in_parallel(lambda n: download.get(n, digest(objects[n])), range(40)))) == 40
+    assert most <= 3
+
+
+def test_a_thread_that_comes_back_for_a_stream_waits_behind_those_that_were_there():
+    """Or the tile that is wanted first could be the last to be fetched."""
+    streams, order = transfer._Streams(), []
+    streams.set_limit(1)
+
+    def fetch(name: str) -> None:
+        with streams.one():
+            order.append(name)
+
+    with streams.one():
+        (waiting := threading.Thread(target=fetch, args=("earlier",))).start()
+        wait_until(lambda: streams._came == 2, "it to queue")
+    fetch("later")
+    waiting.join()
+    assert order == ["earlier", "later"]
+
+
+@pytest.mark.parametrize("moves", [True, False])
+async def test_a_reader_is_told_to_ask_again_for_as_long_as_its_table_is_being_archived(monkeypatch, moves):
+    left = itertools.count(10**6, -moves)
+    lying = UnarchivedTile("job", 0, 1, "digest", 1, ("worker",))
+
+    async def locate(*_):
+        return {0: StoredTile("job", 0, "digest", 1, True, lying, tiles_unarchived=next(left))}
+
+    service, turn = AsyncMock(), Mock(released_during=lambda waiting: waiting)
+    service.ledger.tables.locate, service.runner.archiver.archive.return_value = locate, set()
+    monkeypatch.setattr(tables, "time", Mock(monotonic=itertools.count().__next__))
+    with contextlib.nullcontext() if moves else pytest.raises(Unavailable):
+        assert (
+            await tables.archive_first(service, "ada", "job", TileRequest(chunks=[0], partial=True), turn)
+            == {}
+        )

@@ -1,0 +1,137 @@
+"""An upload sends few bytes, is confirmed as it goes, and repeats nothing that its user has stored."""
+
+import secrets
+import threading
+
+import httpx
+import numpy as np
+import pytest
+import zstandard
+
+import kinmul
+from kinmul.client.transfer import Transfer
+from kinmul.genotypes import chunks
+from kinmul.store import keys
+from tests import matrices
+from tests.api.caller import Caller, in_store, packed_chunks
+from tests.cluster import running, wait_until
+
+ROWS = chunks.chunk_rows(8)
+A = matrices.cohort(5 * ROWS, 8, seed=1)
+PROBE = matrices.cohort(5, 8, seed=2)
+DIGESTS = [chunks.digest(part) for part in packed_chunks(A)]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with running(workers=3) as started:
+        yield started
+
+
+@pytest.fixture
+def client(cluster):
+    return cluster.connect(cluster.connect().add_user(secrets.token_hex(4)))
+
+
+@pytest.fixture
+def sent(monkeypatch):
+    """The sizes of the chunks that reach the store, by number."""
+    sizes, put = {}, Transfer.put
+
+    def counting(self, chunk, data):
+        put(self, chunk, data)
+        sizes[chunk] = len(data)
+
+    monkeypatch.setattr(Transfer, "put", counting)
+    return sizes
+
+
+def holds(client, cohort, calls):
+    return np.array_equal(kinmul.multiply(cohort, PROBE, client, reuse=False), matrices.product(calls, PROBE))
+
+
+def stored(cluster, cohort_id=""):
+    return in_store(cluster, lambda store: store.keys(f"cohorts/{cohort_id}"))
+
+
+def remove(cluster, cohort):
+    cohort.delete()
+    wait_until(lambda: not stored(cluster, cohort.id), "the cohort's chunks to go")
+
+
+def test_chunks_are_sent_and_stored_compressed(cluster, client, sent):
+    cohort = client.upload(A)
+    size = len(in_store(cluster, lambda store: store.get(keys.cohort_chunk(cohort.id, DIGESTS[0]))))
+    assert sent[0] == size < 0.9 * chunks.chunk_bytes(*A.shape, 0)
+    assert holds(client, cohort, A)
+
+
+def test_chunks_are_confirmed_before_the_last_is_sent(cluster, client, monkeypatch):
+    before, put = set(stored(cluster)), Transfer.put
+
+    def holding_back(self, chunk, data):
+        if chunk == 4:
+            wait_until(lambda: len(set(stored(cluster)) - before) == 4, "the other chunks to be stored", 60)
+        put(self, chunk, data)
+
+    monkeypatch.setattr(Transfer, "put", holding_back)
+    assert holds(client, client.upload(A), A)
+
+
+def test_a_cohort_that_has_grown_sends_only_its_new_chunks_and_outlives_the_earlier_one(
+    cluster, client, sent
+):
+    earlier = client.upload(A[: 3 * ROWS + 7])
+    sent.clear()
+    cohort = client.upload(A)
+    assert set(sent) == {3, 4}
+    remove(cluster, earlier)
+    assert set(stored(cluster, cohort.id)) >= {keys.cohort_chunk(cohort.id, each) for each in DIGESTS}
+    assert cohort.info.size_bytes >= A.size // 4 and holds(client, cohort, A)
+
+
+def test_an_earlier_cohort_that_is_deleted_meanwhile_costs_only_sending(cluster, client, sent):
+    earlier = client.upload(A)
+    sent.clear()
+
+    def delete_once_begun(response):
+        if response.url.path == "/v1/uploads" and earlier.id in [each.id for each in client.cohorts()]:
+            remove(cluster, earlier)
+
+    client._service.http.event_hooks["response"].append(delete_once_begun)
+    cohort = client.upload(A)
+    assert len(sent) == 5 and holds(client, cohort, A)
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_another_users_cohort_is_neither_revealed_nor_copied(cluster, client, shared):
+    theirs, bob = client.upload(A, shared=shared), Caller.new_user(cluster)
+    upload = bob.ask("POST", "/uploads", key="k", samples=len(A), markers=8, first_chunk=DIGESTS[0])
+    assert upload["earlier"] is None
+    path, answers = f"/uploads/{upload['id']}", set()
+    for earlier in (theirs.id, "c-" + "0" * 20):
+        bob.ask("POST", f"{path}/arrived", chunks=[{"chunk": 0, "digest": DIGESTS[0]}], earlier=earlier)
+        answers.add(bob.refused("bad-input", "POST", f"{path}/complete", digests=DIGESTS, earlier=earlier))
+    assert len(answers) == 1
+    assert not any(key.endswith(tuple(DIGESTS)) for key in stored(cluster, upload["id"]))
+
+
+@pytest.mark.parametrize("rows", [1, 500_000])
+def test_a_frame_that_expands_to_another_size_is_refused(cluster, rows):
+    bob, packed = Caller.new_user(cluster), bytes(2 * rows)
+    path, frame = f"/uploads/{bob.begin(A[:ROWS])['id']}", zstandard.compress(packed)
+    bob.refused("bad-input", "POST", f"{path}/urls", chunks=[0], sizes=[2 * ROWS + 1])
+    [[url, *_]] = bob.ask("POST", f"{path}/urls", chunks=[0], sizes=[len(frame)])["urls"]
+    assert httpx.put(url, content=frame, trust_env=False).is_success
+    assert "bad" in bob.refused("bad-input", "POST", f"{path}/complete", digests=[chunks.digest(packed)])
+
+
+def test_two_cohorts_are_uploaded_side_by_side(client, monkeypatch):
+    both, put = threading.Barrier(2, timeout=60), Transfer.put
+    monkeypatch.setattr(Transfer, "put", lambda *arguments: (both.wait(), put(*arguments)))
+    assert np.array_equal(kinmul.multiply(A[:9], PROBE, client), matrices.product(A[:9], PROBE))
+
+
+def test_the_second_cohorts_refusal_is_what_the_caller_sees(client):
+    with pytest.raises(kinmul.Refused, match="has 7 at row 2"):
+        kinmul.multiply(np.tile(A, (8, 1)), np.where(np.arange(5)[:, None] == 2, 7, PROBE), client)

@@ -1,0 +1,93 @@
+"""Whose word the coordinator takes for a stored cohort's counts and derived chunks."""
+
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+
+from kinmul.coordinator import deriving
+from kinmul.errors import Unavailable
+from kinmul.planning.plan import CohortFacts
+from kinmul.protocol import numbers
+from kinmul.protocol.tasks import PROTOCOL, CountCalls, Derive
+
+PARENT = CohortFacts(id="c", digest="d", samples=1, markers=1, max_square_norm=0, missing=0)
+REQUEST = Derive("upload", 0, PARENT, *(numbers.compress([0]),) * 3)
+
+
+class Workers:
+    """Stands for the pool, the engine and the ledger. A name's letter is its machine; None is silence."""
+
+    def __init__(self, **answers):
+        self.answers, self.quarantined, self.staged, self.live_count = answers, set(), None, len(answers)
+        self.sessions = {
+            name: SimpleNamespace(
+                member=SimpleNamespace(name=name, actor=name, machine=name[0], protocol=PROTOCOL),
+                live=answer is not None,
+                slow_until=0,
+            )
+            for name, answer in answers.items()
+        }
+
+    async def call(self, actor, method, payload):
+        if self.answers[actor] in msgspec.msgpack.decode(payload, type=Derive).stage_if:
+            self.staged = self.answers[actor]
+        return self.answers[actor]
+
+    async def quarantine(self, name, reason, job):
+        self.quarantined.add(name)
+
+    def ban(self, name):
+        pass
+
+    async def derive(self):
+        return await deriving.Deriver(self, self, self).derive("user", [REQUEST])
+
+
+@pytest.mark.parametrize(
+    "answers",
+    [
+        {"a1": b"bad", "a2": b"bad", "b": b"good", "c": b"good"},
+        {"a1": b"bad", "a2": b"good", "b": b"good"},
+        {"a1": b"bad", "a2": b"good", "a3": b"good"},
+        {"a": b"bad", "b": b"worse", "c": b"good", "d": b"good"},
+    ],
+)
+async def test_the_answer_of_two_machines_wins_and_only_the_outvoted_are_quarantined(answers):
+    workers = Workers(**answers)
+    for _ in range(200):  # the workers are asked in a random order
+        assert await workers.derive() == ["good"] and workers.staged == b"good"
+    assert workers.quarantined == {name for name, answer in answers.items() if answer != b"good"}
+
+
+@pytest.mark.parametrize(
+    ("answers", "why"),
+    [
+        ({"a1": b"bad", "a2": b"bad", "b": None}, "only 1 answered"),
+        ({"a1": b"bad", "a2": b"bad", "b1": b"good", "b2": b"good"}, "differ"),
+    ],
+)
+async def test_one_machines_word_is_never_enough_while_the_pool_has_another(answers, why, monkeypatch):
+    monkeypatch.setattr(deriving, "DEADLINE_S", 0.02)
+    monkeypatch.setattr(deriving, "SLOWEST_BYTES_S", 1000)  # so that no worker is ever given up on
+    monkeypatch.setattr(deriving, "LATE_S", 0.01)
+    workers = Workers(**answers)
+    for _ in range(10):  # the workers are asked in a random order
+        with pytest.raises(Unavailable, match=why):
+            await workers.derive()
+    assert not workers.quarantined
+
+
+@pytest.mark.parametrize(("samples", "requests"), [(500, 1), (10_000, 8), (100_000, 49)])
+async def test_a_count_is_spread_over_the_pool_but_not_in_tiny_requests(samples, requests):
+    workers, asked = Workers(**dict.fromkeys("abcdefgh", b"")), set()
+
+    async def call(actor, method, payload):
+        asked.add(rows := msgspec.msgpack.decode(payload, type=CountCalls).rows)
+        return np.tile(np.array([len(numbers.expand(rows, samples)), 0, 0, 0], "<i4"), 60_000).tobytes()
+
+    workers.call = call
+    cohort = msgspec.structs.replace(PARENT, samples=samples, markers=60_000)
+    counts = await deriving.Deriver(workers, workers, workers).count("user", cohort)
+    assert len(asked) == requests and (counts == [samples, 0, 0, 0]).all()

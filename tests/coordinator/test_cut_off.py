@@ -1,0 +1,29 @@
+"""Several faults at once, with real partitions: `benchmarks/cut_off.py` at a small size."""
+
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tests import logs
+
+
+def has_namespaces() -> bool:
+    trial = ["unshare", "--net", "ip", "link", "add", "type", "veth"]
+    return bool(shutil.which("unshare")) and not subprocess.run(trial, capture_output=True).returncode
+
+
+@pytest.mark.skipif(not has_namespaces(), reason="it needs root and iproute2, to make network namespaces")
+def test_every_job_ends_while_a_coordinator_and_workers_stay_cut_off_and_a_store_node_stays_down():
+    """The cut is never healed, so a job that waited for anything beyond it would not end."""
+    sizes = "--near 3 --far 2 --users 2 --samples 3000 --markers 4000 --seconds 0"
+    with tempfile.TemporaryDirectory(prefix="kinmul-test-") as scratch, logs.watched(Path(scratch)):
+        Path(scratch).chmod(0o755)  # under root, PostgreSQL runs as another user
+        argv = [sys.executable, "-m", "benchmarks.cut_off", *sizes.split(), "--scratch", scratch, "--keep"]
+        run = subprocess.run(argv, capture_output=True, text=True)
+    assert run.returncode == 0, run.stderr
+    assert json.loads(run.stdout)["large_owner"] == "coordinator-0"

@@ -1,0 +1,34 @@
+"""Which deaths of a coordinator's process are blamed on the job that it was running."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+from kinmul.coordinator import watchdog
+
+
+@pytest.mark.parametrize(
+    ("returncode", "out_of_memory", "cause"),
+    [
+        (1, False, "exited with status 1"),
+        (-signal.SIGABRT, False, "crashed with SIGABRT"),
+        (-signal.SIGKILL, True, "ran out of memory"),
+        (-signal.SIGKILL, False, None),
+        (-signal.SIGTERM, True, None),
+    ],
+)
+def test_only_a_process_that_dies_by_itself_within_a_step_blames_the_job(
+    tmp_path: Path, returncode: int, out_of_memory: bool, cause: str | None
+) -> None:
+    steps = watchdog.Watchdog()
+    with steps.watching(tmp_path), steps.step("outer", 7):
+        with steps.step("inner", 1):
+            pass
+        watchdog.note_crash(tmp_path, returncode, out_of_memory=out_of_memory)
+    expected = cause and watchdog.Crash("outer", 7, f"the coordinator's process {cause}")
+    assert watchdog.noted_crash(tmp_path) == expected
+
+    with steps.watching(tmp_path), steps.step("over", 1):
+        pass
+    assert watchdog.note_crash(tmp_path, returncode, out_of_memory=out_of_memory) is None

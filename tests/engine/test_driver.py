@@ -1,0 +1,48 @@
+"""The driver leaves no detached actor behind on an operator's Ray, however a worker's removal is timed."""
+
+import asyncio
+
+from kinmul.config import Node
+from kinmul.engine import driver
+from kinmul.engine.messages import LEAVE_S
+from kinmul.ops import ray_node
+from kinmul.ops.children import Children
+from tests.engine.fake_ray import CONFIG
+
+
+async def started() -> driver.Driver:
+    made = driver.Driver(CONFIG, None)
+    await made.reconcile()
+    return made
+
+
+async def test_a_worker_that_is_moved_while_its_actor_is_being_created_is_killed(ray):
+    running = await started()
+    await asyncio.to_thread(ray.creating.wait)
+    ray.nodes = []
+    await running.reconcile()
+    await asyncio.sleep(0)  # the removal begins
+    ray.may_create.set()
+    ray.archived.set()
+    await running.remove_workers()
+    await asyncio.get_running_loop().shutdown_default_executor()
+    assert (ray.created, ray.living) == (1, 0)
+
+
+async def test_a_driver_that_stops_waits_for_a_worker_that_was_leaving_already(ray):
+    ray.may_create.set()
+    running = await started()
+    await ray.described.wait()
+    ray.nodes = []
+    await running.reconcile()
+    asyncio.get_running_loop().call_soon(ray.archived.set)
+    await running.remove_workers()
+    assert (ray.created, ray.living) == (1, 0)
+
+
+def test_a_driver_is_not_killed_before_its_workers_have_had_their_time_to_leave(tmp_path, monkeypatch):
+    monkeypatch.setattr(ray_node, "PRIVATE", tmp_path)
+    setup = ray_node.Setup(CONFIG, Node(name="head-0", role="head", host="127.0.0.1", port=0), str(tmp_path))
+    monkeypatch.setattr(ray_node.sys, "executable", "true")
+    with Children(tmp_path) as children:
+        assert ray_node.start_program(children, "driver", setup).grace_s > LEAVE_S

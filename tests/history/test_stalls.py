@@ -1,0 +1,68 @@
+"""The stall check fires under a steady storm, and waits only for faults that cannot be borne."""
+
+import pytest
+
+from tests.history import stalls
+from tests.history.record import Call, Fault, History
+from tests.history.schedule import OF_MACHINES, Machines, Schedule
+
+
+def history(*faults: Fault, replicated: bool = True, workers: int = 8) -> History:
+    setting = {"users": [], "workers": [f"worker-{n}" for n in range(workers)], "replicated": replicated}
+    return History([Call("begin", "admin", {}, 0, 0, "ok", setting), *faults])
+
+
+def stalled(record: History, start: float, end: float) -> bool:
+    return any(stalls.unexcused(record, start, end, stalls.spare_workers(record)))
+
+
+def down(start: float, end: float, *names: str, kind: str = "kill") -> Fault:
+    return Fault(kind, {name: name.split("-")[0] for name in names}, start, end)
+
+
+def test_a_minute_without_any_fault_is_a_stall() -> None:
+    assert not stalled(history(), 0, 59)
+    assert stalled(history(), 0, 61)
+
+
+@pytest.mark.parametrize("role", ["coordinator", "head", "ledger", "etcd", "store"])
+def test_one_replica_after_another_does_not_set_the_clock_back(role: str) -> None:
+    record = history(*(down(at, at + 5, f"{role}-{at % 3}") for at in range(0, 200, 10)))
+    assert not stalled(record, 0, 89)
+    assert stalled(record, 0, 91)
+
+
+def test_workers_that_come_and_go_give_no_more_time() -> None:
+    assert stalled(history(*(down(at, at + 5, "worker-0") for at in range(0, 100, 10))), 0, 61)
+
+
+@pytest.mark.parametrize(
+    "unbearable",
+    [
+        down(50, 250, "ledger-0", "ledger-1"),
+        down(50, 250, "worker-0", "worker-1", "worker-2"),
+        down(50, 250, "store-0", kind="full disk"),
+    ],
+)
+def test_the_clock_stands_during_an_unbearable_fault_and_then_goes_on(unbearable: Fault) -> None:
+    assert not stalled(history(unbearable), 0, 259)
+    assert stalled(history(unbearable), 0, 291)
+
+
+def test_the_only_ledger_may_be_waited_for() -> None:
+    assert stalled(history(down(0, 200, "ledger-0")), 0, 200)
+    assert not stalled(history(down(0, 200, "ledger-0"), replicated=False), 0, 200)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_outage_of_three_minutes_is_found_anywhere_in_a_real_schedule(seed: int) -> None:
+    record = history(*Schedule(Machines(), 500, seed, OF_MACHINES).faults, workers=330)
+    assert all(stalled(record, start, start + 180) for start in range(0, 320, 20))
+
+
+def test_calls_are_futile_only_while_some_are_under_way_and_none_is_answered() -> None:
+    times = [(0, 15), (10, 25), (25.5, 40), (60, 75), (70, 85)]
+    calls = [Call("read", "ada", {}, start, end, "unavailable", None) for start, end in times]
+    assert stalls.futile_spans(calls) == [(0, 40), (60, 85)]
+    answered = Call("read", "ada", {}, 19, 20, "ok", None)
+    assert stalls.futile_spans([*calls, answered]) == [(0, 15), (20, 40), (60, 85)]

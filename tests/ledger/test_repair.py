@@ -1,0 +1,51 @@
+"""Which cohorts a lost tile is computed from. All cohorts here have the same contents."""
+
+from kinmul.ledger import Ledger
+from kinmul.ledger.ownership import JobProgress
+from tests.ledger.desk import TILES, Desk, job_request
+
+
+async def orphaned_table(desk: Desk) -> str:
+    """A table of ann's whose cohort is gone."""
+    cohort = await desk.cohort()
+    job_id = await desk.finished(cohort)
+    await desk.ledger.cohorts.delete("ann", cohort.id)
+    assert f"cohorts/{cohort.id}" in await desk.tombstones()
+    return job_id
+
+
+async def report(ledger: Ledger, job_id: str, tile: int) -> str | None:
+    return await ledger.tables.reopen((await ledger.tables.locate("ann", job_id, [tile]))[tile])
+
+
+async def test_a_strangers_private_cohort_is_not_used_but_a_later_upload_is(desk: Desk, ledger: Ledger):
+    job_id = await orphaned_table(desk)
+    await desk.cohort("bob")
+    assert "was deleted" in await report(ledger, job_id, 0)
+    again = await desk.cohort()
+    assert await report(ledger, job_id, 0) is None
+    [claim] = await desk.claim()
+    assert claim.plan.a == claim.plan.b == again
+
+
+async def test_a_repair_keeps_its_cohort_until_it_ends(desk: Desk, ledger: Ledger):
+    job_id, twin = await orphaned_table(desk), await desk.cohort("bob", shared=True)
+    assert await report(ledger, job_id, 0) is None
+    await ledger.cohorts.delete("bob", twin.id)
+    assert f"cohorts/{twin.id}" not in await desk.tombstones()
+    assert await report(ledger, job_id, 1) is None
+    [claim] = await desk.claim()
+    assert claim.plan.a == twin
+    await ledger.ownership.commit(job_id, claim.epoch, TILES, JobProgress(), finished=True)
+    assert f"cohorts/{twin.id}" not in await desk.tombstones()
+    await desk.archive()
+    assert f"cohorts/{twin.id}" in await desk.tombstones()
+
+
+async def test_a_reused_tables_own_cohort_serves_though_it_is_no_longer_shared(desk: Desk, ledger: Ledger):
+    first, twin = await orphaned_table(desk), await desk.cohort("bob", shared=True)
+    second = await ledger.jobs.reuse(job_request(twin), first)
+    await ledger.cohorts.change("bob", twin.id, None, shared=False)
+    assert await report(ledger, second.id, 0) is None
+    [claim] = await desk.claim()
+    assert claim.plan.a == twin

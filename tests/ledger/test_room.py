@@ -1,0 +1,90 @@
+"""Who gets room in the store. A cohort takes 80 bytes here, and a finished table 400."""
+
+import asyncio
+
+import pytest
+
+from kinmul.errors import Refused
+from kinmul.ledger import Ledger, room
+from kinmul.ledger.ownership import JobProgress
+from tests.ledger.desk import TILES, Desk
+
+
+async def started(desk: Desk, through: Ledger | None = None, **limits: int) -> list[str]:
+    return [claim.job_id for claim in await desk.claim(through=through, **limits)]
+
+
+async def test_jobs_that_do_not_fit_wait_and_smaller_ones_pass_them(desk: Desk, ledger: Ledger):
+    room.report(desk.server.config, 10_000, 10_000, 10_000)
+    burst = [(await desk.job(size=4000, rank=rank)).id for rank in range(4)]
+    assert await started(desk) == burst[:2]
+    assert (await ledger.jobs.get("ann", burst[2])).short_of_bytes == 4000 + 1000 - (10_000 - 8000 - 4 * 80)
+    small = await desk.job(size=100, rank=9)
+    assert small.short_of_bytes is None and await started(desk, per_user=3) == [small.id]
+    await ledger.jobs.cancel("ann", burst[0])
+    assert await started(desk) == [burst[2]]
+
+
+async def test_a_burst_leaves_a_tenth_of_the_store_for_uploads(desk: Desk, ledger: Ledger):
+    room.report(desk.server.config, 10_000, 10_000, 10_000)
+    cohort = await desk.cohort()
+    for _ in range(30):
+        await desk.job(cohort, size=500)
+    assert len(await started(desk)) == 17
+    await ledger.cohorts.begin("bob", "fits", 1, 1, 1420)
+    with pytest.raises(Refused, match="10,000 of its 10,000 are taken or reserved"):
+        await ledger.cohorts.begin("bob", "does not", 1, 1, 1)
+
+
+async def test_coordinators_never_give_the_same_room_twice(desk: Desk):
+    cohort, ledgers = await desk.cohort(), [desk.open(store_bytes=1000) for _ in range(4)]
+    await asyncio.gather(*(desk.job(cohort, through=each) for each in 2 * ledgers))
+    claims = await asyncio.gather(*(started(desk, each, limit=1) for each in 2 * ledgers))
+    assert sum(map(len, claims)) == (1000 - 100 - 80) // 256
+
+
+async def test_only_a_table_that_could_never_fit_is_refused(desk: Desk):
+    cohort = await desk.cohort()
+    room.report(desk.server.config, 10_000, 0, 0)
+    assert (await desk.job(cohort, size=8000)).state == "queued"
+    with pytest.raises(Refused, match="none over 8,000"):
+        await desk.job(cohort, size=8001)
+    room.report(desk.server.config, 10_000, 9800, 9720)  # as an empty store with this cohort reports itself
+    assert len(await started(desk, desk.open())) == 1
+
+
+async def test_the_measured_room_counts_only_what_is_not_written_yet(desk: Desk, ledger: Ledger):
+    """Something that the ledger does not know has taken most of the store."""
+
+    async def free() -> int:
+        return 50_000 + 10_000 - (await ledger.jobs.get("ann", large.id)).short_of_bytes
+
+    assert room.report(desk.server.config, 100_000, 100_000, 20_000) is False
+    running, large = await desk.job(size=8000), await desk.job(size=50_000)
+    assert room.report(desk.server.config, 100_000, 100_000, 20_000) is True  # so the store compacts sooner
+    [claim] = await desk.claim()
+    assert await free() == 12_000
+    await ledger.ownership.commit(running.id, claim.epoch, TILES[:3], JobProgress(), finished=False)
+    await ledger.cohorts.begin("bob", "open", 1, 1, 50)
+    assert await free() == 20_000 - 2000 - 300 - 50
+    await desk.archive()
+    assert await free() == 20_000 - 2000 - 50
+
+
+async def test_while_a_store_of_unknown_size_refuses_no_job_fails_starts_or_ends(desk: Desk, ledger: Ledger):
+    done, cohort = await desk.done(), await desk.cohort()
+    running = await desk.job(cohort)
+    [claim] = await desk.claim()
+    await ledger.ownership.commit(running.id, claim.epoch, TILES[:2], JobProgress(), finished=False)
+    for job_id in (done, running.id):
+        await ledger.archive.refused(job_id, "the store is full")
+    await ledger.ownership.commit(running.id, claim.epoch, TILES[2:], JobProgress(), finished=True)
+    queued = await desk.job(cohort)
+    assert queued.short_of_bytes and await started(desk) == []
+    assert [(await ledger.jobs.get("ann", each)).state for each in (done, running.id)] == ["done", "running"]
+    with pytest.raises(Refused, match="the store is full"):
+        await desk.cohort()
+    for table in await ledger.archive.backlog({}):
+        await ledger.archive.archived(table.id, table.tiles[:1])
+    assert (await ledger.jobs.get("ann", running.id)).state == "done"
+    assert await started(desk) == [queued.id]

@@ -1,0 +1,84 @@
+"""A pytest plugin that keeps the nodes' logs of each failed test, and names their folder in its report.
+
+Whatever starts nodes wraps their lifetime in `with watched(folder)`. Whatever deletes a node's folder
+earlier than that calls `save(folder)` first.
+"""
+
+import contextlib
+import itertools
+import os
+import re
+import shutil
+import tempfile
+from collections.abc import Generator, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+_LOG_NAME = re.compile(r".+\.(log|jsonl|out|err)(\.\d+|\.old)?")
+_DATA_FOLDERS = {"data", "cache"}  # the databases in these have files named .log too
+
+
+@dataclass
+class _Test:
+    name: str
+    copies: Path | None = None
+    failed: bool = False
+
+
+_watched: list[Path] = []
+_current: _Test | None = None
+
+
+@contextlib.contextmanager
+def watched(folder: Path) -> Iterator[None]:
+    """Any test that fails while this is open, or after closing it, keeps the logs under `folder`."""
+    _watched.append(folder)
+    try:
+        yield
+    finally:
+        _watched.remove(folder)
+        save(folder)
+
+
+def save(folder: Path) -> None:
+    """Copies the logs under `folder`. The copies are deleted again unless the current test fails."""
+    if _current is None:
+        return
+    if _current.copies is None:
+        _current.copies = Path(tempfile.mkdtemp(prefix=f"kinmul-logs-{_current.name}-"))
+    names = (_current.copies / f"{folder.name[:80]}.{number}" for number in itertools.count(1))
+    target = next(name for name in names if not name.exists())
+    for parent, subfolders, files in os.walk(folder):
+        subfolders[:] = set(subfolders) - _DATA_FOLDERS
+        copies = target / Path(parent).relative_to(folder)
+        for name in filter(_LOG_NAME.fullmatch, files):
+            with contextlib.suppress(OSError):  # a running node may rotate or delete it meanwhile
+                copies.mkdir(parents=True, exist_ok=True)
+                shutil.copyfile(Path(parent, name), copies / name)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object]:
+    global _current
+    test = _current = _Test(re.sub(r"\W+", "_", item.name)[:80])
+    try:
+        return (yield)
+    finally:
+        _current = None
+        if test.copies and not (test.failed and any(test.copies.iterdir())):
+            shutil.rmtree(test.copies, ignore_errors=True)
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    report = yield
+    if report.failed and _current:
+        _current.failed = True
+        own = getattr(item, "funcargs", {}).get("tmp_path")  # some tests start single nodes there
+        for folder in {*_watched, own} if own else _watched:
+            save(folder)
+        if _current.copies and any(_current.copies.iterdir()):
+            report.sections.append(("The nodes' logs are kept in", str(_current.copies)))
+    return report

@@ -1,0 +1,212 @@
+"""HTTP between workers: who is served, and what a frozen or overwhelmed end costs the other."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from kinmul.errors import Unavailable
+from kinmul.net import certificates, http, tls
+from kinmul.net.policy import Attempt, Unreachable
+from kinmul.protocol.replies import Tag, seal
+from kinmul.protocol.tasks import Address
+from kinmul.worker import peers
+from tests.cluster import local_configuration
+
+PLAIN = local_configuration({})
+SECURE = msgspec.structs.replace(PLAIN, pool_tls=certificates.new_authority("test", []))
+LARGE = os.urandom(2_500_000)
+TAG = Tag("job", "plan", 1, 2, 3, 4, 5)
+
+either = pytest.mark.parametrize("config", [PLAIN, SECURE], ids=["plain", "TLS"])
+
+
+@contextlib.asynccontextmanager
+async def serving(config, routes):
+    server = http.HttpServer("key", tls.server_context(config), routes)
+    try:
+        yield await server.start("127.0.0.1", 0)
+    finally:
+        await server.close()
+
+
+@contextlib.asynccontextmanager
+async def asking(config, key="key"):
+    client = http.HttpClient(key, tls.client_context(config))
+    try:
+        yield client
+    finally:
+        await client.close()
+
+
+def get(client, port, target="/", silence_s=None):
+    return client.request(Attempt(f"127.0.0.1:{port}"), "GET", target, None, silence_s)
+
+
+async def until(condition):
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+async def test_answers_that_cannot_have_a_body_end():
+    async def nothing(_):
+        return http.Reply(204)
+
+    async with serving(PLAIN, {("GET", "/"): nothing}) as port, asking(PLAIN) as client:
+        assert [(await get(client, port)).status for _ in range(3)] == [204] * 3
+
+
+@either
+async def test_answers_of_any_size_find_their_requests(config):
+    async def prefix(request):
+        return http.Reply(200, memoryview(LARGE)[: int(request.match_info["size"])])
+
+    sizes = [len(LARGE), 3, 0, http.SLICE, 100_000] * 8
+    async with serving(config, {("GET", "/{size}"): prefix}) as port, asking(config) as client:
+        replies = await asyncio.gather(*(get(client, port, f"/{size}") for size in sizes))
+    assert [reply.body == LARGE[:size] for reply, size in zip(replies, sizes, strict=True)] == [True] * 40
+
+
+@either
+async def test_nothing_is_served_without_the_key(config):
+    served = []
+    async with serving(config, {("GET", "/"): served.append}) as port, asking(config, "guess") as client:
+        assert (await get(client, port)).status == 401
+    assert not served
+
+
+async def test_an_impostor_learns_neither_the_key_nor_how_to_make_other_requests():
+    async def secret(_):
+        return http.Reply(200, b"genotypes")
+
+    async with serving(PLAIN, {("GET", "/{name}"): secret}) as port, asking(PLAIN) as client:
+        with socket.create_server(("127.0.0.1", 0)) as impostor:
+            with pytest.raises(Unreachable):
+                await get(client, impostor.getsockname()[1], "/one", silence_s=0.5)
+            with impostor.accept()[0] as connection:
+                overheard = connection.recv(10_000)
+        assert b"key" not in overheard
+        for target, status in [(b"/one", b"200"), (b"/two", b"401")]:
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            writer.write(overheard.replace(b"/one", target))
+            assert (await reader.readline()).split()[1] == status
+            writer.close()
+
+
+async def test_with_tls_the_key_alone_is_not_enough():
+    served, stranger = [], msgspec.structs.replace(PLAIN, pool_tls=certificates.new_authority("stranger", []))
+    ours_trusted = msgspec.structs.replace(stranger.pool_tls, authority=SECURE.pool_tls.authority)
+    async with serving(SECURE, {("GET", "/"): served.append}) as port:
+        for config in (PLAIN, stranger, msgspec.structs.replace(PLAIN, pool_tls=ours_trusted)):
+            async with asking(config) as client:
+                with pytest.raises(Unreachable):
+                    await get(client, port)
+    assert not served
+
+
+async def test_both_ends_bound_the_requests_in_flight(monkeypatch):
+    monkeypatch.setattr(http, "MAX_SERVING", http.MAX_ASKING_ONE_PEER + 1)
+    held, release = [], asyncio.Event()
+
+    async def hold(request):
+        held.append(request)
+        await release.wait()
+        return http.Reply(200)
+
+    async with serving(PLAIN, {("GET", "/"): hold}) as port, asking(PLAIN) as one, asking(PLAIN) as two:
+        replies = asyncio.gather(*(get(one, port) for _ in range(100)), get(two, port))
+        await until(lambda: len(held) == http.MAX_SERVING)
+        assert (await get(two, port)).status == 503
+        release.set()
+        assert {reply.status for reply in await replies} == {200}
+
+
+async def test_a_frozen_reader_loses_its_place(monkeypatch):
+    monkeypatch.setattr(http, "MAX_SERVING", 1)
+    monkeypatch.setattr(http, "STALLED_S", 1)
+    began = asyncio.Event()
+
+    async def huge(_):
+        began.set()
+        return http.Reply(200, bytes(50_000_000))
+
+    async with serving(PLAIN, {("GET", "/"): huge}) as port, asking(PLAIN) as client, asyncio.timeout(30):
+        with socket.create_connection(("127.0.0.1", port)) as frozen:
+            signature = http._signature("key", "GET", "/")
+            frozen.sendall(f"GET / HTTP/1.1\r\nHost: x\r\nAuthorization: {signature}\r\n\r\n".encode())
+            await began.wait()
+            while (await get(client, port)).status == 503:
+                await asyncio.sleep(0.1)
+
+
+COUNTER = """
+import asyncio, itertools, sys, msgspec, uvloop
+from kinmul.config import Config
+from kinmul.net import http, tls
+
+async def main(config, count=itertools.count(1)):
+    async def handle(request):
+        number = next(count)
+        await asyncio.sleep(float(request.query.get("hold", 0)))
+        return http.Reply(200, str(number).encode())
+    server = http.HttpServer("key", tls.server_context(config), {("GET", "/"): handle})
+    print(await server.start("127.0.0.1", 0), flush=True)
+    await asyncio.Event().wait()
+
+uvloop.run(main(msgspec.json.decode(sys.stdin.readline(), type=Config)))
+"""
+
+
+@either
+async def test_a_thawed_server_does_not_work_through_abandoned_requests(config):
+    with subprocess.Popen([sys.executable, "-c", COUNTER], stdin=-1, stdout=-1) as server:
+        try:
+            server.stdin.write(msgspec.json.encode(config) + b"\n")
+            server.stdin.flush()
+            port = int(server.stdout.readline())
+            async with asking(config) as client:
+                await asyncio.gather(*(get(client, port, "/?hold=0.2") for _ in range(16)))
+                server.send_signal(signal.SIGSTOP)
+                os.waitpid(server.pid, os.WUNTRACED)
+                asked = (get(client, port, silence_s=0.05) for _ in range(200))
+                assert {type(e) for e in await asyncio.gather(*asked, return_exceptions=True)} == {
+                    Unreachable
+                }
+                await asyncio.sleep(0.1)  # for the last connections to close
+                server.send_signal(signal.SIGCONT)
+                await get(client, port, "/?hold=0.5")
+                assert int((await get(client, port)).body) == 16 + 2
+        finally:
+            server.kill()
+
+
+@pytest.mark.parametrize("count", [0, 1, 2])
+async def test_pieces_arrive_as_they_were_sent(count):
+    sent = [seal(TAG, LARGE), seal(msgspec.structs.replace(TAG, epoch=0), b"stale")][:count]
+    routes = peers.routes(None, lambda tag: asyncio.sleep(0, {TAG: sent}[tag]), None)
+    async with serving(PLAIN, routes) as port, asking(PLAIN) as client:
+        assert await peers.Peers(client).piece(Address("peer", "127.0.0.1", port), TAG, 30) == sent
+
+
+async def test_a_worker_tells_what_it_has_sent_to_the_store():
+    routes = peers.routes(None, None, SimpleNamespace(bytes_sent=3, bytes_confirmed=2))
+    async with serving(PLAIN, routes) as port, asking(PLAIN) as client:
+        reply = await get(client, port, "/store-traffic")
+    assert msgspec.json.decode(reply.body) == {"bytes_sent": 3, "bytes_confirmed": 2}
+
+
+async def test_a_frozen_peer_is_given_up_and_remembered():
+    with socket.create_server(("127.0.0.1", 0)) as frozen:  # the kernel accepts, and nobody reads
+        async with asking(PLAIN) as client:
+            ours, peer = peers.Peers(client), Address("peer", *frozen.getsockname())
+            with pytest.raises(Unavailable):
+                await ours.piece(peer, TAG, 0.1)
+            assert ours.is_cooling(peer)

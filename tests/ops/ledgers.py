@@ -1,0 +1,214 @@
+"""Real ledger and etcd nodes with nothing above them, and the faults that tests inflict on them."""
+
+import contextlib
+import itertools
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psutil
+import psycopg
+from psycopg.conninfo import make_conninfo
+
+from kinmul.config import Config, Node
+from kinmul.errors import Unavailable
+from kinmul.ledger import connect
+from kinmul.ledger.connect import SUPERUSER
+from kinmul.ops import configure
+from kinmul.ops.children import alive
+from kinmul.ops.credentials import Credentials
+from kinmul.ops.postgres_ha.etcd import Etcd
+from tests import logs
+from tests.cluster import KINMUL, freeze_tree, local_configuration, signal_all, tree
+
+T = TypeVar("T")
+
+TIMEOUT_S = 150
+
+
+def until(what: str, condition: Callable[[], T], timeout_s: float = TIMEOUT_S) -> T:
+    deadline, error = time.monotonic() + timeout_s, None
+    while time.monotonic() < deadline:
+        try:
+            if outcome := condition():
+                return outcome
+        except (psycopg.OperationalError, Unavailable) as failure:
+            error = failure
+        time.sleep(0.1)
+    raise TimeoutError(f"waited {timeout_s} s for {what}; last error: {error}")
+
+
+def configuration(replicas: int) -> Config:
+    return local_configuration({"ledger": replicas, "etcd": 3 if replicas > 1 else 0})
+
+
+class Ledgers:
+    """`confirmed` holds every number whose insertion into the table `facts` was acknowledged."""
+
+    def __init__(self, config: Config, root: Path) -> None:
+        self.config, self.root = config, root
+        self.replicas, self.etcds = config.nodes_of("ledger"), config.nodes_of("etcd")
+        self.processes: dict[Node, subprocess.Popen[bytes]] = {}
+        self.confirmed: set[int] = set()
+        self._numbers = itertools.count(1)
+        configure.save(config, root / "cluster.toml")
+
+    def start(self, *nodes: Node) -> None:
+        for node in nodes:
+            (self.folder(node) / "ready").unlink(missing_ok=True)
+            argv = [*KINMUL, "node", node.role, "--name", node.name]
+            argv += ["--config", str(self.root / "cluster.toml"), "--dir", str(self.folder(node))]
+            with (self.root / f"{node.name}.log").open("ab") as log:
+                self.processes[node] = subprocess.Popen(argv, stdout=log, stderr=log)
+
+    def signal(self, number: signal.Signals, *nodes: Node) -> list[psutil.Process]:
+        roots = [psutil.Process(self.processes[n].pid) for n in nodes if self.processes[n].poll() is None]
+        find = tree if number == signal.SIGCONT else freeze_tree  # waking a running node must not stall it
+        family = [process for root in roots for process in find(root)]
+        signal_all(family, number)
+        return family
+
+    def kill(self, *nodes: Node) -> None:
+        family = self.signal(signal.SIGKILL, *nodes)
+        for node in nodes:
+            self.processes.pop(node).wait()
+        until("the processes to end", lambda: not any(map(alive, family)))
+
+    def cut_off(self, *standbys: Node) -> None:
+        """Freezes them and ends their streams, so that not even their sockets get what is written next."""
+        self.signal(signal.SIGSTOP, *standbys)
+        end = (
+            "SELECT pg_terminate_backend(pid, 500) FROM pg_stat_replication WHERE application_name = ANY(%s)"
+        )
+        names = [node.name for node in standbys]
+        with connect.with_deadline(make_conninfo(connect.dsn(self.config), user=SUPERUSER), 60) as link:
+            until("the streams to end", lambda: not link.execute(end, [names]).fetchall())
+
+    def revive(self) -> None:
+        self.wake(*self.config.nodes)
+        self.await_whole()
+
+    def revive_and_see_no_primary(self, *, without: Node) -> None:
+        """Fails unless the others say that they are waiting for that node, and take no write."""
+
+        def complaints() -> int:
+            said = "".join(self.said(node, "patroni") for node in self.replicas)
+            return said.count(f"no primary until {without.name} is back")
+
+        def has_primary() -> bool:
+            with contextlib.suppress(psycopg.OperationalError):
+                return bool(self.ask("SELECT 1"))
+            return False
+
+        before = complaints()
+        self.wake(*(node for node in self.config.nodes if node != without))
+        until("a decision", lambda: has_primary() or complaints() > before)
+        assert not has_primary()
+
+    def wake(self, *nodes: Node) -> None:
+        self.signal(signal.SIGCONT, *(node for node in nodes if node in self.processes))
+        self.start(*(node for node in nodes if node not in self.processes))
+
+    def etcd(self) -> Etcd:
+        return Etcd(self.etcds, Credentials.within(self.folder(self.etcds[0])))
+
+    def folder(self, node: Node) -> Path:
+        return self.root / node.name
+
+    def said(self, node: Node, log: str | None = None) -> str:
+        path = self.folder(node) / "logs" / f"{log}.log" if log else self.root / f"{node.name}.log"
+        return path.read_text() if path.exists() else ""
+
+    def snapshot(self, node: Node) -> None:
+        """Copies the node's disk as it would be after a crash at this moment."""
+        self.signal(signal.SIGSTOP, node)
+        shutil.copytree(self.folder(node), self.root / f"old-{node.name}")
+        self.signal(signal.SIGCONT, node)
+
+    def empty(self, *nodes: Node) -> None:
+        for node in nodes:
+            logs.save(self.folder(node))
+            shutil.rmtree(self.folder(node))
+
+    def roll_back(self, node: Node) -> None:
+        self.empty(node)
+        (self.root / f"old-{node.name}").rename(self.folder(node))
+
+    def ask(self, query: str, node: Node | None = None) -> list[Any]:
+        """The first column, from this node or else from the primary."""
+        dsn = connect.dsn(self.config)
+        if node:
+            dsn = make_conninfo(connect.dsn_of(self.config, (node,)), target_session_attrs="any")
+        with connect.with_deadline(dsn, 5) as link:
+            cursor = link.execute(query)
+            return [row[0] for row in cursor] if cursor.description else [True]
+
+    def roles(self) -> tuple[Node, ...]:
+        """The primary, then the standbys."""
+        (port,) = until("a primary", lambda: self.ask("SELECT inet_server_port()"))
+        return tuple(sorted(self.replicas, key=lambda node: node.port != port))
+
+    def write(self, count: int = 1) -> None:
+        for _ in range(count):
+            until("a commit", self.try_write)
+
+    def try_write(self) -> bool:
+        number = next(self._numbers)
+        self.ask(f"INSERT INTO facts VALUES ({number})")
+        self.confirmed.add(number)
+        return True
+
+    def lost(self) -> set[int]:
+        expected = self.confirmed.copy()
+        return expected - set(until("a primary", lambda: self.ask("SELECT * FROM facts UNION SELECT 0")))
+
+    def await_whole(self) -> None:
+        """Every replica has caught up, and holds all that was confirmed."""
+        for node in self.replicas:
+            until(f"{node.name} to be ready", (self.folder(node) / "ready").exists)
+        until("the table", lambda: self.ask("CREATE TABLE IF NOT EXISTS facts (number int PRIMARY KEY)"))
+        self.write()
+        expected = self.confirmed.copy()
+        for node in self.replicas:
+            until(f"{node.name} to hold it all", lambda node=node: expected <= self._facts(node))
+
+    def _facts(self, node: Node) -> set[int]:
+        with contextlib.suppress(psycopg.errors.UndefinedTable):
+            return set(self.ask("SELECT * FROM facts", node))
+        return set()
+
+    @contextlib.contextmanager
+    def under_load(self) -> Iterator[None]:
+        done = threading.Event()
+
+        def write() -> None:
+            while not done.wait(0.02):
+                with contextlib.suppress(psycopg.OperationalError):
+                    self.try_write()
+
+        writer = threading.Thread(target=write)
+        writer.start()
+        try:
+            yield
+        finally:
+            done.set()
+            writer.join()
+
+
+@contextlib.contextmanager
+def running(config: Config, root: Path) -> Iterator[Ledgers]:
+    ledgers = Ledgers(config, root)
+    try:
+        with logs.watched(root):
+            ledgers.start(*config.nodes)
+            ledgers.await_whole()
+            yield ledgers
+    finally:
+        ledgers.kill(*ledgers.processes)
+        for data in root.glob("*/data"):
+            shutil.rmtree(data)

@@ -1,0 +1,31 @@
+"""An emptied replica catches up from the others, and never stands in for them."""
+
+from tests.ops.ledgers import Ledgers, until
+
+
+def test_an_emptied_standby_and_a_lagging_one_wait_for_the_primary(ledgers: Ledgers) -> None:
+    primary, emptied, lagging = ledgers.roles()
+    ledgers.cut_off(lagging)
+    ledgers.write(20)
+    ledgers.kill(primary, emptied)
+    ledgers.empty(emptied)
+    ledgers.revive_and_see_no_primary(without=primary)
+    ledgers.revive()
+    assert not ledgers.lost()
+
+
+def test_the_last_copy_refills_the_others_even_with_etcd_emptied_too(ledgers: Ledgers) -> None:
+    primary, standby, _ = ledgers.roles()
+    ledgers.kill(*ledgers.config.nodes)
+    ledgers.empty(primary, standby, *ledgers.etcds)
+    ledgers.revive()
+    assert not ledgers.lost()
+
+
+def test_with_every_copy_emptied_they_refuse_and_say_why(ledgers: Ledgers) -> None:
+    ledgers.kill(*ledgers.replicas)
+    ledgers.empty(*ledgers.replicas)
+    ledgers.start(*ledgers.replicas)
+    for node in ledgers.replicas:
+        assert until("it to exit", ledgers.processes[node].poll) == 1
+        assert "was emptied" in ledgers.said(node)

@@ -1,0 +1,101 @@
+"""Whatever strikes the primary, another takes over and holds every confirmed commit."""
+
+import signal
+
+from kinmul.ledger import durability
+from kinmul.ops.postgres_ha import leases, patroni
+from tests.ops.ledgers import Ledgers, until
+
+
+def test_a_killed_primary_is_replaced_and_rejoins(ledgers: Ledgers) -> None:
+    primary, *_ = ledgers.roles()
+    with ledgers.under_load():
+        ledgers.write(20)
+        ledgers.kill(primary)
+        ledgers.write(20)
+    assert not ledgers.lost()
+    assert any(primary.name in problem for problem in durability.problems(ledgers.config))
+
+    ledgers.start(primary)
+    ledgers.await_whole()
+    until("full health", lambda: all("tmpfs" in problem for problem in durability.problems(ledgers.config)))
+
+
+def test_a_primary_that_restarts_within_its_leases_makes_way(ledgers: Ledgers) -> None:
+    primary, *_ = ledgers.roles()
+    before, etcd = ledgers.said(primary), ledgers.etcd()
+    ledgers.kill(primary)
+    for key, value in {leases.PREFIX + primary.name: "data", patroni.LEADER_KEY: primary.name}.items():
+        until("etcd", lambda key=key, value=value: etcd.put(key, value) is None)  # leases that never end
+    ledgers.start(primary)
+    ledgers.await_whole()
+    assert "letting the others elect" in ledgers.said(primary).removeprefix(before)
+    assert not ledgers.lost()
+
+
+def test_a_frozen_primary_is_replaced_and_confirms_nothing_when_it_thaws(ledgers: Ledgers) -> None:
+    primary, *_ = ledgers.roles()
+    with ledgers.under_load():
+        ledgers.write(20)
+        ledgers.signal(signal.SIGSTOP, primary)
+        ledgers.write(20)
+        ledgers.signal(signal.SIGCONT, primary)
+        ledgers.await_whole()
+    assert not ledgers.lost()
+
+
+def test_a_primary_with_commits_that_no_standby_has_is_rewound(ledgers: Ledgers) -> None:
+    primary, *standbys = ledgers.roles()
+    ledgers.cut_off(*standbys)
+    ledgers.ask("SET synchronous_commit = local; INSERT INTO facts SELECT generate_series(-50000, -1)")
+    ledgers.kill(primary)
+    ledgers.signal(signal.SIGCONT, *standbys)
+    ledgers.write(5)
+    ledgers.start(primary)
+    ledgers.await_whole()
+    assert ledgers.ask("SELECT count(*) FROM facts WHERE number < 0", primary) == [0]
+
+
+def test_all_nodes_killed_at_once_come_back_with_every_commit(ledgers: Ledgers) -> None:
+    with ledgers.under_load():
+        ledgers.write(20)
+        ledgers.kill(*ledgers.config.nodes)
+        ledgers.start(*ledgers.config.nodes)
+        ledgers.await_whole()
+    assert not ledgers.lost()
+
+
+def test_all_nodes_stop_when_asked_and_carry_on_later(ledgers: Ledgers) -> None:
+    for group in (ledgers.replicas, ledgers.etcds):
+        for node in group:
+            ledgers.processes[node].terminate()
+        assert [ledgers.processes.pop(node).wait(60) for node in group] == [0, 0, 0]
+    ledgers.revive()
+    assert not ledgers.lost()
+
+
+def test_a_primary_that_died_while_sending_its_first_segment_is_replaced(ledgers: Ledgers) -> None:
+    """The standbys have heard of a new timeline, and hold only the start of its first segment."""
+    primary, *standbys = ledgers.roles()
+    etcd = ledgers.etcd()
+    (segment,) = ledgers.ask("SELECT pg_walfile_name(pg_current_wal_lsn())")
+    timeline, later = int(segment[:8], 16), f"{int(segment[:8], 16) + 1:08X}"
+    ledgers.kill(primary)
+    for key, value in {leases.PREFIX + primary.name: "data", patroni.LEADER_KEY: primary.name}.items():
+        until("etcd", lambda key=key, value=value: etcd.put(key, value) is None)  # no election yet
+    ends = [ledgers.ask("SELECT pg_last_wal_receive_lsn() - '0/0'", node)[0] for node in standbys]
+    for node in standbys:
+        wal, end = ledgers.folder(node) / "data" / "pg_wal", int(max(ends))
+        whole = (wal / segment).read_bytes()
+        (wal / (later + segment[8:])).write_bytes(whole[:8192].ljust(len(whole), b"\0"))
+        history = (wal / f"{segment[:8]}.history").read_text()
+        (wal / "draft").write_text(f"{history}\n{timeline}\t{end >> 32:X}/{end % 2**32:X}\tpromoted\n")
+        (wal / "draft").rename(wal / f"{later}.history")
+    for node in standbys:
+        notice = f"new target timeline is {timeline + 1}"
+        until("it to notice", lambda node=node, notice=notice: notice in ledgers.said(node, "patroni"))
+    until("etcd", lambda: etcd.delete_prefix(leases.PREFIX + primary.name) is None)
+    ledgers.write()
+    assert not any("PANIC" in ledgers.said(node, "patroni") for node in standbys)
+    ledgers.revive()
+    assert not ledgers.lost()

@@ -1,0 +1,57 @@
+"""A replica that returns on an old disk neither serves nor counts before it has caught up."""
+
+import pytest
+
+from kinmul.ops.postgres_ha import patroni
+from tests.ops.ledgers import Ledgers, until
+
+
+@pytest.mark.parametrize("missing", [1, 200])
+def test_a_primary_restarted_on_an_old_disk_does_not_stay_primary(ledgers: Ledgers, missing: int) -> None:
+    """One missing commit is less log than a primary's own crash recovery would write."""
+    primary, *_ = ledgers.roles()
+    ledgers.snapshot(primary)
+    ledgers.write(missing)
+    ledgers.kill(primary)
+    ledgers.roll_back(primary)
+    ledgers.start(primary)
+    assert not ledgers.lost()
+    ledgers.await_whole()
+
+
+def test_an_old_standby_and_a_lagging_one_wait_for_the_primary(ledgers: Ledgers) -> None:
+    primary, old, lagging = ledgers.roles()
+    ledgers.snapshot(old)
+    ledgers.cut_off(lagging)
+    ledgers.write(20)
+    ledgers.kill(primary, old)
+    ledgers.roll_back(old)
+    ledgers.revive_and_see_no_primary(without=primary)
+    ledgers.revive()
+    assert not ledgers.lost()
+
+
+def test_after_a_power_cut_the_one_disk_with_every_commit_wins(ledgers: Ledgers) -> None:
+    primary, _, lagging = ledgers.roles()
+    ledgers.snapshot(primary)
+    ledgers.cut_off(lagging)
+    ledgers.write()
+    ledgers.kill(*ledgers.config.nodes)
+    ledgers.roll_back(primary)
+    ledgers.revive()
+    assert not ledgers.lost()
+
+
+def test_they_do_not_wait_for_a_timeline_that_no_disk_holds(ledgers: Ledgers) -> None:
+    primary, old, other = ledgers.roles()
+    ledgers.snapshot(old)
+    before = until("etcd", lambda: [ledgers.etcd().read(patroni.HISTORY_KEY)])[0]
+    ledgers.kill(primary)
+    until("a new timeline", lambda: ledgers.etcd().read(patroni.HISTORY_KEY) != before)
+    ledgers.kill(old, other)
+    ledgers.roll_back(old)
+    ledgers.empty(other)
+    ledgers.start(primary)
+    until("the leader to be deposed", lambda: patroni.leader(ledgers.etcd()) is None)
+    ledgers.revive()
+    assert not ledgers.lost()

@@ -1,0 +1,40 @@
+"""The rule for promotion, against every way in which a commit can be spread and one disk can forget it."""
+
+from itertools import combinations, product
+
+import pytest
+
+from kinmul.ledger.positions import Standby
+from kinmul.ops.postgres_ha.promotion import choose
+
+BEFORE, AFTER = (1, 100), (1, 200)
+
+
+@pytest.mark.parametrize("count", [2, 3, 4, 5])
+def test_whoever_is_chosen_holds_the_commit(count: int) -> None:
+    names, standbys = [str(index) for index in range(count)], count // 2
+    statuses = product(["absent", "suspect", "trusted"], repeat=count)
+    for holders, status in product(combinations(names, standbys + 1), statuses):
+        states = dict(zip(names, status, strict=True))
+        for forgetful in [None, *(name for name in names if states[name] == "suspect")]:
+            voters = {
+                name: Standby(AFTER if name in holders and name != forgetful else BEFORE, state == "suspect")
+                for name, state in states.items()
+                if state != "absent"
+            }
+            for candidate in voters:
+                chosen = choose(candidate, voters, count)
+                if chosen is None:
+                    assert "absent" in status and status.count("trusted") < count - standbys
+                else:
+                    assert voters[chosen].position == AFTER
+
+
+def test_a_later_timeline_beats_a_longer_log() -> None:
+    voters = {
+        "deposed": Standby((1, 900), True),
+        "a": Standby((2, 300), True),
+        "b": Standby((2, 300), True),
+    }
+    assert choose("deposed", voters, 3) != "deposed"
+    assert choose("b", voters, 3) == "b"

@@ -1,0 +1,36 @@
+"""The whole service, while its ledger's primary is struck."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from kinmul.ledger.connect import short_connection
+from tests.cluster import Cluster, Node, running, wait_until
+
+A = np.random.default_rng(0).integers(0, 3, (600, 900), dtype=np.int8)
+
+
+def primary_of_a_whole_ledger(cluster: Cluster) -> Node:
+    replicas = cluster.role("ledger")
+    wait_until(lambda: not any((node.dir / "suspect").exists() for node in replicas), "all to catch up")
+    with short_connection(cluster.config, 60) as connection:
+        return next(node for node in replicas if connection.info.port in node.ports)
+
+
+def test_every_accepted_job_finishes_exactly_and_only_once() -> None:
+    exact = A.astype(np.int64) @ A.astype(np.int64).T
+    with running(workers=3, replicated=True) as cluster, ThreadPoolExecutor(4) as pool:
+        client = cluster.connect()
+        a = client.upload(A)
+        accepted = []
+        for strike, mend in ((Node.freeze, Node.thaw), (Node.wipe, Node.restart)):
+            primary = primary_of_a_whole_ledger(cluster)
+            submissions = [pool.submit(client.submit, a, a, reuse=False) for _ in range(12)]
+            submissions[0].result()
+            strike(primary)
+            accepted += [submission.result() for submission in submissions]
+            assert np.array_equal(client.submit(a, a, reuse=False).result()[:], exact)
+            mend(primary)
+        assert all(np.array_equal(job.result()[:], exact) for job in accepted)
+        with short_connection(cluster.config, 60) as connection:
+            assert connection.execute("SELECT count(*) FROM jobs").fetchone() == (len(accepted) + 2,)

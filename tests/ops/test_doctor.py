@@ -1,0 +1,18 @@
+"""The doctor's checks of this machine."""
+
+import shutil
+
+from kinmul.ops import doctor
+from kinmul.ops.configure import fresh, with_settings
+
+TIB = 1 << 40
+
+
+def test_what_a_worker_has_cached_counts_as_room_for_its_cache(tmp_path):
+    wanted = shutil.disk_usage(tmp_path).free + TIB // 2
+    config = with_settings(fresh([]), [f"worker.cache_bytes={wanted}"])
+    assert "worker.cache_bytes" in " ".join(doctor._machine(config, tmp_path))
+    (cache := tmp_path / "worker-000" / "cache").mkdir(parents=True)
+    with (cache / "chunk").open("wb") as sparse:
+        sparse.truncate(TIB)
+    assert "worker.cache_bytes" not in " ".join(doctor._machine(config, tmp_path))

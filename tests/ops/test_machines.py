@@ -1,0 +1,155 @@
+"""`kinmul init` and `kinmul node`, as the guide uses them. Loopback addresses stand in for machines."""
+
+import socket
+import ssl
+import subprocess
+from pathlib import Path
+
+import httpx
+import psutil
+import pytest
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from msgspec.structs import replace
+
+from kinmul.config import load
+from kinmul.ledger import members
+from kinmul.net import certificates, tls
+from kinmul.ops import layout, ports
+from kinmul.ops.admin import admin_client
+from kinmul.ops.ray_node import self_certified
+from tests.cluster import KINMUL, Cluster, kill_tree, tree, wait_until
+from tests.ops.products import multiplies
+
+HAS_TLS_POSTGRES = any(Path("/usr/lib/postgresql").glob("*/bin/postgres"))
+
+
+def init(out: Path, *options: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([*KINMUL, "init", "--out", str(out), *options], capture_output=True, text=True)
+
+
+def test_tls_is_on_beyond_loopback_unless_declined(tmp_path):
+    cases = {"a": ["--host", "db.example"], "b": ["--host", "127.0.0.1"], "c": ["--host", "x", "--no-tls"]}
+    for name, options in cases.items():
+        done = init(tmp_path / name, *options)
+        assert load(tmp_path / name).secrets.admin_token not in done.stderr + done.stdout
+    assert [load(tmp_path / name).tls is not None for name in cases] == [True, False, False]
+
+
+def test_three_ledgers_get_an_etcd_each_and_an_own_store_needs_no_node(tmp_path):
+    own = "external.store_endpoint=https://s3.example"
+    assert init(tmp_path / "c", "--host", "a", "--ledger", "a,b,c", "--set", own).returncode == 0
+    config = load(tmp_path / "c")
+    assert [node.host for node in config.nodes_of("etcd")] == ["a", "b", "c"]
+    assert config.nodes_of("store") == ()
+
+
+@pytest.mark.parametrize(
+    ("options", "complaint"),
+    [
+        (["--head", "a"], "pass --ledger"),
+        (["--host", "a", "--ledger", "a,b"], "at least 3 etcd"),
+        (["--host", "a", "--head", "a:7001"], "coordinator-0 takes 2 ports"),
+        (["--host", "a", "--head", "a:b"], "neither HOST nor HOST:PORT"),
+    ],
+)
+def test_a_cluster_that_could_not_work_is_refused(tmp_path, options, complaint):
+    done = init(tmp_path / "c", *options)
+    assert (done.returncode, (tmp_path / "c").exists()) == (1, False)
+    assert complaint in done.stderr
+
+
+def test_secrets_are_never_overwritten(tmp_path):
+    init(tmp_path / "c", "--host", "a")
+    before = (tmp_path / "c").read_text()
+    assert init(tmp_path / "c", "--host", "a").returncode == 1
+    assert (tmp_path / "c").read_text() == before
+
+
+@pytest.mark.parametrize("secure", [False, True], ids=["plain", "tls"])
+def test_nodes_started_in_any_order_on_several_addresses_run_a_job(tmp_path, secure):
+    if secure and not HAS_TLS_POSTGRES:
+        pytest.skip("TLS needs Debian's postgresql")
+    path, blocks = tmp_path / "cluster.toml", ports.free_blocks()
+    roles = ["coordinator", "head", "ledger", "store"]
+    places = [f"--{role}=127.0.0.{index + 2}:{next(blocks)}" for index, role in enumerate(roles)]
+    assert init(path, *places, *["--tls"] * secure).returncode == 0
+    config, cluster = load(path), Cluster(tmp_path)
+    cluster.url, cluster.token = layout.urls(config)[0], config.secrets.admin_token
+    cluster.ca = str(tmp_path / "cluster.ca.pem") if secure else None
+    workers = [["worker", "--set", "worker.cores=1", *more] for more in ([], [], ["--host", "127.0.0.9"])]
+    files = dict.fromkeys(roles, "cluster.toml") | dict.fromkeys(("head", "worker"), "cluster.pool.toml")
+    nodes = [
+        psutil.Popen(
+            [*KINMUL, "node", *words, "--config", files[words[0]], "--dir", str(index)], cwd=tmp_path
+        )
+        for index, words in enumerate(workers + [[role] for role in roles])
+    ]
+    try:
+        wait_until(lambda: list(cluster.states().values()) == ["live"] * 3, "three workers")
+        assert multiplies(cluster, p=1, q=3, workers=3)
+        assert len({member.port for member in members.registered(config)}) == 3
+        if secure:
+            _turns_strangers_away(config)
+            _holds_no_secret_of_the_service(config, tmp_path, [*nodes[:3], nodes[3 + roles.index("head")]])
+        for node in nodes:
+            node.terminate()
+        assert [node.wait(60) for node in nodes] == [0] * len(nodes)
+    finally:
+        for node in nodes:
+            kill_tree(node)
+
+
+def _turns_strangers_away(config):
+    with pytest.raises(httpx.ConnectError, match="CERTIFICATE_VERIFY_FAILED"):
+        httpx.get(f"{layout.urls(config)[0]}/healthz", trust_env=False)
+    config = self_certified(config, config.nodes_of("coordinator")[0])
+    other = tls.client_context(replace(config, pool_tls=certificates.new_authority("other", [])))
+    other.load_verify_locations(cadata=config.pool_tls.authority)
+    worker, head = members.registered(config)[0], config.nodes_of("head")[0]
+    for address in [(node.host, node.port + offset) for node in (worker, head) for offset in (0, 1)]:
+        assert _is_spoken_to(address, tls.client_context(config)), address
+        assert not _is_spoken_to(address, other), address
+
+
+def _is_spoken_to(address, context) -> bool:
+    """gRPC speaks first, once it has accepted the caller's certificate, and HTTP answers a request."""
+    context.set_alpn_protocols(["h2"])
+    try:
+        with context.wrap_socket(socket.create_connection(address, 30)) as connection:
+            if not connection.selected_alpn_protocol():
+                connection.sendall(b"GET / HTTP/1.1\r\nHost: kinmul\r\n\r\n")
+            return bool(connection.recv(1))
+    except (ssl.SSLError, ConnectionError):
+        return False
+
+
+def _holds_no_secret_of_the_service(config, folder, ray_nodes):
+    """Neither in its files, nor in the environment or arguments of any of its processes."""
+    processes = [process for node in ray_nodes for process in tree(node)]
+    texts = [str(process.environ()) + str(process.cmdline()) for process in processes]
+    files = [file for node in ray_nodes for file in Path(node.cwd()).rglob("*") if file.is_file()]
+    texts += [file.read_text(errors="replace") for file in [*files, folder / "cluster.pool.toml"]]
+    assert any(config.secrets.ray_token in text for text in texts)
+    keys = [pem.splitlines()[2] for pem in (config.tls.authority_key, config.tls.key)]
+    for secret in config.secrets.admin_token, config.secrets.ledger_password, *keys:
+        assert not any(secret in text for text in texts)
+
+    # The pool's key gets a certificate even for the API's address, but no user trusts that one.
+    coordinator = config.nodes_of("coordinator")[0]
+    url = f"{layout.url(config, coordinator)}/pool/certificate?host={coordinator.host}"
+    with admin_client(config, 30) as http:
+        assert http.post(url).status_code == 401
+        issued = http.post(url, headers={"Authorization": f"Bearer {config.secrets.pool_key}"}).json()
+    assert "authority_key" not in issued
+    certificate = x509.load_pem_x509_certificate(issued["certificate"].encode())
+    with pytest.raises((ValueError, InvalidSignature)):
+        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(config.tls.authority.encode()))
+
+
+def test_the_pools_file_starts_no_other_role(tmp_path):
+    init(tmp_path / "cluster.toml", "--host", "127.0.0.1")
+    argv = [*KINMUL, "node", "ledger", "--config", "cluster.pool.toml", "--dir", "ledger"]
+    done = subprocess.run(argv, cwd=tmp_path, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1
+    assert "needs the whole cluster.toml" in done.stderr

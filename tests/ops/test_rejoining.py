@@ -1,0 +1,223 @@
+"""Workers, coordinators and the head come back by themselves, or by their argv."""
+
+import json
+import signal
+
+import psutil
+import pytest
+
+from kinmul.ledger import members
+from kinmul.ledger.connect import short_connection
+from kinmul.ops.children import alive
+from kinmul.ops.ray_node import Drivers
+from tests import matrices
+from tests.cluster import Cluster, Node, running, wait_until
+from tests.ops.products import multiplies
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with running(workers=3) as started:
+        yield started
+
+
+@pytest.fixture(autouse=True)
+def _whole_again(cluster):
+    cluster.wait_for_state("live")
+
+
+def actors(cluster: Cluster) -> dict[str, str]:
+    return {member.name: member.actor for member in members.registered(cluster.config)}
+
+
+def part(node: Node, mark: str) -> psutil.Process:
+    return next(
+        process for process in node.processes()[1:] if mark in process.cmdline()[0] + process.cmdline()[-1]
+    )
+
+
+def comes_back(cluster: Cluster, worker: Node, old_actor: str) -> None:
+    wait_until(lambda: actors(cluster).get(worker.name, old_actor) != old_actor, "a new actor")
+    cluster.wait_for_state("live", worker)
+
+
+def test_a_worker_starts_without_the_help_of_any_other_node_but_the_head(cluster):
+    """Placing its actor must not pass through another raylet, which may be frozen."""
+    worker, *others = cluster.workers
+    for node in others:
+        node.freeze()
+    try:
+        for _ in range(4):
+            old = actors(cluster)[worker.name]
+            worker.restart()
+            wait_until(lambda old=old: actors(cluster)[worker.name] != old, "a new actor", timeout_s=45)
+    finally:
+        for node in others:
+            node.thaw()
+
+
+def test_a_worker_comes_back_after_each_of_many_quick_kills(cluster):
+    """Ray refuses ports on which connections of the killed process still linger."""
+    worker = cluster.workers[0]
+    for _ in range(3):
+        old = actors(cluster)[worker.name]
+        worker.restart()
+        wait_until(lambda old=old: actors(cluster)[worker.name] != old, "a new actor", timeout_s=45)
+        cluster.wait_for_state("live", worker)
+    assert multiplies(cluster, p=1, q=3, workers=3)
+
+
+def test_a_node_that_ray_has_dropped_rejoins_by_itself(cluster):
+    worker = cluster.workers[0]
+    old = actors(cluster)[worker.name]
+    worker.freeze()
+    wait_until(
+        lambda: Drivers(cluster.config).status(cluster.config.nodes_of("head")[0]).nodes == 3,
+        "Ray to drop it",
+    )
+    worker.thaw()
+    comes_back(cluster, worker, old)
+    assert multiplies(cluster, p=1, q=3, workers=3)
+
+
+def test_an_emptied_worker_comes_back_at_its_address_with_its_new_environment(cluster):
+    worker = cluster.workers[1]
+    old = actors(cluster)[worker.name]
+    worker.wipe()
+    worker.restart({"KINMUL_DRILL": ""})
+    comes_back(cluster, worker, old)
+    (member,) = [one for one in members.registered(cluster.config) if one.name == worker.name]
+    assert member.port == worker.ports[0]
+    inherited = part(worker, "raylet").environ()
+    assert (inherited["KINMUL_DRILL"], inherited["OPENBLAS_NUM_THREADS"]) == ("", "1")
+
+
+@pytest.mark.parametrize("victim", ["raylet", "ray::WorkerActor"])
+def test_a_worker_replaces_a_ray_process_that_dies(cluster, victim):
+    """A raylet also ends by itself on thawing, if it was frozen for so long that the head wrote it off."""
+    worker = cluster.workers[2]
+    old = actors(cluster)[worker.name]
+    part(worker, victim).kill()
+    comes_back(cluster, worker, old)
+
+
+def test_a_thawed_worker_carries_on_as_it_was(cluster):
+    worker, before = cluster.workers[0], actors(cluster)
+    worker.freeze()
+    cluster.wait_for_state("down", worker)
+    assert multiplies(cluster)
+    worker.thaw()
+    cluster.wait_for_state("live", worker)
+    assert actors(cluster) == before
+
+
+def test_a_worker_that_the_ledger_has_lost_registers_again(cluster):
+    worker, before = cluster.workers[0], actors(cluster)
+    with short_connection(cluster.config) as connection:
+        connection.execute("DELETE FROM members WHERE name = %s", [worker.name])
+    wait_until(lambda: actors(cluster) == before, "its registration", timeout_s=70)
+
+
+def test_sigterm_takes_a_worker_out_of_the_pool_and_leaves_no_process_or_secret(cluster):
+    worker = cluster.workers[1]
+    processes = worker.processes()
+    worker.stop()
+    assert not any(map(alive, processes))
+    wait_until(lambda: worker.name not in actors(cluster), "the ledger to forget it")
+    assert not (worker.dir / "run").exists()
+    worker.restart()
+
+
+def test_no_process_outlives_a_killed_supervisor(cluster):
+    for node in cluster.workers[1], cluster["coordinator-0"], cluster["head-0"]:
+        processes = node.processes()
+        node.process.send_signal(signal.SIGKILL)
+        wait_until(lambda processes=processes: not any(map(alive, processes)), "the orphans to end")
+        node.restart()
+
+
+@pytest.mark.parametrize("victim", ["raylet", "gcs_server", "driver"])
+def test_the_head_replaces_a_process_that_dies_and_the_api_outlives_it(cluster, victim):
+    api, before = part(cluster["coordinator-0"], "coordinator"), actors(cluster)
+    part(cluster["head-0"], victim).kill()
+    for worker in cluster.workers:
+        comes_back(cluster, worker, before[worker.name])
+    assert multiplies(cluster)
+    assert alive(api)
+
+
+def test_jobs_are_accepted_while_the_head_is_frozen_and_its_thaw_disturbs_nobody(cluster):
+    head, client, before = cluster["head-0"], cluster.connect(), actors(cluster)
+    a = matrices.cohort(50, 700, 2)
+    cohort = client.upload(a)
+    head.freeze()
+    try:
+        cluster.wait_for_state("down")
+        job = client.submit(cohort, reuse=False)
+    finally:
+        head.thaw()
+    assert (job.result(timeout=100)[:] == matrices.product(a, a)).all()
+    assert actors(cluster) == before
+
+
+def test_the_api_serves_while_the_head_is_dead_and_all_join_it_when_it_returns_empty(cluster):
+    head, client, before = cluster["head-0"], cluster.connect(), actors(cluster)
+    a = matrices.cohort(50, 700, 3)
+    cohort, exact = client.upload(a), matrices.product(a, a)
+    finished = client.submit(cohort)
+    finished.wait(100, archived=True)  # archiving needs the head
+    head.wipe()
+    cluster.wait_for_state("down")
+    assert (client.job(finished.id).result()[:] == exact).all()
+    waiting = client.submit(cohort, reuse=False)
+    sleeper = cluster.workers[0]
+    sleeper.freeze()  # so that it sleeps through the head's absence
+    head.restart()
+    for worker in cluster.workers[1:]:
+        comes_back(cluster, worker, before[worker.name])
+    sleeper.thaw()
+    comes_back(cluster, sleeper, before[sleeper.name])
+    assert (waiting.result(timeout=100)[:] == exact).all()
+    assert multiplies(cluster, p=1, q=3, workers=3)
+
+
+def test_a_job_outlives_a_head_wiped_in_mid_job(cluster):
+    head, client, before = cluster["head-0"], cluster.connect(), actors(cluster)
+    a = matrices.cohort(300, 2000, 1)
+    cohort, code = client.upload(a), {"p": 1, "q": 3, "workers": 3, "reuse": False}
+    with cluster.holding("check"):
+        job = client.submit(cohort, **code)
+        wait_until(lambda: any(span.kind == "multiply" for span in job.timeline()), "the first replies")
+        head.wipe()
+        head.restart()
+        for worker in cluster.workers:
+            comes_back(cluster, worker, before[worker.name])
+        assert job.state != "done"
+    assert (job.result(timeout=150)[:] == matrices.product(a, a)).all()
+
+
+def test_a_coordinator_serves_while_there_is_no_head(cluster):
+    cluster["head-0"].kill()
+    cluster["coordinator-0"].wipe()
+    cluster["coordinator-0"].restart()
+    wait_until(lambda: set(cluster.states().values()) == {"down"}, "the API")
+    cluster["head-0"].restart()
+    cluster.wait_for_state("live")
+    assert multiplies(cluster)
+
+
+def test_logs_are_json_and_name_jobs_but_no_secret(cluster):
+    assert multiplies(cluster)
+    records = [
+        json.loads(line) for log in cluster.dir.rglob("logs/*.jsonl") for line in log.read_text().splitlines()
+    ]
+    assert all({"time", "level", "node", "message"} <= record.keys() for record in records)
+    assert any("job" in record for record in records)
+    secrets = cluster.config.secrets
+    logs = [log for log in cluster.dir.rglob("*") if log.suffix in (".log", ".jsonl") and "logs" in log.parts]
+    logs += [log for log in cluster.dir.glob("*/ray-session*/session_2*/logs/*") if log.is_file()]
+    public = [log.read_text(errors="replace") for log in logs]
+    for node in cluster.workers + cluster.role("coordinator") + cluster.role("head"):
+        public += [" ".join(process.cmdline()) for process in node.processes()]
+    for name in set(secrets.__struct_fields__) - {"store_access_key"}:  # a user name, in every signed URL
+        assert not any(getattr(secrets, name) in text for text in public), name

@@ -1,0 +1,97 @@
+"""The planner's own plans, in simulated time: what stalled workers cost, and what the coordinator does."""
+
+import itertools
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from kinmul.planning import planner
+from kinmul.planning.plan import Request
+from kinmul.reducers.kinship import KinshipReducer
+from tests.scheduling.examples import cohort, pool
+from tests.scheduling.timed import Timed
+
+A, B = cohort(3000), cohort(3000, name="b")
+JOBS = {
+    "110 workers": (Request(a=A, b=B), pool(110)),
+    "600 workers": (Request(a=A, b=B), pool(600, cores=8, per_machine=2)),
+    "with itself": (Request(a=A, b=A), pool(110)),
+    "kinship": (Request(a=A, b=A, reducer=KinshipReducer(within=True)), pool(110)),
+    "one machine": (Request(a=A, b=B), pool(6, cores=4, per_machine=6)),
+    "1 x 2 of 4": (Request(a=A, b=B), pool(4)),
+    "4 x 4 of 20": (Request(a=A, b=B, p=4, q=4, workers=20), pool(20)),
+    "textbook 2 x 2 of 6": (Request(a=A, b=B, p=2, q=2, workers=6, basis="lagrange"), pool(6)),
+    "textbook 3 x 3 of 12": (Request(a=A, b=B, p=3, q=3, workers=12, basis="monomial"), pool(12)),
+}
+
+
+def last_wave_of(job):
+    """Its plan, and the tiles that are done when one stripe or two are left for each group."""
+    request, workers = JOBS[job]
+    plan = planner.plan(request, workers)
+    plan = replace(plan, groups=min(2, plan.groups))
+    return plan, workers, {tile for stripe in plan.stripes[: -2 * plan.groups] for tile in stripe.tiles}
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_the_last_wave_needs_no_timeout_whoever_stalls_and_whenever(job):
+    plan, workers, done = last_wave_of(job)
+    healthy_s = Timed(plan, workers, timeouts=False, done=done).run()
+    for point, moment in itertools.product(range(plan.workers), range(16)):
+        world = Timed(plan, workers, timeouts=False, done=done)
+        world.groups[-1][point].stalled_at = healthy_s * moment / 16
+        assert world.run() < math.inf, f"point {point} stalled at {moment}/16"
+
+
+def test_without_the_code_the_last_wave_does_need_a_timeout():
+    plan = planner.plan(Request(a=cohort(200), b=cohort(200, name="b"), scheme="uncoded"), pool(6))
+    for scheme, ends in ("uncoded", False), ("replicated", True):
+        world = Timed(replace(plan, scheme=scheme), pool(6), timeouts=False)
+        world.groups[0][0].stalled_at = 0
+        assert (world.run() < math.inf) == ends
+
+
+@pytest.mark.parametrize("job", JOBS)
+@pytest.mark.parametrize("whole", [False, True], ids=["last wave", "whole job"])
+def test_a_job_ends_with_as_many_stalled_as_its_code_has_spares(job, whole):
+    plan, workers, done = last_wave_of(job)
+    members = {worker.view.name for group in Timed(plan, workers).groups for worker in group}
+    workers, done = (
+        [each for each in workers if each.name in members],
+        () if whole else done,
+    )  # none can step in
+    healthy_s = Timed(plan, workers, done=done).run()
+    patterns = list(itertools.combinations(range(plan.workers), plan.workers - plan.needed))
+    for number, points in enumerate(patterns[:: -(-len(patterns) // 15)]):
+        world = Timed(plan, workers, done=done)
+        for group, point in itertools.product(world.groups, points):
+            group[point].stalled_at = healthy_s * (number % 3) / 3
+        assert world.run() < math.inf, points
+
+
+@pytest.mark.parametrize(
+    ("samples", "workers", "code", "most"),
+    [
+        (3000, 110, {}, 8),
+        (15_000, 600, {}, 12),
+        (60_000, 110, {}, 25),
+        (10_000, 300, {"p": 16, "q": 16, "workers": 300}, 12),
+    ],
+)
+def test_a_job_costs_each_worker_few_assignments(samples, workers, code, most):
+    """They grow with the logarithm of a job's length, since reports come at a fixed share of what remains."""
+    plan = planner.plan(Request(a=cohort(samples), b=cohort(samples, name="b"), **code), pool(workers))
+    world = Timed(plan, pool(workers))
+    assert world.run() < math.inf
+    assert world.calls.total() / len(world.calls) <= most
+
+
+@pytest.mark.parametrize("samples", [(5000, 5000), (15_000, 15_000), (2000, 200_000)])
+def test_on_workers_with_many_cores_parity_is_ready_when_the_grid_is(samples):
+    """If all of a job's products ran at once, a stall would cost the whole of the dearer parity product."""
+    workers = pool(600, cores=8)
+    plan = planner.plan(Request(a=cohort(samples[0]), b=cohort(samples[1], name="b")), workers)
+    struck = Timed(plan, workers)
+    struck.groups[0][0].stalled_at = 0
+    assert struck.run() < 1.25 * Timed(plan, workers).run()

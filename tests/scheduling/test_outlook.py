@@ -1,0 +1,71 @@
+"""A job says when it should end, and why it is slow."""
+
+import pytest
+
+from kinmul.planning import costs
+from kinmul.planning.plan import Request
+from kinmul.planning.planner import plan
+from kinmul.protocol.tasks import Outcome
+from kinmul.scheduling.outlook import Outlook
+from tests.scheduling.examples import cohort, pool
+from tests.scheduling.timed import Timed
+
+POOL = pool(12)
+PLAN = plan(Request(a=cohort(25_000), b=cohort(25_000, name="b")), POOL)
+
+
+class Watched(Timed):
+    """Keeps what the outlook said at each half second."""
+
+    def __init__(self, lag_s=0.0, earlier_s=0.0):
+        super().__init__(PLAN, POOL)
+        self.outlook = Outlook(self.job.state, HEALTHY_S, costs.tile_count(PLAN), earlier_s)
+        self.said, self.lag_s = [], lag_s
+        self.at(0.5, self.look)
+
+    def look(self):
+        self.outlook.look(self.lag_s)
+        self.said.append((self.now, self.outlook.seconds_left, self.outlook.slow_because))
+        self.at(0.5, self.look)
+
+    def impair(self, count=12, **how):
+        for worker in list(self.workers.values())[:count]:
+            vars(worker).update(how)
+        return self
+
+
+HEALTHY_S = Timed(PLAN, POOL).run()
+
+
+@pytest.mark.parametrize("slowness", [1, 3])
+def test_the_time_left_follows_the_pace_whatever_was_forecast(slowness):
+    job = Watched().impair(slowness=slowness)
+    took_s = job.run()
+    assert all(abs(now + left - took_s) < 0.2 * took_s for now, left, _ in job.said if now > took_s / 2)
+    assert (job.outlook.slow_because is None) == (slowness == 1)
+    assert slowness > 1 or not any(because for _, _, because in job.said)
+
+
+@pytest.mark.parametrize(
+    ("count", "how", "words"),
+    [
+        (12, {"lent_between": (1, HEALTHY_S)}, "more urgent jobs"),
+        (12, {"inputs_at": HEALTHY_S}, "fetch their genotypes"),
+        (8, {"stalled_at": 1}, "8 of its 12 workers have stopped answering"),
+    ],
+)
+def test_the_cause_is_named_while_the_job_runs_and_after_it_has_ended(count, how, words):
+    job = Watched().impair(count, **how)
+    job.run()
+    assert words in next(because for _, _, because in job.said if because)
+    assert words in job.outlook.slow_because
+
+
+def test_a_lagging_coordinator_a_takeover_and_busy_machines_are_named():
+    lagging, taken_over, starved = Watched(lag_s=1), Watched(earlier_s=60), Watched()
+    starved.outlook.count(Outcome("job", 1, 0, "done", cpu_s=1, wall_s=4))
+    for job in lagging.impair(slowness=2), taken_over, starved.impair(slowness=2):
+        job.run()
+    assert "has been overloaded" in lagging.outlook.slow_because
+    assert "interrupted" in taken_over.outlook.slow_because
+    assert "25% of the CPU" in starved.outlook.slow_because

@@ -1,0 +1,89 @@
+"""Which workers a job gets, and which rows each of them then reads."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from kinmul.planning import planner
+from kinmul.planning.plan import Request
+from kinmul.scheduling import placement, regions
+from tests.scheduling.examples import cohort, pool
+
+POOL = [replace(w, link_bytes_s=120e6) for w in pool(600, cores=0.25, per_machine=4)]
+PANEL, OTHER = cohort(14_000, norm=20_000), cohort(12_000, norm=20_000, name="b")
+
+
+def planned(groups, **options):
+    return replace(planner.plan(Request(a=PANEL, b=OTHER, **options), POOL), groups=groups)
+
+
+def names(plan, workers):
+    return [each.name for group in placement.choose(plan, workers, plan.groups) for each in group]
+
+
+@pytest.mark.parametrize("options", [{}, {"scheme": "uncoded"}], ids=str)
+def test_a_panel_returns_to_its_workers_whatever_the_other_cohort_and_a_short_backlog(options):
+    plan, draw = planned(8, **options), random.Random(1)
+    later = [replace(each, backlog_s=0.1 * draw.random()) for each in POOL[::-1]]
+    assert names(replace(plan, b=cohort(500, name="c")), later) == names(plan, POOL)
+
+
+def test_another_panel_goes_to_other_workers():
+    plan = planned(8)
+    assert len({*names(plan, POOL), *names(replace(plan, a=replace(PANEL, digest="c")), POOL)}) > 85
+
+
+def test_a_worker_that_leaves_moves_few_others():
+    plan = planned(8)
+    before = names(plan, POOL)
+    for gone in before[::5]:
+        after = names(plan, [each for each in POOL if each.name != gone])
+        assert 1 <= sum(one != other for one, other in zip(before, after, strict=True)) <= 4
+
+
+@pytest.mark.parametrize("trouble", [{"slow": True}, {"live": False}], ids=str)
+def test_in_a_full_pool_a_worker_that_is_unwell_moves_no_other(trouble):
+    plan, workers = planned(16), pool(110)
+    before = names(plan, workers)
+    for unwell in before[::5]:
+        after = names(plan, [replace(w, **trouble) if w.name == unwell else w for w in workers])
+        assert [one for one, other in zip(before, after, strict=True) if one != other] == [unwell]
+
+
+@pytest.mark.parametrize("trouble", [{"slow": True}, {"backlog_s": 60}], ids=str)
+def test_a_worker_that_is_slow_or_busy_for_long_is_passed_over(trouble):
+    plan = planned(8)
+    usual = set(names(plan, POOL))
+    assert not usual & set(names(plan, [replace(w, **trouble) if w.name in usual else w for w in POOL]))
+
+
+@pytest.mark.parametrize(
+    ("q", "size", "groups"), [(2, 4, 96), (14, 17, 2), (14, 17, 9), (14, 17, 27), (14, 17, 35)]
+)
+def test_one_machine_never_takes_two_workers_from_a_group(q, size, groups):
+    plan = planned(groups, p=1, q=q, workers=size)
+    for name in "abcdefgh":
+        chosen = placement.choose(replace(plan, a=replace(PANEL, digest=name)), POOL, groups)
+        assert len({each.name for group in chosen for each in group}) == plan.slots
+        assert all(len({each.machine for each in group}) == size for group in chosen)
+
+
+def test_on_a_short_pool_it_is_spares_that_are_left_out():
+    chosen = placement.choose(planned(2, p=2, q=2, workers=6), POOL[:10], 2)
+    assert [[each is not None for each in group] for group in chosen] == [[True] * 5 + [False]] * 2
+
+
+@pytest.mark.parametrize("parts", [1, 2, 4, 6, 9, 16, 96])
+def test_regions_are_equal_and_about_square(parts):
+    side = 48
+    found = regions.divide([(n // side, n % side, n) for n in range(side * side)], parts)
+    assert sorted(n for region in found for n in region) == list(range(side * side))
+    assert max(map(len, found)) - min(map(len, found)) <= 1
+    bands = sum(len({n // side for n in region}) + len({n % side for n in region}) for region in found)
+    assert bands <= 1.2 * 2 * side * parts**0.5
+
+
+def test_a_region_begins_with_the_stripes_that_need_the_fewest_rows():
+    (region,) = regions.divide([(n // 10, n % 10, n) for n in range(100)], 1)
+    assert sorted(region[:9]) == [0, 1, 2, 10, 11, 12, 20, 21, 22]

@@ -1,0 +1,305 @@
+"""What each of the scheduler's policies gains. tests/test_safeguards.py takes each one out."""
+
+import dataclasses
+import itertools
+import math
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from kinmul.planning import planner
+from kinmul.planning.plan import Request
+from kinmul.protocol.tasks import Check, Decode, Multiply
+from kinmul.scheduling.events import Outranked, WorkerDown, WorkerUp
+from kinmul.scheduling.lateness import Pace
+from tests.scheduling.examples import cohort, pool
+from tests.scheduling.timed import Timed, Worker
+
+SIDE = 768
+
+
+def job(stripes, *, groups=1, size=6, reserve=0, memory_bytes=4 << 30, timeouts=True, pinned=True, **options):
+    """So many stripes for each group, under 2 x 2 blocks unless the options say otherwise."""
+    workers = pool(groups * size + reserve, memory_bytes=memory_bytes)
+    code = options if "scheme" in options else {"p": 2, "q": 2, **options}
+    p, q = code.get("p", 1), code.get("q", 1)
+    a, b = cohort(groups * p * SIDE), cohort(stripes * q * SIDE, name="b")
+    plan = planner.plan(Request(a=a, b=b, workers=size, **code), pool(size))
+    plan = replace(plan, block_shape=(SIDE, SIDE), stripe_bands=(p, q) if plan.systematic else (1, 1))
+    return Timed(replace(plan, groups=groups, workers=size, pinned=pinned), workers, timeouts=timeouts)
+
+
+def rounds(world):
+    """The job's time, counted in products."""
+    return world.run() / world.timing.product_s
+
+
+def repeats(world):
+    return sum(task.priority < 0 for task in world.begun(Multiply))
+
+
+def slow_down(workers, times, between=(0, math.inf)):
+    for worker in workers:
+        worker.slowness, worker.slow_between = times, between
+
+
+def test_spares_begin_with_the_parity_of_the_last_wave_and_divide_it():
+    world = job(30)
+    world.run()
+    first = [world.begun(Multiply, [spare])[0] for spare in world.groups[0][4:]]
+    assert set(first) == {task for task in world.begun(Multiply) if task.point >= 4}
+    assert sorted(task.stripe for task in first) == [28, 29]
+
+
+def test_spares_take_ordinary_work_and_nobody_idles_between_products():
+    assert rounds(job(60)) < 1.12 * 60 * 4 / 6
+
+
+def test_a_spare_that_is_slow_to_make_its_parity_is_given_no_other_work_meanwhile():
+    world = job(8, timeouts=False)
+    for spare in world.groups[0][4:]:
+        spare.inputs_at = 20 * world.timing.product_s
+    world.run()
+    assert {task.point for task in world.begun(Multiply, world.groups[0][4:])} == {4, 5}
+
+
+def test_spares_do_all_the_checking_in_equal_parts():
+    world = job(60)
+    world.run()
+    raw = {task.id for task in world.begun(Multiply, world.groups[0][:4])}
+    checks = [sum(c.source.task in raw for c in world.begun(Check, [each])) for each in world.groups[0]]
+    assert checks[:4] == [0] * 4 and min(checks[4:]) > 0.3 * len(raw)
+
+
+def test_without_spares_a_checker_has_one_of_the_tiles_two_blocks():
+    world = job(20, size=4)
+    world.run()
+    for point, worker in enumerate(world.groups[0]):
+        assert {check.source.point for check in world.begun(Check, [worker])} == {point ^ 1, point ^ 2}
+
+
+def test_before_the_last_wave_nothing_is_decoded_or_done_twice():
+    world = job(30)
+    world.run()
+    assert not repeats(world) and all(task.stripe >= 28 for task in world.begun(Decode))
+    assert set(Counter(task.tile for task in world.begun(Check) if task.stripe < 28).values()) == {1}
+
+
+@pytest.mark.parametrize("point", [0, 5])
+def test_a_slow_worker_costs_little_more_than_its_share(point):
+    world = job(40)
+    slow_down([world.groups[0][point]], 100)
+    assert rounds(world) < 1.2 * 40 * 4 / 5
+
+
+def test_a_repeated_product_passes_those_that_wait():
+    world = job(60)
+    slow_down(world.groups[0][:1], 100)
+    world.run()
+    orders = [world.begun(Multiply, [spare]) for spare in world.groups[0][4:]]
+    assert any(a.priority < 0 < b.priority and a.id > b.id for o in orders for a, b in itertools.pairwise(o))
+
+
+def test_when_all_become_slow_together_few_products_are_repeated():
+    world = job(30, groups=8)
+    slow_down(world.workers.values(), 7, (8 * world.timing.product_s, math.inf))
+    world.run()
+    assert repeats(world) < 48  # one for each worker
+
+
+def test_a_pool_that_is_slower_than_its_forecast_soon_stops_repeating():
+    world = job(100)
+    slow_down(world.workers.values(), 6)
+    world.run()
+    assert not any(task.priority < 0 and task.stripe > 50 for task in world.begun(Multiply))
+
+
+def test_no_worker_sets_the_pace_by_which_it_is_judged():
+    pace = Pace(guess_s=1, enough=1)
+    for _ in range(10):
+        pace.observe(100, slot=0)
+    pace.update()
+    assert pace.usual_s == 1
+    pace.observe(2, slot=1)
+    pace.update()
+    assert pace.usual_s == 2
+
+
+def test_a_first_task_may_take_time_to_fetch_its_inputs():
+    world = job(4)
+    for worker in world.workers.values():
+        worker.inputs_at = 2 * world.timing.first_fetch_s
+    world.run()
+    assert not repeats(world)
+
+
+@pytest.mark.parametrize(("options", "size"), [({}, 6), ({"scheme": "uncoded"}, 3)], ids=["spare", "uncoded"])
+def test_a_worker_that_was_away_gets_its_share_again(options, size):
+    world = job(200, size=size, **options)
+    worker = world.groups[0][-1]
+
+    def tell(event):
+        world.inbox.append(event)
+
+    world.at(1, tell, WorkerDown(worker.view.name, for_good=True))
+    world.at(2, tell, WorkerUp(worker.view.name))
+    world.run()
+    for kind in Multiply, Check:
+        assert len(world.begun(kind, [worker])) > 0.7 * len(world.begun(kind)) / size
+
+
+def test_a_worker_whose_tasks_fail_at_once_does_not_draw_all_the_work():
+    world = job(40)
+    (worker := world.groups[0][0]).failing = True
+    assert rounds(world) < 1.2 * 40 * 4 / 5
+    assert len(world.begun(Multiply, [worker])) < 30
+
+
+@pytest.mark.parametrize("spare_lost", [False, True])
+def test_a_group_that_is_through_takes_work_from_one_that_is_behind(spare_lost):
+    world = job(100, groups=2)
+    slow_down(world.groups[1], 2.5)
+    if spare_lost:  # its parity is then never dealt
+        world.groups[0][5].stalled_at = 0
+        world.inbox.append(WorkerDown(world.groups[0][5].view.name))
+    assert rounds(world) < 0.8 * 2.5 * 100 * 4 / 6
+
+
+def test_the_stripes_of_groups_that_are_lost_whole_go_to_the_others():
+    world = job(30, groups=3)
+    for worker in world.groups[0] + world.groups[1]:
+        worker.stalled_at = 0.5
+    assert rounds(world) < 1.3 * 90 * 4 / 6
+
+
+def test_a_point_moves_from_a_worker_that_is_down_to_one_that_the_job_did_not_have():
+    world = job(200, reserve=2)
+    for worker in world.groups[0][:2]:
+        worker.stalled_at = 0
+    assert rounds(world) < 1.25 * 200 * 4 / 6
+
+
+def lend(workers, between):
+    for worker in workers:
+        worker.lent_between = between
+
+
+def add_workers(world, count, **view):
+    for each in pool(len(world.workers) + count)[-count:]:
+        world.workers[each.name] = Worker(replace(each, **view))
+
+
+def test_workers_that_come_free_join_a_running_job_in_groups():
+    world = job(600, pinned=False)
+    world.at(1, add_workers, world, 20)
+    assert rounds(world) < 0.4 * 600 * 4 / 6
+    assert [len(group.present()) for group in world.job.state.groups] == [6] * 4
+
+
+@pytest.mark.parametrize(
+    ("stripes", "pinned", "idle"), [(8, False, True), (200, True, True), (200, False, False)]
+)
+def test_no_group_joins_a_short_job_or_a_named_code_or_leaves_another_job_for_it(stripes, pinned, idle):
+    world = job(stripes, pinned=pinned)
+    add_workers(world, 6, idle=idle)
+    world.run()
+    assert len(world.job.state.slots) == 6
+
+
+def test_a_job_whose_workers_are_lent_to_a_more_urgent_one_repeats_nothing_and_carries_on():
+    world = job(100, groups=2)
+    lend(world.workers.values(), (2, 32))
+    assert rounds(world) < 1.2 * 100 * 4 / 6 + 30 / world.timing.product_s
+    assert not repeats(world)
+
+
+def test_a_group_that_is_lent_for_long_leaves_all_its_stripes_to_the_others():
+    world = job(100, groups=2)
+    lend(world.groups[1], (1, 500))
+    assert rounds(world) < 1.05 * 200 * 4 / 6
+
+
+def test_a_group_that_is_lent_takes_no_stripes_from_the_others():
+    world = job(100, groups=2)
+    slow_down(world.groups[0], 3)
+    quick = world.job.state.groups[1]
+    lend(world.groups[1], (0, 500))
+    world.inbox.append(Outranked({each.view.name: 500 for each in world.groups[1]}))
+    world.decide()
+    for queue in quick.queues:
+        queue.clear()
+    world.run(limit_s=2)
+    assert not quick.backlog(4)
+
+
+def test_a_group_that_was_lent_joins_again():
+    world = job(400, groups=2)
+    alone_s = 400 * 4 / 6 * world.timing.product_s
+    lend(world.groups[1], (1, alone_s))
+    assert world.run() < 1.7 * alone_s
+
+
+def test_one_member_that_is_lent_costs_little_more_than_its_share():
+    world = job(40)
+    lend(world.groups[0][:1], (0, 500))
+    assert rounds(world) < 1.25 * 40 * 4 / 5
+
+
+@pytest.mark.parametrize("basis", ["grid", "lagrange"])
+def test_products_do_not_run_far_ahead_of_their_checks(basis):
+    world = job(100, basis=basis, timeouts=False)
+    world.timing = dataclasses.replace(world.timing, check_s=20 * world.timing.product_s)
+    assert world.run(limit_s=math.inf) < math.inf
+    # The window, the products in hand when it fills, and the last wave with its decoded tiles.
+    assert max(worker.most_held for worker in world.workers.values()) <= 16 + 12 + 4
+
+
+def test_parity_that_waits_for_the_end_does_not_fill_a_small_window():
+    world = job(10, basis="lagrange", memory_bytes=1 << 20)
+    for worker in world.groups[0][:4]:
+        worker.stalled_at = 0
+    assert world.run() < math.inf
+
+
+def test_tasks_that_can_wait_go_with_the_answer_to_a_report():
+    world = job(200)
+    world.run()
+    assert world.calls.total() < 6 * 42
+
+
+def test_a_missing_tile_is_decoded_and_checked_without_the_coordinator():
+    world = job(2, timeouts=False)
+    world.groups[0][0].stalled_at = 0
+    for worker in world.workers.values():
+        worker.mute = True
+    assert world.run() < math.inf
+
+
+def test_the_spares_divide_the_larger_cohorts_blocks_between_them():
+    world = job(6)
+    world.run()
+    for spare in world.groups[0][4:]:
+        checks = [task for task in world.begun(Check, [spare]) if task.stripe < 4]
+        assert len({task.source.point % 2 for task in checks}) == 1
+
+
+@pytest.mark.parametrize("spares_slowness", [1, 12])
+def test_idle_members_relieve_the_spares_only_if_their_checks_pile_up(spares_slowness):
+    world = job(6)
+    world.job._lateness.mark_late_runs = lambda _: None  # as when every group's spares are behind
+    grid, spares = world.groups[0][:4], world.groups[0][4:]
+    for spare in spares:
+        spare.slowness = spares_slowness
+    world.run()
+    makers = [{task.source.slot for task in world.begun(Check, [worker])} - {4, 5} for worker in grid]
+    # Each helps the member with which it shares a block of B, the larger cohort.
+    assert makers == ([{2}, {3}, {0}, {1}] if spares_slowness > 1 else [set()] * 4)
+
+
+def test_a_wide_codes_decoders_are_given_time_to_connect():
+    request = Request(a=cohort(2000, 9000), b=cohort(2000, 9000, name="b"), p=16, q=16, workers=300)
+    world = Timed(planner.plan(request, pool(300)), pool(300))
+    world.timing = dataclasses.replace(world.timing, check_s=4.0)  # half of that is for decoding
+    world.run()
+    assert len(world.begun(Decode)) == 2 * len(world.plan.tiles)

@@ -1,0 +1,225 @@
+"""The real scheduler on a pool that keeps to the cost model, so that what a policy gains can be seen.
+
+Products vary by a tenth, and nothing goes wrong but what a test asks for. Workers queue, wait for each
+other and report as the real ones do. `simulator.py` is the place for faults of every kind.
+"""
+
+import heapq
+import itertools
+import math
+import random
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from kinmul.planning import costs
+from kinmul.protocol.tasks import Check, Decode, Fault, Multiply, Outcome
+from kinmul.scheduling.events import Outranked, PoolSeen, TaskEnded, TimePassed, WorkerDown
+from kinmul.scheduling.job import JobScheduler
+from tests.scheduling.simulator import promise_bounded
+
+LATENCY_S = 0.002
+TICK_S, SURVEY_S = 0.05, 0.5
+NOTICED_S = 1.0  # until the coordinator takes a stalled worker for down
+
+
+@dataclass(eq=False)
+class Worker:
+    view: object
+    stalled_at: float = math.inf  # for good
+    slowness: float = 1
+    slow_between: tuple = (0, math.inf)
+    lent_between: tuple = (0, 0)  # to a more urgent job, so that it finishes nothing
+    inputs_at: float = 0  # it can begin nothing before it has fetched them
+    mute: bool = False  # it never reports a product
+    failing: bool = False  # every product ends at once, for want of a disk
+    tasks: dict = field(default_factory=dict)  # as last assigned
+    running: set = field(default_factory=set)  # products
+    ended: dict = field(default_factory=dict)  # outcomes and their times, until they are acknowledged
+    checking_until: float = 0
+    report_delay_s: float = 0
+    call: int = 0  # the number of the assignment that it has yet to answer
+    begun: list = field(default_factory=list)  # every task
+    most_held: int = 0
+
+
+class Timed:
+    """Without `timeouts` the scheduler never hears that time passes or that a worker is silent."""
+
+    def __init__(self, plan, pool, *, timeouts=True, done=()):
+        self.plan, self.timeouts = plan, timeouts
+        self.timing = costs.timing(plan, pool)
+        self.workers = {view.name: Worker(view) for view in pool}
+        self.job = JobScheduler("job", 1, plan, done, pool, 0)
+        self.groups = [
+            [self.workers[slot.name] for slot in group.members if slot] for group in self.job.state.groups
+        ]
+        self.now, self.events, self.count = 0.0, [], itertools.count(1)
+        self.made, self.waiting = set(), defaultdict(list)  # by the ID of the task that makes a result
+        self.calls, self.committed, self.inbox, self.answered = Counter(), [], [], set()
+
+    def run(self, limit_s=600):
+        """Returns the job's seconds, which are infinite if it does not end."""
+        self.decide()
+        if self.timeouts:
+            self.at(TICK_S, self.tick, 1)
+        while self.events and not self.job.finished and self.now < limit_s:
+            self.now, _, action, arguments = heapq.heappop(self.events)
+            action(*arguments)
+        assert not (self.job.failure or self.job.quarantined)
+        return self.now if self.job.finished else math.inf
+
+    def begun(self, kind, workers=None):
+        everyone = self.workers.values() if workers is None else workers
+        return [task for worker in everyone for task in worker.begun if isinstance(task, kind)]
+
+    def at(self, delay_s, action, *arguments):
+        heapq.heappush(self.events, (self.now + delay_s, next(self.count), action, arguments))
+
+    # The coordinator
+
+    def tick(self, number):
+        down = {name for name, each in self.workers.items() if each.stalled_at + NOTICED_S <= self.now}
+        self.inbox += [
+            WorkerDown(slot.name) for slot in self.job.state.slots if slot.up and slot.name in down
+        ]
+        if number % round(SURVEY_S / TICK_S) == 0:
+            self.inbox.append(Outranked({name: self.lent_s(each) for name, each in self.workers.items()}))
+            self.inbox.append(
+                PoolSeen([replace(w.view, live=n not in down) for n, w in self.workers.items()])
+            )
+        self.inbox.append(TimePassed())
+        self.decide()
+        self.at(TICK_S, self.tick, number + 1)
+
+    def hear(self, worker, outcomes):
+        if not self.answered:
+            self.at(LATENCY_S, self.decide)  # one turn of the loop takes several reports
+        self.answered.add(worker.view.name)
+        self.inbox += [TaskEnded(worker.view.name, each) for each in outcomes]
+
+    def decide(self):
+        job, events, answered, self.inbox, self.answered = self.job, self.inbox, self.answered, [], set()
+        instructions = job.handle(events, self.now)
+        self.committed += instructions.commit
+        for name in () if job.finished else sorted(instructions.send | answered):
+            worker, tasks = self.workers[name], job.tasks_of(name)
+            promise_bounded(self.plan, worker.view, tasks)
+            worker.most_held = max(worker.most_held, len(job.state.by_name[name].held))
+            self.calls[name] += 1
+            self.at(LATENCY_S, self.apply, worker, tasks, job.report_delay_s(name))
+
+    # The workers
+
+    def apply(self, worker, tasks, report_delay_s):
+        if self.now >= worker.stalled_at:
+            return
+        known, worker.tasks = worker.tasks, {task.id: task for task in tasks}
+        worker.running &= worker.tasks.keys()
+        worker.ended = {number: each for number, each in worker.ended.items() if number in worker.tasks}
+        worker.call, worker.report_delay_s = next(self.count), report_delay_s
+        for outcome, ended_at in worker.ended.values():
+            self.plan_report(worker, outcome, ended_at)
+        for task in tasks:
+            if task.id not in known and not isinstance(task, Multiply):
+                if self.timeouts:
+                    self.at(task.timeout_s, self.give_up, worker, task)
+                self.fetch(worker, task)
+        self.multiply(worker)
+
+    def multiply(self, worker):
+        queue = [
+            task
+            for number, task in worker.tasks.items()
+            if isinstance(task, Multiply) and number not in worker.running and number not in worker.ended
+        ]
+        for task in sorted(queue, key=lambda each: each.priority)[
+            : worker.view.threads - len(worker.running)
+        ]:
+            worker.running.add(task.id)
+            worker.begun.append(task)
+            seconds = self.timing.product_s * self.plan.relative_price(task.point) * self.slowness(worker)
+            seconds *= random.Random(task.stripe * 4096 + task.point).uniform(0.9, 1.1)
+            if worker.failing:
+                self.at(0, self.end, worker, task, {}, "unavailable")
+            else:
+                self.at(
+                    max(0, worker.inputs_at - self.now) + seconds, self.end, worker, task, {"wall_s": seconds}
+                )
+
+    def fetch(self, worker, task):
+        """A tile task begins once enough of its sources exist on workers that answer."""
+        if task.id not in worker.tasks or (task.id, "begun") in self.made or self.now >= worker.stalled_at:
+            return
+        sources, needed = (task.replies, self.plan.needed) if isinstance(task, Decode) else ([task.source], 1)
+        there = [each.task for each in sources if each.task in self.made and not self.is_stalled(each)]
+        if len(there) < needed:
+            for each in sources:
+                if each.task not in self.made and (worker, task) not in self.waiting[each.task]:
+                    self.waiting[each.task].append((worker, task))
+            return
+        self.made.add((task.id, "begun"))
+        worker.begun.append(task)
+        seconds = self.timing.check_s / (1 if self.plan.systematic else 2) * self.slowness(worker)
+        worker.checking_until = max(self.now, worker.checking_until) + seconds / worker.view.threads
+        used = () if isinstance(task, Check) else tuple(there[:needed])
+        self.at(max(seconds, worker.checking_until - self.now), self.end, worker, task, {"used": used})
+
+    def give_up(self, worker, task):
+        if task.id in worker.tasks and (task.id, "begun") not in self.made:
+            sources = task.replies if isinstance(task, Decode) else [task.source]
+            if faults := tuple(Fault(each.task, "silent") for each in sources if self.is_stalled(each)):
+                self.end(worker, task, {"faults": faults}, "short")
+            else:
+                self.at(task.timeout_s, self.give_up, worker, task)
+
+    def end(self, worker, task, fields, status="done"):
+        if task.id not in worker.tasks or self.now >= worker.stalled_at:
+            return
+        if lent_s := self.lent_s(worker):
+            self.at(
+                lent_s + self.timing.product_s * isinstance(task, Multiply),
+                self.end,
+                worker,
+                task,
+                fields,
+                status,
+            )
+            return
+        worker.ended[task.id] = Outcome("job", 1, task.id, status, **fields), self.now
+        self.plan_report(worker, *worker.ended[task.id])
+        if status == "done":
+            self.made.add(task.id)
+            for each in self.waiting.pop(task.id, ()):
+                self.at(LATENCY_S, self.fetch, *each)
+        if isinstance(task, Multiply):
+            worker.running.remove(task.id)
+            self.multiply(worker)
+
+    def plan_report(self, worker, outcome, ended_at):
+        if self.is_told(worker, outcome):
+            due = ended_at + worker.report_delay_s * (outcome.status == "done")
+            self.at(max(0, due - self.now), self.report, worker, worker.call)
+
+    def is_told(self, worker, outcome):
+        return not (worker.mute and isinstance(worker.tasks[outcome.task], Multiply))
+
+    def report(self, worker, call):
+        if call and call == worker.call and self.now < worker.stalled_at:
+            worker.call = 0
+            self.at(
+                LATENCY_S,
+                self.hear,
+                worker,
+                [each for each, _ in worker.ended.values() if self.is_told(worker, each)],
+            )
+
+    def is_stalled(self, source):
+        return self.workers[self.job.state.slots[source.slot].name].stalled_at <= self.now
+
+    def lent_s(self, worker):
+        return max(0, worker.lent_between[1] - self.now) * (self.now >= worker.lent_between[0])
+
+    def slowness(self, worker):
+        return worker.slowness if worker.slow_between[0] <= self.now < worker.slow_between[1] else 1

@@ -1,0 +1,55 @@
+"""When a worker's chunks go from its memory to its disk."""
+
+import asyncio
+
+from kinmul.genotypes.chunks import digest
+from kinmul.worker import chunk_memory
+from kinmul.worker.cache import DiskCache
+from kinmul.worker.chunk_memory import ChunkMemory
+
+CHUNKS = {digest(data): data for data in (bytes([n]) * 1000 for n in range(4))}
+
+
+async def filled(folder, own_bytes, borrowed_bytes=0, neighbours=tuple):
+    disk = DiskCache(folder, 1 << 20, neighbours)
+    memory = ChunkMemory(disk, own_bytes, borrowed_bytes)
+    for name, data in CHUNKS.items():
+        await memory.keep(name, data)
+    return memory, disk
+
+
+def places(memory, disk):
+    return ["disk" * disk.has(name) + "memory" * bool(memory.get(name)) for name in CHUNKS]
+
+
+async def test_a_busy_worker_writes_only_the_chunks_that_leave_its_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(chunk_memory, "PAUSE_S", 1e9)
+    memory, disk = await filled(tmp_path, own_bytes=1000, borrowed_bytes=2000)
+    assert places(memory, disk) == ["disk", "memory", "memory", "memory"]
+    async with memory.making_room(5000):
+        assert places(memory, disk) == ["disk", "disk", "disk", "memory"]
+    for name, data in CHUNKS.items():
+        memory.remember(name, data)
+    assert [bool(memory.get(name)) for name in CHUNKS] == [False, True, True, True]
+
+
+async def test_the_rest_are_written_in_a_pause(tmp_path, monkeypatch):
+    monkeypatch.setattr(chunk_memory, "PAUSE_S", 0.01)
+    _, disk = await filled(tmp_path, own_bytes=4000)
+    async with asyncio.timeout(60):
+        while not all(map(disk.has, CHUNKS)):
+            await asyncio.sleep(0.01)
+
+
+async def test_workers_that_share_a_disk_write_at_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(chunk_memory, "PAUSE_S", 1e9)
+    memory, disk = await filled(tmp_path / "own", 4000, neighbours=lambda: [tmp_path / "other"])
+    assert places(memory, disk) == 4 * ["diskmemory"]
+
+
+async def test_an_expired_chunk_is_never_written(tmp_path, monkeypatch):
+    monkeypatch.setattr(chunk_memory, "PAUSE_S", 1e9)
+    memory, disk = await filled(tmp_path, own_bytes=4000)
+    memory.expire(-1)
+    async with memory.making_room(0):
+        assert places(memory, disk) == 4 * [""]
