@@ -84,6 +84,14 @@ def tree(root: psutil.Process) -> list[psutil.Process]:
     return children.tree(root.pid) if alive(root) else []
 
 
+def command_line(process: psutil.Process) -> list[str]:
+    """One empty word if it has ended, as any process of a listing may have by now."""
+    try:
+        return process.cmdline() or [""]
+    except psutil.NoSuchProcess:
+        return [""]
+
+
 def thread_heaps(process: psutil.Process) -> int:
     """glibc reserves 64 aligned MiB for each arena but the first, and what it has not used is unreadable."""
     lines = map(str.split, Path(f"/proc/{process.pid}/maps").read_text().splitlines())
@@ -126,7 +134,7 @@ class Node:
 
     def actor(self) -> psutil.Process:
         """The process in which a worker does its work."""
-        return next(each for each in self.processes() if each.cmdline()[0].startswith("ray::WorkerActor"))
+        return next(each for each in self.processes() if command_line(each)[0].startswith("ray::WorkerActor"))
 
     def freeze(self) -> None:
         freeze_tree(self.process)

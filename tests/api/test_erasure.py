@@ -11,7 +11,7 @@ from kinmul.genotypes import chunks
 from kinmul.genotypes.sources import open_source
 from kinmul.store.client import Store
 from tests import matrices
-from tests.cluster import running, signal_all, wait_until
+from tests.cluster import command_line, running, signal_all, wait_until
 
 
 def copies(nodes, genotypes):
@@ -31,7 +31,7 @@ def delete_and_kill_halfway(cluster, cohort, store):
     async def names():
         return await Store(cluster.config).keys("cohorts/")
 
-    signal_all([each for each in store.processes() if "volume" in each.cmdline()], signal.SIGSTOP)
+    signal_all([each for each in store.processes() if "volume" in command_line(each)], signal.SIGSTOP)
     cohort.delete()
     wait_until(lambda: not any(cohort.id in key for key in asyncio.run(names())), "the names to go")
     store.kill()

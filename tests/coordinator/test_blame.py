@@ -13,7 +13,9 @@ A, B = matrices.cohort(60, 2000, 1), matrices.cohort(80, 2000, 2)
 
 def restart(cluster, node, env=None):
     node.kill()
-    wait_until(lambda: all(cluster.states()[name] != "live" for name in node.workers), "it to be missed")
+    wait_until(
+        lambda: all(cluster.states().get(name, "live") != "live" for name in node.workers), "it to be missed"
+    )
     node.restart(env)
 
 

@@ -12,7 +12,7 @@ import pytest
 from kinmul.errors import JobFailed
 from kinmul.ledger.ownership import MAX_FAILURES
 from tests import matrices
-from tests.cluster import Cluster, running, wait_until
+from tests.cluster import Cluster, command_line, running, wait_until
 
 # The method that is broken, what it does instead, and what the user is told.
 BUGS = {
@@ -87,7 +87,7 @@ def test_a_job_never_fails_because_its_owners_are_killed_in_the_middle_of_it(
         for _ in range(MAX_FAILURES):
             wait_until((site / "held").exists, "the job to be set up")
             api: psutil.Process = next(
-                each for each in node.processes() if each.cmdline()[-1:] == ["coordinator"]
+                each for each in node.processes() if command_line(each)[-1:] == ["coordinator"]
             )
             api.kill()
             wait_until(lambda: not node.alive, "the coordinator to end")

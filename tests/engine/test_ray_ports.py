@@ -1,10 +1,12 @@
 """Ray's token is the right to run code on every worker, so no call may do without it."""
 
+import contextlib
 import importlib
 import pkgutil
 
 import grpc
 import httpx
+import psutil
 import pytest
 import ray.core.generated
 
@@ -39,13 +41,12 @@ def outcome(channel: grpc.Channel, method: str, token: str | None) -> grpc.Statu
 
 def listening(cluster) -> dict[int, str]:
     """Each open port of Ray's nodes, and the program behind it."""
-    return {
-        one.laddr.port: " ".join(process.cmdline()[:3])
-        for node in cluster.role("head") + cluster.workers
-        for process in node.processes()
-        for one in process.net_connections("inet")
-        if one.status == "LISTEN"
-    }
+    found = {}
+    for process in [each for node in cluster.role("head") + cluster.workers for each in node.processes()]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            ports = [one.laddr.port for one in process.net_connections("inet") if one.status == "LISTEN"]
+            found |= dict.fromkeys(ports, " ".join(process.cmdline()[:3]))
+    return found
 
 
 def http_ports(cluster) -> dict[str, list[int]]:

@@ -14,6 +14,7 @@ from kinmul.errors import Refused
 from kinmul.genotypes.files import open_panel
 from kinmul.genotypes.formats import isolated
 from kinmul.genotypes.sources import open_source
+from tests.cluster import command_line
 from tests.genotypes.writers import SUFFIXES, codes, study, write
 
 ROUNDS = int(os.environ.get("KINMUL_FUZZ_ROUNDS", "24"))
@@ -116,7 +117,7 @@ def test_a_lost_zarr_chunk_does_not_read_as_zeros(tmp_path):
 @pytest.mark.parametrize(("blow", "why"), [(signal.SIGKILL, "crashed"), (signal.SIGSTOP, "stuck")])
 def test_a_reader_that_dies_or_hangs_is_a_refusal_and_leaves_no_process(blow, why, tmp_path, monkeypatch):
     panel = open_panel(write(study(1000, 5000), tmp_path / "a.pgen"))  # more than is read ahead
-    (reader,) = (child for child in psutil.Process().children() if isolated.__name__ in child.cmdline())
+    (reader,) = (child for child in psutil.Process().children() if isolated.__name__ in command_line(child))
     reader.send_signal(blow)
     monkeypatch.setattr(isolated, "SILENCE_S", 5)
     with pytest.raises(Refused, match=why):

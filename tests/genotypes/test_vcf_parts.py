@@ -17,6 +17,7 @@ from kinmul.genotypes.files import open_panel
 from kinmul.genotypes.formats import isolated
 from kinmul.genotypes.formats.panel import PartEdge
 from kinmul.genotypes.sources import open_source
+from tests.cluster import command_line
 from tests.genotypes.vcf_fuzzing import bgzf
 from tests.genotypes.writers import codes, study, vcf_text, write
 
@@ -93,7 +94,7 @@ def test_a_part_that_does_not_begin_where_the_last_has_ended_is_not_used(large, 
 
 def test_killed_readers_cost_only_time_and_leave_no_process(large):
     def readers():
-        return [child for child in psutil.Process().children() if isolated.__name__ in child.cmdline()]
+        return [child for child in psutil.Process().children() if isolated.__name__ in command_line(child)]
 
     panel = open_panel(large(b""))
     for reader in psutil.Process().children():

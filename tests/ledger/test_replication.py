@@ -10,7 +10,7 @@ import pytest
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.ownership import JobProgress
-from kinmul.ledger.store_catalog import turn_to_repair
+from kinmul.ledger.store_catalog import RepairLock
 from tests.ledger.desk import TILES, Desk
 from tests.ops import ledgers
 
@@ -74,14 +74,14 @@ def test_a_store_node_knows_when_a_failover_has_ended_its_turn_to_repair(server)
     nodes, config = server.nodes, server.config
 
     def anothers_turn() -> bool:
-        with turn_to_repair(config) as is_its_turn:
-            return is_its_turn()
+        with RepairLock(config) as theirs:
+            return theirs.is_held()
 
     primary, *_ = nodes.roles()
-    with turn_to_repair(config) as is_our_turn:
-        assert is_our_turn()
+    with RepairLock(config) as ours:
+        assert ours.is_held()
         assert not anothers_turn()
         nodes.signal(signal.SIGSTOP, primary)
         ledgers.until("a turn at the new primary", anothers_turn)
         nodes.signal(signal.SIGCONT, primary)  # it may answer before it learns that it was deposed
-        assert not is_our_turn()
+        assert not ours.is_held()

@@ -1,5 +1,6 @@
 """`kinmul init` and `kinmul node`, as the guide uses them. Loopback addresses stand in for machines."""
 
+import contextlib
 import socket
 import ssl
 import subprocess
@@ -126,8 +127,10 @@ def _is_spoken_to(address, context) -> bool:
 
 def _holds_no_secret_of_the_service(config, folder, ray_nodes):
     """Neither in its files, nor in the environment or arguments of any of its processes."""
-    processes = [process for node in ray_nodes for process in tree(node)]
-    texts = [str(process.environ()) + str(process.cmdline()) for process in processes]
+    texts = []
+    for process in [process for node in ray_nodes for process in tree(node)]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            texts.append(str(process.environ()) + str(process.cmdline()))
     files = [file for node in ray_nodes for file in Path(node.cwd()).rglob("*") if file.is_file()]
     texts += [file.read_text(errors="replace") for file in [*files, folder / "cluster.pool.toml"]]
     assert any(config.secrets.ray_token in text for text in texts)

@@ -11,7 +11,7 @@ from kinmul.ledger.connect import short_connection
 from kinmul.ops.children import alive
 from kinmul.ops.ray_node import Drivers
 from tests import matrices
-from tests.cluster import Cluster, Node, running, wait_until
+from tests.cluster import Cluster, Node, command_line, running, wait_until
 from tests.ops.products import multiplies
 
 
@@ -31,9 +31,8 @@ def actors(cluster: Cluster) -> dict[str, str]:
 
 
 def part(node: Node, mark: str) -> psutil.Process:
-    return next(
-        process for process in node.processes()[1:] if mark in process.cmdline()[0] + process.cmdline()[-1]
-    )
+    commands = ((process, command_line(process)) for process in node.processes()[1:])
+    return next(process for process, words in commands if mark in words[0] + words[-1])
 
 
 def comes_back(cluster: Cluster, worker: Node, old_actor: str) -> None:
@@ -218,6 +217,6 @@ def test_logs_are_json_and_name_jobs_but_no_secret(cluster):
     logs += [log for log in cluster.dir.glob("*/ray-session*/session_2*/logs/*") if log.is_file()]
     public = [log.read_text(errors="replace") for log in logs]
     for node in cluster.workers + cluster.role("coordinator") + cluster.role("head"):
-        public += [" ".join(process.cmdline()) for process in node.processes()]
+        public += [" ".join(command_line(process)) for process in node.processes()]
     for name in set(secrets.__struct_fields__) - {"store_access_key"}:  # a user name, in every signed URL
         assert not any(getattr(secrets, name) in text for text in public), name

@@ -161,7 +161,7 @@ def test_a_machine_that_reduces_wrongly_spoils_no_answer_and_is_quarantined(
     table = client.submit(a, b).result(120, archived=True)
     pairs = client.kinship(a, b, min=0).result(120).read()
     culprit.kill()
-    wait_until(lambda: cluster.states()[culprit.name] != "live", "the worker to be missed")
+    wait_until(lambda: cluster.states().get(culprit.name, "live") != "live", "the worker to be missed")
     culprit.restart({"KINMUL_DRILL": "misreduce"})
 
     for coordinator in range(len(cluster.role("coordinator"))):

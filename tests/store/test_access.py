@@ -23,6 +23,7 @@ from kinmul.net import certificates
 from kinmul.ops import credentials
 from kinmul.store import keys
 from kinmul.store.client import Store
+from tests.cluster import command_line
 from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
@@ -205,7 +206,7 @@ async def test_a_signed_get_reads_its_key_until_it_expires(stores: Stores, http:
 
 def test_no_secret_is_in_a_command_line_a_log_or_a_file_that_others_can_read(stores: Stores) -> None:
     directory = stores.root / NAME
-    texts = [" ".join(process.cmdline()) for process in stores.family(NAME)]
+    texts = [" ".join(command_line(process)) for process in stores.family(NAME)]
     texts += [path.read_text() for path in (directory / "logs").iterdir()]
     assert not any(stores.config.secrets.store_secret_key in text for text in texts)
     assert [(directory / name).stat().st_mode & 0o077 for name in ("data", "run")] == [0, 0]

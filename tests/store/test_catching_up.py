@@ -9,7 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from kinmul.ledger.store_catalog import RepairLock
 from kinmul.store.client import Store
+from tests import logs
 from tests.cluster import signal_all, wait_until
 from tests.store.rig import Stores, fill, unreadable, until
 
@@ -80,6 +82,44 @@ async def test_a_node_is_not_ready_until_its_master_has_heard_from_the_leader(st
     signal_all(master, signal.SIGCONT)
     stores.await_serving(name)
     assert await unreadable(store, await fill(store, "rejoined", 10)) == []
+
+
+async def test_the_leader_has_compared_the_copies_before_a_returning_node_is_ready(stores: Stores) -> None:
+    """A comparison that hangs on the next frozen node would keep writes going to that node for 10 s."""
+
+    def lock_is_taken() -> bool:
+        with RepairLock(stores.config) as lock:
+            return not lock.is_held()
+
+    await fill(Store(stores.config), "compared", 30)
+    name, leaders_shell = stores.followers()[0], stores.root / stores.leader() / "logs" / "shell.log"
+    stores.kill(name)
+    wait_until(lock_is_taken, "the leader to reserve its comparison", 30)
+    stores.start(name)
+    await asyncio.sleep(3)
+    assert "missed 0" in leaders_shell.read_text()
+    assert leaders_shell.stat().st_mtime < (stores.root / name / "ready").stat().st_mtime
+
+
+async def test_gateways_that_began_before_the_third_node_write_to_it_too(tmp_path: Path) -> None:
+    """Otherwise each shares all its volumes with the other, and cannot write while that is frozen."""
+    stores = Stores.of(tmp_path, 3)
+    *early, late = stores.names
+    gateways = {name: Store(stores.config, endpoints=[stores.url(name)]) for name in early}
+    try:
+        with logs.watched(tmp_path):
+            stores.start("ledger-0")
+            for name in early:
+                stores.spawn(name)
+            for gateway in gateways.values():
+                await fill(gateway, "early", 1)
+            stores.spawn(late)
+            stores.await_serving(*stores.names)
+            for name, gateway in gateways.items():
+                objects = await fill(gateway, "late", 200, 1000)
+                assert stores.holdings(name, objects) & stores.holdings(late, objects)
+    finally:
+        stores.__exit__()
 
 
 async def test_lost_copies_return_by_themselves_and_surplus_ones_go(tmp_path: Path) -> None:

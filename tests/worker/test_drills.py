@@ -32,9 +32,9 @@ def release(cluster, worker):
 
 def restart(cluster, worker, env):
     worker.kill()
-    wait_until(lambda: cluster.states()[worker.name] != "live", "the worker to be missed")
+    wait_until(lambda: cluster.states().get(worker.name, "live") != "live", "the worker to be missed")
     worker.restart(env)
-    wait_until(lambda: cluster.states()[worker.name] == "live", "the worker to be back")
+    wait_until(lambda: cluster.states().get(worker.name) == "live", "the worker to be back")
 
 
 def pairs():

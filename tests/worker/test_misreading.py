@@ -22,7 +22,7 @@ def drilled() -> Iterator[Cluster]:
     with running(workers=4) as cluster:
         culprit = cluster.workers[0]
         culprit.kill()
-        wait_until(lambda: cluster.states()[culprit.name] != "live", "the worker to be missed")
+        wait_until(lambda: cluster.states().get(culprit.name, "live") != "live", "the worker to be missed")
         culprit.restart({"KINMUL_DRILL": "misread"})
         yield cluster
 

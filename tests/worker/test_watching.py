@@ -84,6 +84,6 @@ def test_a_frozen_worker_is_missed_though_no_report_of_its_own_is_ever_due(tmp_p
         client.submit(client.upload(matrices.cohort(20, 100, 1)), p=1, q=2, workers=3).wait(120)
         for worker in cluster.workers:
             worker.freeze()
-            wait_until(lambda name=worker.name: cluster.states()[name] == "down", "it to be missed")
+            wait_until(lambda name=worker.name: cluster.states().get(name) == "down", "it to be missed")
             worker.thaw()
             cluster.wait_for_state("live")

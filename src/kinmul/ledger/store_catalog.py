@@ -1,8 +1,7 @@
 """The schema in which a replicated store keeps its object names. SeaweedFS owns the table in it."""
 
 import contextlib
-from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from psycopg import Connection, Error
 
@@ -12,7 +11,7 @@ from kinmul.ledger.connect import cut_after, dsn, short_connection
 SCHEMA = "kinmul_store"
 
 # With these keepalives the server frees the lock of a machine that has lost its power within half a minute.
-_TAKE_TURN = """
+_TAKE_LOCK = """
 SELECT pg_try_advisory_lock(hashtext('kinmul store repair')), set_config('tcp_keepalives_idle', '10', false),
     set_config('tcp_keepalives_interval', '5', false), set_config('tcp_keepalives_count', '3', false)
 """
@@ -44,20 +43,39 @@ def find_primary(config: Config) -> Primary:
         return Primary(info.host, info.port, info.dbname, info.user, info.password, *tls)
 
 
-@contextlib.contextmanager
-def turn_to_repair(config: Config) -> Iterator[Callable[[], bool]]:
-    """Gives a test that is true for one store node at a time, until its block ends. It does not wait.
+class RepairLock:
+    """One store node at a time holds it. A `with` block tries to take it, and releases it at its end."""
 
-    A failover of the ledger ends the turn, and another node may take it. So ask again before each step
-    that would do harm if another node had repaired meanwhile.
-    """
-    with contextlib.ExitStack() as stack:
-        taken = False
-        with contextlib.suppress(Error):
-            connection = Connection.connect(dsn(config), autocommit=True, connect_timeout=2)
-            stack.callback(connection.close)
-            taken = _is_true(connection, _TAKE_TURN)
-        yield lambda: taken and _is_true(connection, _STILL_PRIMARY)
+    def __init__(self, config: Config) -> None:
+        self._config = config
+        self._connection: Connection[Any] | None = None
+
+    def __enter__(self) -> Self:
+        self.try_to_take()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def try_to_take(self) -> None:
+        """It does not wait for another holder."""
+        if self._connection is None:
+            with contextlib.suppress(Error):
+                self._connection = Connection.connect(dsn(self._config), autocommit=True, connect_timeout=2)
+                if not _is_true(self._connection, _TAKE_LOCK):
+                    self.release()
+
+    def is_held(self) -> bool:
+        """A failover of the ledger ends the lock, and another node may take it.
+
+        So ask again before each step that would do harm if another node had repaired meanwhile.
+        """
+        return self._connection is not None and _is_true(self._connection, _STILL_PRIMARY)
+
+    def release(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
 
 
 def _is_true(connection: Connection[Any], query: str) -> bool:

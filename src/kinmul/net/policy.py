@@ -114,6 +114,9 @@ class Policy:
 
     Requests that share a link slow each other down, so their usual latency says little about a frozen server.
     With `idle_s`, a request is also late as soon as none at all has received a byte for so long.
+
+    With `ask_all_first`, no endpoint gets a second attempt beside its first while another has none, even if
+    that other is cooling down. It suits requests that only one of the endpoints may be able to answer.
     """
 
     def __init__(
@@ -125,8 +128,9 @@ class Policy:
         cool_down_s: float = 10,
         in_flight: int = 16,
         idle_s: float = math.inf,
+        ask_all_first: bool = False,
     ) -> None:
-        self.name = name
+        self.name, self.ask_all_first = name, ask_all_first
         self.hedges, self.retries = Budget(burst, HEDGE_REFILL_S), Budget(burst, RETRY_REFILL_S)
         self.hedge_delay_s = 2 * min_delay_s  # until something has been measured
         self.answered_at: dict[str, float] = {}
@@ -167,13 +171,20 @@ class Policy:
         return waited_s >= self.hedge_delay_s and self.hedges.take(leaving=0 if very_late else 1)
 
     async def call(
-        self, endpoints: Sequence[str], send: Callable[[Attempt], Awaitable[T]], *, timeout_s: float
+        self,
+        endpoints: Sequence[str],
+        send: Callable[[Attempt], Awaitable[T]],
+        *,
+        timeout_s: float,
+        silence_s: float = math.inf,
     ) -> T:
         """The first thing that `send` returns or raises, other than `TryAgain`.
 
         Raises `Unavailable` after `timeout_s` without progress. Endpoints are tried in the order given.
+        Attempts that have been silent for `silence_s`, or for half the timeout, are retried as if they had
+        failed, though they stay open.
         """
-        request = _Request(self, endpoints, timeout_s, 0)
+        request = _Request(self, endpoints, timeout_s, silence_s=silence_s)
         tasks: dict[asyncio.Future[T], Attempt] = {}
         async with self._task_slots:
             request.admit()
@@ -199,7 +210,7 @@ class Policy:
         self, endpoints: Sequence[str], send: Callable[[Attempt], T], *, timeout_s: float, work_s: float = 0
     ) -> T:
         """As `call`, for threads. `work_s` is how long a healthy server may take over this one request."""
-        request = _Request(self, endpoints, timeout_s, work_s)
+        request = _Request(self, endpoints, timeout_s, work_s=work_s)
         ended: queue.SimpleQueue[tuple[Attempt, Future[T]]] = queue.SimpleQueue()
 
         def run(attempt: Attempt) -> None:
@@ -230,9 +241,18 @@ class Policy:
 class _Request:
     """Decides when one request makes its next attempt, and where. It does no I/O."""
 
-    def __init__(self, policy: Policy, endpoints: Sequence[str], timeout_s: float, work_s: float) -> None:
+    def __init__(
+        self,
+        policy: Policy,
+        endpoints: Sequence[str],
+        timeout_s: float,
+        *,
+        work_s: float = 0,
+        silence_s: float = math.inf,
+    ) -> None:
         self.running: list[Attempt] = []
         self._policy, self._endpoints, self._timeout_s, self._work_s = policy, endpoints, timeout_s, work_s
+        self._silence_s = min(silence_s, timeout_s / 2)
         self._heard_at = time.monotonic()
         self._ready_at = dict.fromkeys(range(len(endpoints)), 0.0)  # of the slots with no attempt running
         self._tries = [0] * len(endpoints)
@@ -255,7 +275,7 @@ class _Request:
             raise Unavailable(f"no {policy.name} answered in {self._timeout_s:.3g} s ({self._summary()})")
         if not (ready := [slot for slot, at in self._ready_at.items() if at <= now]):
             return None
-        slot = min(ready, key=lambda slot: (self._tries[slot], policy.failed_at(self._endpoints[slot])))
+        slot = min(ready, key=self._rank)
         endpoint = self._endpoints[slot]
         allowed, budget = self._pay(endpoint, now)
         if not allowed:
@@ -266,6 +286,11 @@ class _Request:
         self._errors.setdefault(endpoint, "silent")
         self.running.append(Attempt(endpoint, slot, budget, now, now, policy.hedge_delay_s, policy=policy))
         return self.running[-1]
+
+    def _rank(self, slot: int) -> tuple[bool, int, float]:
+        endpoint = self._endpoints[slot]
+        asked = self._policy.ask_all_first and any(each.endpoint == endpoint for each in self.running)
+        return asked, self._tries[slot], self._policy.failed_at(endpoint)
 
     def _pay(self, endpoint: str, now: float) -> tuple[bool, Budget | None]:
         """Whether another attempt may start, and which bucket has paid for it."""
@@ -281,7 +306,7 @@ class _Request:
             return False, None
         if policy.failed_at(newest.endpoint) > newest.began and not policy.failed_at(endpoint):
             return True, None  # another request has found it frozen meanwhile
-        if now - max(self._heard_at, newest.began) > self._timeout_s / 2 and policy.retries.take():
+        if now - max(self._heard_at, newest.began) > self._silence_s and policy.retries.take():
             return True, policy.retries  # a power cut leaves connections that are open but dead
         return policy.may_hedge(waited_s) or (idle and policy.hedges.take(leaving=1)), policy.hedges
 

@@ -14,7 +14,7 @@ from kinmul import disks
 from kinmul.config import MIB, Config, Node
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import room
-from kinmul.ledger.store_catalog import Primary, find_primary, turn_to_repair
+from kinmul.ledger.store_catalog import Primary, RepairLock, find_primary
 from kinmul.ops import history
 from kinmul.ops.children import Children, NodeFailed, require_alive, tail
 from kinmul.ops.seaweed import Seaweed, address, with_grpc
@@ -178,8 +178,9 @@ class Upkeep:
         self._config, self._node, self._disk, self._supervisor = config, node, disk, supervisor
         self._survey, self._seaweed = supervisor.survey, supervisor.seaweed
         self._ready, self._erased = disk.directory / "ready", disk.directory / "erased"
+        self._collection = f"{node.name}_{config.bucket}"  # SeaweedFS names it after the filer's group
         self._compared = False  # whether the copies were found equal since a node was away
-        self._absence = Absence()
+        self._absence, self._repair_lock = Absence(), RepairLock(config)
         self._all_present_at = time.monotonic()
         self._period_s = config.policy.erase_within_s / 2  # nameless bytes are spared for the other half
         has_ledger = config.external.ledger_dsn or config.nodes_of("ledger")
@@ -190,7 +191,18 @@ class Upkeep:
             self._erased.touch()  # its time outlasts a restart
         while True:
             self._step()
+            self._reserve_comparison()
             self._supervisor.wait(0.5)
+
+    def _reserve_comparison(self) -> None:
+        """The leader compares before a returning node does, so that no comparison outlasts `ready`.
+
+        One that hangs on a frozen node keeps SeaweedFS's lock for 10 s, and `_mark` needs that lock.
+        """
+        if self._compared or self._survey.leader()[0] != self._node:
+            self._repair_lock.release()
+        elif len(self._survey.reports()) < len(self._seaweed.nodes) and self._seaweed.copies > 1:
+            self._repair_lock.try_to_take()
 
     def _step(self) -> None:
         (leader, listed), present = self._survey.leader(), self._survey.reports().keys()
@@ -210,8 +222,13 @@ class Upkeep:
                 self._locked("volume.fix.replication -apply")
         elif everyone and self._seaweed.copies > 1 and not self._compared:
             # SeaweedFS's lock ends with each shell, and `volume.copy` begins by deleting its target.
-            with turn_to_repair(self._config) as is_our_turn:
-                self._compared = is_our_turn() and self._compare(is_our_turn)
+            with self._repair_lock as lock:
+                self._compared = lock.is_held() and self._compare()
+        elif everyone and not self._ready.exists() and not (self._supervisor.full or self._is_spread()):
+            self._supervisor.shell(
+                f"volume.grow -collection={self._collection} -dataCenter={self._node.name}"
+            )
+            self._supervisor.wait(2 * self._survey.every_s)
         elif everyone and not self._ready.exists() and self._survey.all_masters_vote():
             self._ready.touch()
             log.info("%s serves, and every object has all its copies", self._node.name)
@@ -240,6 +257,23 @@ class Upkeep:
             self._supervisor.wait(2 * self._survey.every_s + 0.5)
         return bool(first & wrong())
 
+    def _is_spread(self) -> bool:
+        """Whether this node's gateway has a volume to write to, whichever other node freezes.
+
+        SeaweedFS places second copies at random, and makes no new volume while a node is frozen.
+        """
+        held = {
+            node: {
+                volume.id
+                for volume in report.volumes
+                if volume.collection == self._collection
+                and not (volume.read_only or volume.size >= self._disk.volume_bytes)
+            }
+            for node, report in self._survey.reports().items()
+        }
+        own = held.pop(self._node, set())
+        return all(own - theirs for theirs in held.values())
+
     def _mark(self, how: str) -> bool:
         """The master sends writes to a frozen node for 80 s, unless the other copy is marked read-only."""
         copies, closing = self._survey.copies(), how != "-writable"
@@ -252,7 +286,7 @@ class Upkeep:
         ]
         return bool(commands) and self._locked(*commands)[0]
 
-    def _compare(self, is_our_turn: Callable[[], bool]) -> bool:
+    def _compare(self) -> bool:
         """`volume.check.disk` mends copies that were never compacted, and only reports the others."""
         check = "volume.check.disk -slow -apply -syncDeleted -resurrectMissingNeedles -nonRepairThreshold=1"
         checked, output = self._locked(check)
@@ -267,7 +301,7 @@ class Upkeep:
             source = next(whole, None)
             copy = source and f"volume.copy -source {with_grpc(source)} -target {with_grpc(target)}"
             mends.append(f"{copy or 'volume.merge'} -volumeId {volume}")  # a merge waits a fixed 12 s
-        if not (searched and copies and is_our_turn()):
+        if not (searched and copies and self._repair_lock.is_held()):
             return False
         return self._locked(*dict.fromkeys(mends))[0] and checked
 

@@ -42,6 +42,10 @@ MIN_HEDGE_DELAY_S = 0.1  # an idle store answers in tens of milliseconds
 # obstore cannot report a write's progress, so a write is given the time that it would take at this rate.
 # It is what 1 GB/s leaves each of the 16 writes that 1,000 workers may have in flight.
 SLOWEST_BYTES_S = 62_500
+# A healthy endpoint can hang on a frozen server behind it, and so can the next attempt, until the store has
+# noticed. So a request is retried whenever it has been silent for this share of its deadline.
+SILENT_SHARE = 1 / 8
+ATTEMPTS_PER_ENDPOINT = 3  # that may be open at once; each may reach another server behind it
 DELETE_BATCH = 100
 _PROBE = f"{PROBES}health"
 # An uploader can add unsigned headers, such as an encryption key of their own. No retry gets past those.
@@ -71,9 +75,9 @@ class Store:
         self._config, self._deadline_s = config, deadline_s
         self._endpoints = list(endpoints or config.store_urls)
         self._bucket = cache(partial(connect, config))
-        self._reads, self._writes, self._listings = (
-            Policy("endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S) for _ in range(3)
-        )
+        policy = partial(Policy, "endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S)
+        # A gateway without a copy of its own may go to the frozen one every time. Any gateway can write.
+        self._reads, self._writes, self._listings = policy(ask_all_first=True), policy(), policy()
 
     async def put(self, key: str, data: Data, *, check: bool = False) -> None:
         """Returns once the store has confirmed the object. Raises `Refused` if the store is full.
@@ -176,9 +180,9 @@ class Store:
             with _translating(key, bundled=not self._config.external.store_urls):
                 return await operation(self._bucket(attempt.endpoint), attempt)
 
-        # Each is listed twice, since a second attempt at one endpoint may reach another server behind it.
-        order = 2 * random.sample(self._endpoints, len(self._endpoints))
-        return await policy.call(order, send, timeout_s=self._deadline_s + extra_s)
+        order = ATTEMPTS_PER_ENDPOINT * random.sample(self._endpoints, len(self._endpoints))
+        silence_s = SILENT_SHARE * self._deadline_s + extra_s / 2  # a large write is silent while it is sent
+        return await policy.call(order, send, timeout_s=self._deadline_s + extra_s, silence_s=silence_s)
 
     async def _read(
         self, bucket: S3Store, attempt: Attempt, key: str, digest: str | None = None, size: int | None = None

@@ -1,9 +1,11 @@
 """Nothing is passed on as a fact before a standby holds it."""
 
 import asyncio
+import contextlib
 import signal
 from pathlib import Path
 
+import psutil
 import psycopg
 import pytest
 from psycopg import AsyncConnection
@@ -48,8 +50,9 @@ async def test_a_deposed_primary_cannot_pass_on_what_it_reads(ledgers: Ledgers) 
         family = ledgers.signal(signal.SIGSTOP, primary)
         ledgers.write()
         for process in family:  # PostgreSQL wakes, while those who would demote it sleep on
-            if process.name() == "postgres":
-                process.resume()
+            with contextlib.suppress(psutil.NoSuchProcess):  # it ended between the listing and the signal
+                if process.name() == "postgres":
+                    process.resume()
         seen = {number async for (number,) in await link.execute("SELECT * FROM facts")}
         assert ledgers.confirmed - seen
 
