@@ -109,4 +109,6 @@ fuzzing and reading found.
 - [The field's words, a typed interface, and a quick test run](names-and-types.md), with a table of the older entries' words
 - [A stranger's reading](a-strangers-reading.md)
 - [Tests that went with their mechanism](tests-that-went-with-their-mechanism.md)
+- [The tests that kept the second design from landing](landing-the-second-design.md)
+- [The figures that were asked for, and those that were measured](figures-asked-and-measured.md)
 - [Where a worker's memory went](where-a-workers-memory-went.md)

@@ -193,7 +193,7 @@
 - **A new chunk never reached its second home** (one failure of `test_a_new_cohort_is_multiplied_without_the_store_and_without_one_of_its_homes`). The logs do not say why. But the six workers
   had joined within 0.7 s, just before the upload, and a worker hears of newcomers only with its next assignment, up to 1.5 s later. It offered a chunk once, to the homes that it knew, and did not
   look at the answer. It now offers it for a minute to each home that has not heard. Test: `test_a_new_chunk_reaches_a_home_that_missed_the_first_offer`.
-- **Not fixed: a worker with 256 MiB used 267** (one failure of `test_a_worker_keeps_to_its_memory_on_work_several_times_larger`); eight other runs peaked at 208 to 249. Trimming the heap sooner changed
+- **A worker with 256 MiB used 267** ([fixed later](where-a-workers-memory-went.md), and the suspicions below were wrong) (one failure of `test_a_worker_keeps_to_its_memory_on_work_several_times_larger`); eight other runs peaked at 208 to 249. Trimming the heap sooner changed
   nothing. Taking 32 MiB from the cache of inputs made it worse (over 310 in two runs of six), probably since tasks then each read their own copy of a chunk. We suspect those copies,
   and tiles that wait for a check, a sync or the archive. Neither has a bound of its own yet.
 - **A full store stayed full after a deletion** (found on twelve machines). The writes under way had taken [the room for compacting](room-to-compact.md).

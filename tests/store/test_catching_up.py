@@ -1,15 +1,17 @@
 """Store nodes that return with an empty or an old disk, or do not return."""
 
 import asyncio
+import json
 import re
 import shutil
 import signal
 from collections.abc import Iterator
 from pathlib import Path
 
+import psycopg
 import pytest
 
-from kinmul.ledger.store_catalog import RepairLock
+from kinmul.ledger.connect import dsn
 from kinmul.store.client import Store
 from tests import logs
 from tests.cluster import signal_all, wait_until
@@ -84,21 +86,23 @@ async def test_a_node_is_not_ready_until_its_master_has_heard_from_the_leader(st
     assert await unreadable(store, await fill(store, "rejoined", 10)) == []
 
 
-async def test_the_leader_has_compared_the_copies_before_a_returning_node_is_ready(stores: Stores) -> None:
+def test_the_leader_has_compared_the_copies_before_a_returning_node_is_ready(stores: Stores) -> None:
     """A comparison that hangs on the next frozen node would keep writes going to that node for 10 s."""
 
     def lock_is_taken() -> bool:
-        with RepairLock(stores.config) as lock:
-            return not lock.is_held()
+        with psycopg.connect(dsn(stores.config)) as ledger:
+            return bool(ledger.execute("SELECT FROM pg_locks WHERE locktype = 'advisory'").rowcount)
 
-    await fill(Store(stores.config), "compared", 30)
-    name, leaders_shell = stores.followers()[0], stores.root / stores.leader() / "logs" / "shell.log"
+    def comparisons(name: str) -> list[str]:
+        lines = stores.output(name).splitlines()
+        return [json.loads(line)["time"] for line in lines if "the copies were compared" in line]
+
+    name, leader = stores.followers()[0], stores.leader()
     stores.kill(name)
     wait_until(lock_is_taken, "the leader to reserve its comparison", 30)
+    earlier = len(comparisons(leader))
     stores.start(name)
-    await asyncio.sleep(3)
-    assert "missed 0" in leaders_shell.read_text()
-    assert leaders_shell.stat().st_mtime < (stores.root / name / "ready").stat().st_mtime
+    assert any(at <= comparisons(name)[-1] for at in comparisons(leader)[earlier:])
 
 
 async def test_gateways_that_began_before_the_third_node_write_to_it_too(tmp_path: Path) -> None:

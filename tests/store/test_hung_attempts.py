@@ -47,6 +47,20 @@ async def test_reads_reach_the_only_gateway_that_can_answer_though_it_is_cooling
 
 
 @in_simulated_time
+async def test_a_store_that_has_answered_slowly_is_not_taken_for_hung() -> None:
+    store, attempts = client(60, [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]), []
+
+    async def read(_: object, attempt: Attempt) -> None:
+        attempts.append(attempt)
+        await asyncio.sleep(20)
+
+    for _ in range(2):  # until the first answer, a slow store and a hung one look alike
+        attempts.clear()
+        await asyncio.gather(*(store._call(store._reads, "key", read) for _ in range(16)))
+    assert not any(attempt.paid_from is store._reads.retries for attempt in attempts)
+
+
+@in_simulated_time
 async def test_a_large_write_is_not_retried_merely_because_it_is_slow() -> None:
     store, attempts = client(60, ["http://127.0.0.1:1"]), []
     store._writes.hedge_delay_s = 3600  # so that no backup is sent

@@ -115,8 +115,8 @@ class Policy:
     Requests that share a link slow each other down, so their usual latency says little about a frozen server.
     With `idle_s`, a request is also late as soon as none at all has received a byte for so long.
 
-    With `ask_all_first`, no endpoint gets a second attempt beside its first while another has none, even if
-    that other is cooling down. It suits requests that only one of the endpoints may be able to answer.
+    With `ask_all_first`, every endpoint is asked once before a silent one is asked again, even those that are
+    cooling down. It suits requests that only one of the endpoints may be able to answer.
     """
 
     def __init__(
@@ -134,7 +134,7 @@ class Policy:
         self.hedges, self.retries = Budget(burst, HEDGE_REFILL_S), Budget(burst, RETRY_REFILL_S)
         self.hedge_delay_s = 2 * min_delay_s  # until something has been measured
         self.answered_at: dict[str, float] = {}
-        self.last_answered_at = self.heard_at = 0.0
+        self.last_answered_at = self.heard_at = self.last_latency_s = 0.0
         self._idle_s = idle_s
         self._min_delay_s, self._cool_down_s = min_delay_s, cool_down_s
         self._latencies: deque[float] = deque(maxlen=HISTORY)
@@ -152,6 +152,7 @@ class Policy:
     def answered(self, attempt: Attempt, latency_s: float) -> None:
         self._failed_at.pop(attempt.endpoint, None)
         self.answered_at[attempt.endpoint] = self.last_answered_at = time.monotonic()
+        self.last_latency_s = latency_s
         self.hedges.add(HEDGE_SHARE)
         self.retries.add(RETRY_SHARE)
         # Capped, or the requests that sat out one long pause would put off all backups for as long again.
@@ -181,8 +182,8 @@ class Policy:
         """The first thing that `send` returns or raises, other than `TryAgain`.
 
         Raises `Unavailable` after `timeout_s` without progress. Endpoints are tried in the order given.
-        Attempts that have been silent for `silence_s`, or for half the timeout, are retried as if they had
-        failed, though they stay open.
+        A silent attempt stays open, and is retried after half the timeout. That falls to `silence_s` while
+        other requests are answered in under half of that time.
         """
         request = _Request(self, endpoints, timeout_s, silence_s=silence_s)
         tasks: dict[asyncio.Future[T], Attempt] = {}
@@ -252,7 +253,7 @@ class _Request:
     ) -> None:
         self.running: list[Attempt] = []
         self._policy, self._endpoints, self._timeout_s, self._work_s = policy, endpoints, timeout_s, work_s
-        self._silence_s = min(silence_s, timeout_s / 2)
+        self._silence_s = silence_s
         self._heard_at = time.monotonic()
         self._ready_at = dict.fromkeys(range(len(endpoints)), 0.0)  # of the slots with no attempt running
         self._tries = [0] * len(endpoints)
@@ -306,7 +307,8 @@ class _Request:
             return False, None
         if policy.failed_at(newest.endpoint) > newest.began and not policy.failed_at(endpoint):
             return True, None  # another request has found it frozen meanwhile
-        if now - max(self._heard_at, newest.began) > self._silence_s and policy.retries.take():
+        silence_s = min(self._timeout_s / 2, max(self._silence_s, 2 * policy.last_latency_s))
+        if now - max(self._heard_at, newest.began) > silence_s and policy.retries.take():
             return True, policy.retries  # a power cut leaves connections that are open but dead
         return policy.may_hedge(waited_s) or (idle and policy.hedges.take(leaving=1)), policy.hedges
 

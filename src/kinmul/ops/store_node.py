@@ -180,6 +180,7 @@ class Upkeep:
         self._ready, self._erased = disk.directory / "ready", disk.directory / "erased"
         self._collection = f"{node.name}_{config.bucket}"  # SeaweedFS names it after the filer's group
         self._compared = False  # whether the copies were found equal since a node was away
+        self._can_grow = True  # a node that cannot make volumes must still become ready
         self._absence, self._repair_lock = Absence(), RepairLock(config)
         self._all_present_at = time.monotonic()
         self._period_s = config.policy.erase_within_s / 2  # nameless bytes are spared for the other half
@@ -197,7 +198,7 @@ class Upkeep:
     def _reserve_comparison(self) -> None:
         """The leader compares before a returning node does, so that no comparison outlasts `ready`.
 
-        One that hangs on a frozen node keeps SeaweedFS's lock for 10 s, and `_mark` needs that lock.
+        A comparison that hangs on a frozen node keeps SeaweedFS's lock for 10 s, and `_mark` needs that lock.
         """
         if self._compared or self._survey.leader()[0] != self._node:
             self._repair_lock.release()
@@ -224,10 +225,11 @@ class Upkeep:
             # SeaweedFS's lock ends with each shell, and `volume.copy` begins by deleting its target.
             with self._repair_lock as lock:
                 self._compared = lock.is_held() and self._compare()
-        elif everyone and not self._ready.exists() and not (self._supervisor.full or self._is_spread()):
-            self._supervisor.shell(
-                f"volume.grow -collection={self._collection} -dataCenter={self._node.name}"
-            )
+                if self._compared:
+                    log.info("the copies were compared, and are equal")
+        elif everyone and not self._ready.exists() and self._can_grow and not self._is_spread():
+            grow = f"volume.grow -collection={self._collection} -dataCenter={self._node.name}"
+            self._can_grow = not self._supervisor.full and self._supervisor.shell(grow)[0]
             self._supervisor.wait(2 * self._survey.every_s)
         elif everyone and not self._ready.exists() and self._survey.all_masters_vote():
             self._ready.touch()
@@ -262,16 +264,17 @@ class Upkeep:
 
         SeaweedFS places second copies at random, and makes no new volume while a node is frozen.
         """
-        held = {
-            node: {
-                volume.id
-                for volume in report.volumes
-                if volume.collection == self._collection
-                and not (volume.read_only or volume.size >= self._disk.volume_bytes)
-            }
-            for node, report in self._survey.reports().items()
+        reports = self._survey.reports()
+        held = {node: {volume.id for volume in report.volumes} for node, report in reports.items()}
+        unusable = {
+            volume.id
+            for report in reports.values()
+            for volume in report.volumes
+            if volume.collection != self._collection
+            or volume.read_only
+            or volume.size >= self._disk.volume_bytes
         }
-        own = held.pop(self._node, set())
+        own = held.pop(self._node, set()) - unusable
         return all(own - theirs for theirs in held.values())
 
     def _mark(self, how: str) -> bool:

@@ -43,7 +43,7 @@ MIN_HEDGE_DELAY_S = 0.1  # an idle store answers in tens of milliseconds
 # It is what 1 GB/s leaves each of the 16 writes that 1,000 workers may have in flight.
 SLOWEST_BYTES_S = 62_500
 # A healthy endpoint can hang on a frozen server behind it, and so can the next attempt, until the store has
-# noticed. So a request is retried whenever it has been silent for this share of its deadline.
+# noticed. So a request may be retried once it has been silent for this share of its deadline.
 SILENT_SHARE = 1 / 8
 ATTEMPTS_PER_ENDPOINT = 3  # that may be open at once; each may reach another server behind it
 DELETE_BATCH = 100
