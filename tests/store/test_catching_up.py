@@ -108,7 +108,7 @@ def test_the_leader_has_compared_the_copies_before_a_returning_node_is_ready(sto
 async def test_gateways_that_began_before_the_third_node_write_to_it_too(tmp_path: Path) -> None:
     """Otherwise each shares all its volumes with the other, and cannot write while that is frozen."""
     stores = Stores.of(tmp_path, 3)
-    *early, late = stores.names
+    *early, late = sorted(stores.names, key=stores.url)  # only the lowest address starts a new cluster
     gateways = {name: Store(stores.config, endpoints=[stores.url(name)]) for name in early}
     try:
         with logs.watched(tmp_path):
