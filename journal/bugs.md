@@ -196,6 +196,7 @@
 - **A worker with 256 MiB used 267** ([fixed later](where-a-workers-memory-went.md), and the suspicions below were wrong) (one failure of `test_a_worker_keeps_to_its_memory_on_work_several_times_larger`); eight other runs peaked at 208 to 249. Trimming the heap sooner changed
   nothing. Taking 32 MiB from the cache of inputs made it worse (over 310 in two runs of six), probably since tasks then each read their own copy of a chunk. We suspect those copies,
   and tiles that wait for a check, a sync or the archive. Neither has a bound of its own yet.
+- **A store node that froze just after its return held up requests for over 10 s.** [Five causes](landing-the-second-design.md), of which one is not fixed.
 - **A full store stayed full after a deletion** (found on twelve machines). The writes under way had taken [the room for compacting](room-to-compact.md).
 - **One machine that damaged what it received got sound workers quarantined** (found by reading). Its word on a tag or checksum was enough. A checker now fails the tile, so that an audit
   decides, and decoders need a second machine. Tests: the drill `mishear`, and the simulator's vice of that name.

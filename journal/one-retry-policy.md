@@ -1,6 +1,7 @@
 # One policy for timeouts, retries and hedging
 
 This replaces [the restraints for a busy store](a-busy-store.md) and the limits of [the client's race](client-failover.md). 3f03ce4 has both.
+The store's client has since [retried silent requests sooner](landing-the-second-design.md#options-for-the-client).
 
 **The problem.** After a power cut under load, the stores received 116 GB where 16 were due. With 110 readers, 46% of the bytes sent went
 unused, and reads failed. Hedging was written five times. Each copy slowed down the extra attempts of one request, but none bounded them

@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -102,7 +103,8 @@ def test_the_leader_has_compared_the_copies_before_a_returning_node_is_ready(sto
     wait_until(lock_is_taken, "the leader to reserve its comparison", 30)
     earlier = len(comparisons(leader))
     stores.start(name)
-    assert any(at <= comparisons(name)[-1] for at in comparisons(leader)[earlier:])
+    time.sleep(3)
+    assert {at <= comparisons(name)[-1] for at in comparisons(leader)[earlier:]} == {True}
 
 
 async def test_gateways_that_began_before_the_third_node_write_to_it_too(tmp_path: Path) -> None:

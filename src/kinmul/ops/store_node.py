@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 
 REPLICA_WAIT_S = 60
 LONGEST_WRITE_S = 60  # matters only if `policy.erase_within_s` is under two minutes
+MAX_GROWTHS = 10  # each helps three times in four; a node that cannot make volumes must still become ready
 GARBAGE, GARBAGE_WHEN_FULL = 0.3, 0.002  # the deleted share of a volume from which it is compacted
 GARBAGE_WHEN_SHORT = 0.02  # while jobs wait for room, or little is left
 
@@ -180,7 +181,7 @@ class Upkeep:
         self._ready, self._erased = disk.directory / "ready", disk.directory / "erased"
         self._collection = f"{node.name}_{config.bucket}"  # SeaweedFS names it after the filer's group
         self._compared = False  # whether the copies were found equal since a node was away
-        self._can_grow = True  # a node that cannot make volumes must still become ready
+        self._growths_left = MAX_GROWTHS
         self._absence, self._repair_lock = Absence(), RepairLock(config)
         self._all_present_at = time.monotonic()
         self._period_s = config.policy.erase_within_s / 2  # nameless bytes are spared for the other half
@@ -227,10 +228,8 @@ class Upkeep:
                 self._compared = lock.is_held() and self._compare()
                 if self._compared:
                     log.info("the copies were compared, and are equal")
-        elif everyone and not self._ready.exists() and self._can_grow and not self._is_spread():
-            grow = f"volume.grow -collection={self._collection} -dataCenter={self._node.name}"
-            self._can_grow = not self._supervisor.full and self._supervisor.shell(grow)[0]
-            self._supervisor.wait(2 * self._survey.every_s)
+        elif everyone and not self._ready.exists() and self._growths_left and not self._is_spread():
+            self._grow()
         elif everyone and not self._ready.exists() and self._survey.all_masters_vote():
             self._ready.touch()
             log.info("%s serves, and every object has all its copies", self._node.name)
@@ -276,6 +275,16 @@ class Upkeep:
         }
         own = held.pop(self._node, set()) - unusable
         return all(own - theirs for theirs in held.values())
+
+    def _grow(self) -> None:
+        self._growths_left = 0 if self._supervisor.full else self._growths_left - 1
+        if self._growths_left:
+            self._supervisor.shell(
+                f"volume.grow -collection={self._collection} -dataCenter={self._node.name}"
+            )
+            self._supervisor.wait(2 * self._survey.every_s)
+        else:
+            log.warning("this node's gateway may be unable to write while another node is frozen")
 
     def _mark(self, how: str) -> bool:
         """The master sends writes to a frozen node for 80 s, unless the other copy is marked read-only."""
