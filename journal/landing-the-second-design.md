@@ -42,7 +42,7 @@ Asking every endpoint first wastes a write's tokens on the frozen gateway, and a
   So **writes can still wait 10 s longer** if a node freezes during a compaction or a repair, or if the ledger fails over while a node is away.
 - Our first model drew each read's hang anew, and showed no failures at ordinary speeds. A real gateway hangs on the same object every time.
 - For cause 5 we found no setting. Restarting the gateways whenever a node is silent would cut every transfer when a node is merely busy. Reading objects at the start to fill the cache would help this test, and not a large store.
-  The read succeeds when SeaweedFS gives up after 30 s, which is inside the clients' real deadlines but outside the test's. **So the test can still fail**, as it did once in the 122 runs below. Replacing SeaweedFS's cluster removes the cause.
+  The read succeeds when SeaweedFS gives up after 30 s, which is inside the clients' real deadlines but outside the test's. **So the test can still fail**, as it did once in the 148 runs below. Replacing SeaweedFS's cluster removes the cause.
 
 ## The other tests
 
@@ -52,6 +52,8 @@ Asking every endpoint first wastes a write's tokens on the frozen gateway, and a
 | `test_a_new_cohort_is_multiplied_without_the_store_and_without_one_of_its_homes` | probably [a chunk that was offered only once](bugs.md) to a home that had just joined | fixed earlier |
 | `test_a_deposed_primary_cannot_pass_on_what_it_reads` | it asked for the name of a process that had ended | fixed, with its relatives in nine other files |
 | five files' waits for a worker's state | `KeyError` when the API was slow | they now go on waiting; seen only by reading |
+| `test_a_restart_does_not_go_through_the_objects`, in a whole run on a slow machine | a filer that has lived for a minute saves its change log, and the next replays it. The test counted those bytes: 2.6 MB with such a log, 0.13 to 0.18 MB without, and the limit is 0.56. | the test now removes that log first; its limit is the same |
+| `api/test_erasure.py`, "in a deletion": 7 of 25, at loads of up to 157 on 32 cores | it allows 40 s. The node took up to 14 s to start, and `volume.fix.replication` waits a fixed 15 s. Beside the whole suite, at loads of 55 to 92, it took 28 to 32 s in 6 runs. | **not fixed.** Avoiding the wait would mean choosing by ourselves which copies to delete |
 | `test_gateways_that_began_before_the_third_node_write_to_it_too`, which is new: 6 of 25 | the test held back the master with the lowest address, and only that one starts a new cluster | the test was corrected |
 | `test_a_deposed_primary_cannot_pass_on_what_it_reads` again: one timeout in 25 | the shell that had started the runs ended while the node was frozen, and a stopped process in an orphaned group gets SIGHUP. We reproduced that with `sleep`. | not a bug; start runs in the background with `setsid` |
 
@@ -62,7 +64,11 @@ Asking every endpoint first wastes a write's tokens on the frozen gateway, and a
 | the four cases, before the changes, 6 at once | 1 of 12 |
 | the four cases, with remedies 1 to 4, 12 at once | 0 of 24 |
 | their whole file, 13 at once beside 40 busy loops on 32 cores | 1 of 26, by cause 5 |
-| the four cases on the final source, 12 at once beside 32 busy loops | 0 of 72 |
+| the four cases, 12 at once beside 32 busy loops | 0 of 72 |
+| the four cases and the two new tests with real nodes, on the final source, 13 at once beside 24 busy loops | 0 of 26 |
+| the deposed primary, the repair lock through a failover, and those two new tests | 0 of 25 |
+| the memory limits, and the new cohort without one of its homes | 0 of 25 |
+| 29 cases that use the changed waits and process listings, 13 at once | 7 of 25, all in `api/test_erasure.py` |
 
 ## The history
 

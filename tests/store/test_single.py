@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
+import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -157,6 +158,10 @@ async def test_objects_of_a_vanished_volume_are_corrupt_until_put_again(stores: 
 async def test_a_restart_does_not_go_through_the_objects(stores: Stores, store: Store) -> None:
     await fill(store, "many", 3000, 10)
     stores.kill(NAME)
+    # A filer replays its last minute of changes, if it lived long enough to save them. That would be counted
+    # below, although it does not grow with the store.
+    with contextlib.closing(sqlite3.connect(stores.root / NAME / "data" / "names.sqlite")) as names, names:
+        names.execute("DELETE FROM filemeta WHERE directory LIKE '/topics/.system/log/%'")
     stores.start(NAME)
 
     def bytes_read() -> int:
