@@ -52,7 +52,7 @@ Asking every endpoint first wastes a write's tokens on the frozen gateway, and a
 | `test_a_new_cohort_is_multiplied_without_the_store_and_without_one_of_its_homes` | probably [a chunk that was offered only once](bugs.md) to a home that had just joined | fixed earlier |
 | `test_a_deposed_primary_cannot_pass_on_what_it_reads` | it asked for the name of a process that had ended | fixed, with its relatives in nine other files |
 | five files' waits for a worker's state | `KeyError` when the API was slow | they now go on waiting; seen only by reading |
-| `test_a_restart_does_not_go_through_the_objects`, in a whole run on a slow machine | a filer that has lived for a minute saves its change log, and the next replays it. The test counted those bytes: 2.6 MB with such a log, 0.13 to 0.18 MB without, and the limit is 0.56. | the test now removes that log first; its limit is the same |
+| `test_a_restart_does_not_go_through_the_objects`, in a whole run on a slow machine | a filer that has lived for a minute saves its change log, and the next replays it. The test counted those bytes: 2.6 MB with such a log, 0.13 to 0.18 MB without, and the limit is 0.56. | the test now removes that log first, and passed 25 of 25. Its limit is the same, but it would no longer notice a replay of the whole log |
 | `api/test_erasure.py`, "in a deletion": 7 of 25, at loads of up to 157 on 32 cores | it allows 40 s. The node took up to 14 s to start, and `volume.fix.replication` waits a fixed 15 s. Beside the whole suite, at loads of 55 to 92, it took 28 to 32 s in 6 runs. | **not fixed.** Avoiding the wait would mean choosing by ourselves which copies to delete |
 | `test_gateways_that_began_before_the_third_node_write_to_it_too`, which is new: 6 of 25 | the test held back the master with the lowest address, and only that one starts a new cluster | the test was corrected |
 | `test_a_deposed_primary_cannot_pass_on_what_it_reads` again: one timeout in 25 | the shell that had started the runs ended while the node was frozen, and a stopped process in an orphaned group gets SIGHUP. We reproduced that with `sleep`. | not a bug; start runs in the background with `setsid` |
