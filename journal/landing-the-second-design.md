@@ -69,6 +69,7 @@ Asking every endpoint first wastes a write's tokens on the frozen gateway, and a
 | the deposed primary, the repair lock through a failover, and those two new tests | 0 of 25 |
 | the memory limits, and the new cohort without one of its homes | 0 of 25 |
 | 29 cases that use the changed waits and process listings, 13 at once | 7 of 25, all in `api/test_erasure.py` |
+| the whole of `.ci/run` from a fresh clone | 2 of 3: before the changes, by cause 2; then by the test of a restart. The run on the final source passed, in 19 minutes |
 
 ## The history
 
