@@ -7,7 +7,7 @@ TEST_JOBS ?= $(shell $(PYTHON) -c "import os; print(max(1, min(12, len(os.sched_
 # Each process imports all the tests, which takes some ten seconds of CPU.
 QUICK_JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, len(os.sched_getaffinity(0))))")
 
-.PHONY: install demo test quick docs lint format pin
+.PHONY: install demo test stress quick docs lint format pin
 
 install: .venv/installed
 
@@ -28,6 +28,11 @@ demo: install
 test: install
 	$(BIN)/pytest -n $(TEST_JOBS) --dist loadfile --no-loadscope-reorder -m "not whole_machine"
 	$(BIN)/pytest -m whole_machine
+
+# One test many times, side by side: make stress T="tests/api/test_restarts.py -k frozen"
+RUNS ?= 25
+stress: install
+	$(BIN)/python -m tests.stress --runs $(RUNS) --at-once $(TEST_JOBS) -- $(T)
 
 # Every test that starts no node.
 quick: install

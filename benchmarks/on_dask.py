@@ -80,6 +80,9 @@ class Dask:
         wait(tiles, timeout=timeout_s)
         return Answer(a.cohort, b.cohort, (blocks, tiles, [], f"dask {down}x{across}"))
 
+    def await_archive(self, answer: Answer, timeout_s: float) -> None:
+        """Dask has no store."""
+
     def describe(self, answer: Answer) -> dict[str, Any]:
         cpu_s = sum(seconds for _, seconds in self._verdicts(answer))
         return {"plan": answer.handle[3], "reused": False, "cpu_s": {"multiply": cpu_s}}

@@ -67,6 +67,9 @@ class Kinmul:
             raise
         return Answer(a.cohort, b.cohort, (job, table, token))
 
+    def await_archive(self, answer: Answer, timeout_s: float) -> None:
+        answer.handle[0].wait(timeout_s, archived=True)
+
     def describe(self, answer: Answer) -> dict[str, Any]:
         report = answer.handle[0].report()
         plan = "{scheme} {p}x{q}/{workers} x{teams} {grain} {primes}".format(**report["plan"])

@@ -42,6 +42,8 @@ class Replay:
         self._checks = ThreadPoolExecutor(_CHECKS_AT_ONCE)
         self._may_check = threading.Event()
         self.outcomes: list[Outcome] = []
+        self.uploads: list[tuple[int, float]] = []  # samples and seconds
+        self.time_archive = False
         self.most_read = math.inf  # entries of one table
         self.timelines: Path | None = None  # a folder for them
 
@@ -107,7 +109,9 @@ class Replay:
     def _upload(self, user: int, source: Source) -> Uploaded:
         with self._upload_locks[source]:
             if source not in self._uploaded:
-                self._uploaded[source] = self._service.upload(self._user(user), self._cohort(source))
+                cohort, began = self._cohort(source), time.monotonic()
+                self._uploaded[source] = self._service.upload(self._user(user), cohort)
+                self.uploads.append((cohort.samples, round(time.monotonic() - began, 3)))
             return self._uploaded[source]
 
     def _run(self, request: JobRequest, due: float, timeout_s: float, options: Mapping[str, Any]) -> None:
@@ -121,10 +125,14 @@ class Replay:
             a, b = self._upload(request.user, request.a), self._upload(request.user, request.b)
             outcome.upload_s = round(time.time() - began, 3)
             answer = self._service.multiply(self._user(request.user), a, b, timeout_s, options)
+            outcome.turnaround_s = round(time.time() - due, 3)
+            if self.time_archive:  # before the table is read, which would hurry its tiles
+                self._service.await_archive(answer, timeout_s)
+                outcome.archived_s = round(time.time() - due, 3)
         except Exception as error:
             _fail(outcome, f"{type(error).__name__}: {error}")
         else:
-            outcome.turnaround_s, outcome.verdict = round(time.time() - due, 3), "unchecked"
+            outcome.verdict = "unchecked"
             self._checks.submit(self._check, request, answer, outcome)
 
     def _check(self, request: JobRequest, answer: Answer, outcome: Outcome) -> None:

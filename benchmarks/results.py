@@ -37,6 +37,7 @@ class Outcome(msgspec.Struct, array_like=True):
     running_s: float = 0
     sampled: bool = False  # only some blocks of its table were read
     forecast_s: float = 0  # of `running_s`, as the service gave it on accepting the job
+    archived_s: float | None = None  # like `turnaround_s`, until the table was in the store; if it was timed
 
     @property
     def seconds(self) -> float:
@@ -53,6 +54,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     exits: int  # of workers, beyond the planned reboots
     jobs: list[Outcome]
     worker: dict[str, float] = {}  # the cores and rate of a typical one
+    uploads: list[tuple[int, float]] = []  # each cohort's samples and seconds, those of the stock too
 
     def turnarounds(self, size_class: str) -> list[float]:
         return [job.seconds for job in self.jobs if job.kind == "fresh" and job.size_class == size_class]
@@ -72,7 +74,8 @@ def merge(runs: Sequence[Run]) -> Run:
     if shards != list(range(expected)) or any(run.settings != runs[0].settings for run in runs):
         raise ValueError(f"these are shards {shards}; give each of the {expected} shards of one run once")
     jobs = sorted((job for run in runs for job in run.jobs), key=lambda job: job.at)
-    return msgspec.structs.replace(runs[0], shards=shards, jobs=jobs)
+    uploads = [upload for run in runs for upload in run.uploads]
+    return msgspec.structs.replace(runs[0], shards=shards, jobs=jobs, uploads=uploads)
 
 
 def percentile(values: Iterable[float], share: float) -> float:
@@ -108,6 +111,11 @@ def _groups(run: Run) -> dict[str, list[float]]:
         small = [job for job in run.jobs if job.kind == "fresh" and job.size_class == "small"]
         groups["batch"] = [job.seconds for job in batch]
         groups["small in burst"] = [job.seconds for job in small if begun <= job.at <= drained]
+    if any(job.archived_s for job in run.jobs):
+        fresh = [job for job in run.jobs if job.kind == "fresh"]
+        groups["upload"] = [seconds for _, seconds in run.uploads]
+        groups["done"] = [job.seconds for job in fresh]
+        groups["archived"] = [max(job.seconds, job.archived_s or math.inf) for job in fresh]
     return groups
 
 

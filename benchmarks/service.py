@@ -45,6 +45,9 @@ class Service(Protocol):
     ) -> Answer:
         """Returns as soon as the table is there, without reading it."""
 
+    def await_archive(self, answer: Answer, timeout_s: float) -> None:
+        """Returns once the table is in the store, if the service has one."""
+
     def describe(self, answer: Answer) -> dict[str, Any]:
         """The service's own account: `cpu_s` by phase, and `plan`, `reused`, `workers` and times if it
         has them.

@@ -41,6 +41,7 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     add("--burst", type=options.span, metavar="FROM:TO", help="seconds of tenfold traffic, from one batch")
     add("--timeout", type=float, default=600, help="after which a job counts as lost")
     add("--check", choices=("during", "after"), default="during", help="`after` keeps every table till then")
+    add("--archived", action="store_true", help="also time each table until it is in the store")
     add("--most-read", type=float, default=math.inf, help="entries; of larger tables, blocks are sampled")
     add("--timelines", type=Path, help="a folder for each kinmul job's timeline")
     add = parser.add_argument_group(
@@ -110,6 +111,7 @@ def run(everything: Sequence[workload.JobRequest], asked: argparse.Namespace) ->
         service = stack.enter_context((open_dask if asked.system == "dask" else open_kinmul)(asked))
         replay = Replay(service, requests, asked.name, Population(asked.markers, asked.values), asked.scale)
         replay.most_read, replay.timelines = asked.most_read, asked.timelines
+        replay.time_archive = asked.archived
         worker = service.typical_worker() if isinstance(service, Kinmul) else {}
         stack.callback(replay.abandon_checks)
         if asked.shard[1] > 1:
@@ -130,6 +132,7 @@ def run(everything: Sequence[workload.JobRequest], asked: argparse.Namespace) ->
             exits=exits,
             jobs=replay.outcomes,
             worker=worker,
+            uploads=replay.uploads,
         )
         if asked.out:
             results.save(result, asked.out)

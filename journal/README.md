@@ -65,10 +65,14 @@ fuzzing and reading found.
 - [When a restarted standby counts](a-restarted-standby.md)
 - [A full store needs room to compact](room-to-compact.md)
 - [Jobs wait for room in the store](jobs-wait-for-room.md)
-- [Stock SeaweedFS, alone or as its own cluster](stock-seaweedfs.md), which replaces the store that we had written
+- [Stock SeaweedFS, alone or as its own cluster](stock-seaweedfs.md), which replaces the store that we had written; the cluster was replaced by the next
+- [Ceph as the replicated store](ceph-as-the-replicated-store.md)
+- [When an emptied or old store node may join](when-a-store-node-may-join.md)
+- [Erasing deleted genotypes from Ceph's disks](erasing-from-ceph.md)
 - [Independent store nodes, and two copies written by the client](store-of-independent-nodes.md)
 - [Making the store survive a power cut, and what a write costs](store-durability-and-cost.md)
 - [Garbage goes only where there is a grave](collecting-garbage.md)
+- [A deleted key is never used again, and late writes go in a bounded time](late-deletes.md)
 - [Writes go beside SeaweedFS's S3 gateway](writes-beside-the-gateway.md)
 - [One policy for timeouts, retries and hedging](one-retry-policy.md), which replaces the next
 - [A slow store node, and a store that is slow everywhere](a-busy-store.md)
@@ -106,6 +110,7 @@ fuzzing and reading found.
 - [The promises on 330 workers, with a stall check that can fire](the-promises-on-330-workers.md)
 - [Stock Ray and the replicated store on 48 machines](stock-ray-and-s3-on-separate-machines.md)
 - [Running the whole suite in minutes, and without luck](the-whole-suite.md)
+- [A failure should name its test and its cause](a-suite-that-names-the-cause.md)
 - [The field's words, a typed interface, and a quick test run](names-and-types.md), with a table of the older entries' words
 - [A stranger's reading](a-strangers-reading.md)
 - [Tests that went with their mechanism](tests-that-went-with-their-mechanism.md)

@@ -239,3 +239,5 @@
   blocked its event loop while the node restarted, so the cancellation had not reached the write. It now waits for its writers to end. In a cluster, the repeated scans of a tombstone remove such late writes.
 - **A sparse answer could fill the bundled store and hold up every user** (found by reading). Its growth was held only against a size that a setting gave. Once a full store no longer
   failed running jobs, such a job waited until it was cancelled, and no other started meanwhile. Test: `test_a_sparse_answer_cannot_fill_a_store_whose_size_is_only_measured`.
+- **A restore into a surviving bucket could lose what it wrote to a late DELETE**, a late copy of a ledger call could bring back a deleted ID, and a complete upload still got signed URLs
+  ([found by reading](late-deletes.md)). Tests: `store/test_late_requests.py`, `ledger/test_late_calls.py`.

@@ -69,6 +69,8 @@ only because the signed length is not zero, so kinmul never signs an empty uploa
 
 ## The choice
 
+**Replaced:** [`--replicated` now starts Ceph](ceph-as-the-replicated-store.md), since SeaweedFS's cluster did not keep the data.
+
 Ceph is the tested reference for an operator's S3, and `--replicated` does not start it. Ceph needs system packages, where SeaweedFS comes with `pip install`,
 and kinmul would have to take over the replacing of OSDs, which is the kind of code that it has just shed. SeaweedFS's own cluster keeps the data too.
 [docs/ceph.md](../docs/ceph.md) has the settings.

@@ -1,6 +1,7 @@
 # Garbage goes only where there is a grave
 
-*[A million jobs](a-million-jobs.md) replaces the listing described here by scans on a schedule. A grave is now called a tombstone.*
+*[A million jobs](a-million-jobs.md) replaces the listing described here by scans on a schedule. A grave is now called a tombstone.
+A slower listing [came back](late-deletes.md) beside them.*
 
 ## The problem
 

@@ -113,6 +113,10 @@ Rows 1 to 3 and 5 ran on 110 one-core workers and 12 store nodes, without TLS, o
 | 3. A sparse matrix of 100,000 samples stores and downloads under twice its answer | At 4,000 markers, a relationship matrix stored 0.40x and downloaded 0.51x. The worst case, kinship in 34,191 tiles, gave 1.13x and 1.62x. There is no raw file and no count of runs. | met | [journal](reducing-on-the-workers.md#what-a-sparse-answer-downloads) |
 | A proven rounding error under 10⁻⁷ | The declared error is 6.1·10⁻⁸. `test_every_entry_is_within_the_error_that_the_provenance_declares` | met | [journal](the-matrix-in-one-pass.md#one-pass), [test](../tests/cli/test_grm.py) |
 
+## Issue 19
+
+It set no figure for speed. [Its entry](ceph-as-the-replicated-store.md) has the times of upload, done and archived beside the former store's, the faults on 21 machines where 20 were asked for, and the count of runs where 25 were.
+
 ## What the issues required and is absent or incomplete
 
 This comes from reading the source, the tests' names and the guides. Nothing was found absent for issue 14, but its client has been [tested only on Linux](../README.md#only-the-client).

@@ -5,7 +5,7 @@
 An emptied node said `ready` without its share, and objects were lost with the next disk. Eight slow connections stopped all uploads.
 A restart took 147 s with 100,000 objects. **`d849719` is the last commit that has that store.**
 
-**Later:** the history test was too weak a condition. This cluster [can lose data after two faults in succession](../docs/store.md#it-can-lose-data).
+**Later:** the history test was too weak a condition. This cluster could lose data after two faults in succession, and [Ceph has replaced it](ceph-as-the-replicated-store.md). The single node stays.
 
 **Options for `--replicated`.** [Ceph RGW](ceph-as-the-store.md) and SeaweedFS's own cluster both passed the history test. We took SeaweedFS
 because pip installs it, and an emptied node returns by its usual command. Ceph is the tested choice for an operator's own S3.

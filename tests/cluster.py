@@ -3,40 +3,33 @@
 import contextlib
 import json
 import os
+import random
 import shutil
 import signal
 import ssl
 import subprocess
 import sys
 import tempfile
-import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
 import httpx
+import numpy as np
 import psutil
 
 import kinmul
 from kinmul.config import Config, Role, load
+from kinmul.engine import stock
 from kinmul.ops import children, configure, ports
 from kinmul.ops.children import alive, send, tail
-from tests import logs
+from tests import health, logs, matrices, needs
+from tests.waiting import wait_until
 
 KINMUL = [sys.executable, "-m", "kinmul"]
 
 _killed: set[int] = set()
-
-
-def wait_until(ready: Callable[[], Any], what: str, timeout_s: float = 120) -> Any:
-    """The first true value of `ready`."""
-    deadline = time.monotonic() + timeout_s
-    while not (value := ready()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {timeout_s} s for {what}")
-        time.sleep(0.1)
-    return value
 
 
 def local_configuration(counts: Mapping[Role, int]) -> Config:
@@ -92,6 +85,13 @@ def command_line(process: psutil.Process) -> list[str]:
         return [""]
 
 
+def is_stopped(process: psutil.Process) -> bool:
+    try:
+        return process.status() == psutil.STATUS_STOPPED
+    except psutil.NoSuchProcess:
+        return False
+
+
 def thread_heaps(process: psutil.Process) -> int:
     """glibc reserves 64 aligned MiB for each arena but the first, and what it has not used is unreadable."""
     lines = map(str.split, Path(f"/proc/{process.pid}/maps").read_text().splitlines())
@@ -111,6 +111,8 @@ class Node:
     process: psutil.Process
     env: Mapping[str, str]
     workers: list[str] = field(default_factory=list)
+    drill: str | None = None
+    struck: bool = False
 
     @property
     def pid(self) -> int:
@@ -129,7 +131,22 @@ class Node:
     def output(self) -> Path:
         return self.dir.parent / "logs" / f"{self.name}.log"
 
+    @property
+    def ready(self) -> Path:
+        """The file that a ledger or store node makes. A test may have given the node another folder."""
+        return Path(self.argv[self.argv.index("--dir") + 1], "ready")
+
+    @property
+    def damage(self) -> str | None:
+        """What will not heal by itself."""
+        if not self.alive:
+            return "dead"
+        if any(map(is_stopped, tree(self.process))):
+            return "frozen"
+        return f"running the drill {self.drill}" if self.drill else None
+
     def processes(self) -> list[psutil.Process]:
+        self.struck = True  # the caller may signal them
         return tree(self.process)
 
     def actor(self) -> psutil.Process:
@@ -137,15 +154,18 @@ class Node:
         return next(each for each in self.processes() if command_line(each)[0].startswith("ray::WorkerActor"))
 
     def freeze(self) -> None:
+        self.struck = True
         freeze_tree(self.process)
 
     def thaw(self) -> None:
         signal_all(self.processes(), signal.SIGCONT)
 
     def kill(self) -> None:
+        self.struck = True
         kill_tree(self.process)
 
     def stop(self) -> None:
+        self.struck = True
         self.process.terminate()
         wait_until(lambda: not self.alive, f"{self.name} to stop")
 
@@ -159,6 +179,9 @@ class Node:
     def restart(self, env: Mapping[str, str] | None = None) -> None:
         """Kills it if need be and runs its argv. It does not wait for the node to be ready."""
         self.kill()
+        logs.save(self.dir / stock.SESSION.with_suffix(".before"))  # a node keeps only two of Ray's sessions
+        self.ready.unlink(missing_ok=True)
+        self.drill = (env or {}).get("KINMUL_DRILL")
         with self.output.open("ab") as log:
             self.process = psutil.Popen(
                 self.argv, env={**self.env, **(env or {})}, stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -292,6 +315,59 @@ class Cluster:
 
         wait_until(reached, f"{', '.join(names)} to be {state}", timeout_s)
 
+    @property
+    def struck(self) -> bool:
+        return any(node.struck for node in self.nodes)
+
+    @struck.setter
+    def struck(self, value: bool) -> None:
+        for node in self.nodes:
+            node.struck = value
+
+    def await_healthy(self) -> None:
+        """Every node runs, every coordinator can use every worker, and a new job is exact and archived."""
+        self._require_no_damage()
+        for node in self.role("ledger") + self.role("store"):
+            wait_until(node.ready.exists, f"{node.name} to be ready")
+        with self.connect() as client:
+            wait_until(lambda: not self._unregistered(client), "each worker's process to be registered")
+            for coordinator in range(len(self.role("coordinator"))):
+                self.wait_for_state("live", coordinator=coordinator)
+            if sum(len(node.workers) for node in self.workers) > 1:  # a job needs two
+                _run_small_job(client)
+        self._require_no_damage()  # a node may have failed while it started
+
+    def _require_no_damage(self) -> None:
+        if damaged := [f"{node.name} is {damage}" for node in self.nodes if (damage := node.damage)]:
+            raise AssertionError(", ".join(damaged))
+
+    def _unregistered(self, client: kinmul.Client) -> list[str]:
+        """A worker that was just restarted still counts as live, but under its old process."""
+        pids = {worker.name: worker.pid for worker in client.workers()}
+        running = {process.pid for node in self.workers for process in tree(node.process) if alive(process)}
+        return [name for node in self.workers for name in node.workers if pids.get(name) not in running]
+
+    def revive(self) -> None:
+        """Thaws, restarts and releases whatever needs it, and waits until all is healthy."""
+        for node in self.nodes:
+            node.thaw()
+            if node.damage:
+                node.restart()
+        with self.connect() as client:
+            for worker in client.workers():
+                if worker.quarantined or worker.state == "draining":
+                    client.release_worker(worker.name)
+        self.await_healthy()
+
+
+def _run_small_job(client: kinmul.Client) -> None:
+    calls = matrices.cohort(20, 100, random.getrandbits(48))
+    cohort = client.upload(calls)
+    job = client.submit(cohort)
+    assert np.array_equal(job.result(120, archived=True)[:], matrices.product(calls, calls))
+    job.delete()
+    cohort.delete()
+
 
 @contextlib.contextmanager
 def running(
@@ -309,6 +385,8 @@ def running(
     """A fresh cluster that leaves nothing behind, by default with each worker on a node of its name.
 
     KINMUL_KEEP=1 keeps its whole folder."""
+    if replicated and not any(key.startswith("external.store") for key in settings or {}):
+        needs.ceph()
     options = [*options, "--workers", str(workers), "--worker-nodes", str(worker_nodes or max(1, workers))]
     options += [*["--replicated"] * replicated, *["--tls"] * tls]
     options += ["--coordinators", str(coordinators)] if coordinators else []
@@ -316,7 +394,7 @@ def running(
         options += ["--set", f"{key}={json.dumps(value)}"]
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="kinmul-test-")))
     try:
-        with logs.watched(cluster.dir):
+        with logs.watched(cluster.dir), health.checked(cluster):
             try:
                 cluster.start(*options, env=env, timeout_s=timeout_s)
                 yield cluster

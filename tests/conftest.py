@@ -9,7 +9,9 @@ from threadpoolctl import threadpool_limits
 from tests.cluster import Cluster, free_segments, running
 
 # Timings belong in benchmarks: a busy machine must not fail a property.
-settings.register_profile("untimed", settings.default, deadline=None, suppress_health_check=list(HealthCheck))
+settings.register_profile(
+    "untimed", settings.default, deadline=None, suppress_health_check=list(HealthCheck), print_blob=True
+)
 settings.load_profile("untimed")
 
 # These start first, or the run would end with one of them alone. `pytest --durations=30` finds them.
@@ -19,7 +21,11 @@ LONGEST = (
     "check/test_mutants.py",
     "worker/test_drills.py",
     "history/test_replicated.py",
+    "store/test_successive_faults.py",
     "store/test_catching_up.py",
+    "store/test_operating.py",
+    "store/test_late_requests.py",
+    "store/test_room.py",
     "api/test_erasure.py",
     "archive/test_waiting.py",
     "ceph/test_history.py",
@@ -38,7 +44,6 @@ LONGEST = (
     "worker/test_common_bug.py",
     "store/test_power_cuts.py",
     "worker/test_limits.py",
-    "store/test_room.py",
     "store/test_orphans.py",
     "store/test_access.py",
 )

@@ -1,7 +1,7 @@
 """A pytest plugin that keeps the nodes' logs of each failed test, and names their folder in its report.
 
-Whatever starts nodes wraps their lifetime in `with watched(folder)`. Whatever deletes a node's folder
-earlier than that calls `save(folder)` first.
+Whatever starts nodes wraps their lifetime in `with watched(folder)`. Whatever deletes logs
+earlier than that, as a wipe does, calls `save` with their folder first.
 """
 
 import contextlib
@@ -27,29 +27,47 @@ class _Test:
     failed: bool = False
 
 
-_watched: list[Path] = []
+_watched: dict[Path, Path] = {}  # each folder, and where the logs go that were deleted from it
 _current: _Test | None = None
 
 
 @contextlib.contextmanager
 def watched(folder: Path) -> Iterator[None]:
     """Any test that fails while this is open, or after closing it, keeps the logs under `folder`."""
-    _watched.append(folder)
-    try:
-        yield
-    finally:
-        _watched.remove(folder)
-        save(folder)
+    with tempfile.TemporaryDirectory(prefix="kinmul-deleted-logs-") as deleted:
+        _watched[folder] = Path(deleted)
+        try:
+            yield
+        finally:
+            _keep(folder)
+            del _watched[folder]
 
 
 def save(folder: Path) -> None:
-    """Copies the logs under `folder`. The copies are deleted again unless the current test fails."""
+    """Sets the logs under `folder` aside, for this test and for later ones that use the same nodes."""
+    if root := next((root for root in _watched if folder.is_relative_to(root)), None):
+        _copy(folder, _numbered(_watched[root] / folder.relative_to(root)))
+    else:
+        _keep(folder)
+
+
+def _keep(folder: Path) -> None:
+    """The copies are deleted again unless the current test fails."""
     if _current is None:
         return
     if _current.copies is None:
         _current.copies = Path(tempfile.mkdtemp(prefix=f"kinmul-logs-{_current.name}-"))
-    names = (_current.copies / f"{folder.name[:80]}.{number}" for number in itertools.count(1))
-    target = next(name for name in names if not name.exists())
+    _copy(folder, target := _numbered(_current.copies / folder.name))
+    if folder in _watched:
+        _copy(_watched[folder], target / "deleted")
+
+
+def _numbered(path: Path) -> Path:
+    names = (path.with_name(f"{path.name[:80]}.{number}") for number in itertools.count(1))
+    return next(name for name in names if not name.exists())
+
+
+def _copy(folder: Path, target: Path) -> None:
     for parent, subfolders, files in os.walk(folder):
         subfolders[:] = set(subfolders) - _DATA_FOLDERS
         copies = target / Path(parent).relative_to(folder)
@@ -78,7 +96,9 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestR
         _current.failed = True
         own = getattr(item, "funcargs", {}).get("tmp_path")  # some tests start single nodes there
         for folder in {*_watched, own} if own else _watched:
-            save(folder)
+            _keep(folder)
         if _current.copies and any(_current.copies.iterdir()):
+            with (_current.copies / "failure.txt").open("a") as file:  # it has the seeds
+                print(item.nodeid, report.longreprtext, report.caplog, sep="\n", file=file)
             report.sections.append(("The nodes' logs are kept in", str(_current.copies)))
     return report

@@ -1,9 +1,16 @@
 """Random cohorts, and the plain products that the service's must equal."""
 
+import logging
+
 import numpy as np
+
+log = logging.getLogger(__name__)
+log.setLevel(logging.INFO)
 
 
 def cohort(samples: int, markers: int, seed: int) -> np.ndarray:
+    """A failure's report lists the seeds, since a cohort's digest decides where its jobs are placed."""
+    log.info("a cohort of %d x %d from seed %d", samples, markers, seed)
     return np.random.default_rng(seed).integers(0, 3, (samples, markers), dtype=np.int8)
 
 

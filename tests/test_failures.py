@@ -1,10 +1,12 @@
-"""A failure's report starts with its error."""
+"""A failure's report starts with its error, and has the seeds."""
 
 import os
 import re
 import subprocess
 import sys
 from pathlib import Path
+
+from tests import inner
 
 SUITE = """
 import pytest
@@ -35,3 +37,23 @@ def test_the_error_comes_before_the_traceback(tmp_path: Path) -> None:
         "test_group": "TimeoutError: too late",
     }, report
     assert "test_suite.py:12" in report
+
+
+RANDOM = """
+import random
+from tests import matrices
+
+def test_random():
+    matrices.cohort(2, 3, random.getrandbits(48))
+    assert False
+"""
+
+
+def test_the_seed_in_the_report_gives_the_same_cohorts_again(tmp_path: Path) -> None:
+    def seeds(seed: str) -> tuple[str, str]:
+        report = inner.run(tmp_path, RANDOM, KINMUL_SEED=seed).stdout
+        return re.findall(r"(?s)KINMUL_SEED=(\w+).*a cohort of 2 x 3 from seed (\d+)", report)[0]
+
+    first = seeds("")
+    assert seeds(first[0]) == first
+    assert seeds("other")[1] != first[1]

@@ -55,6 +55,7 @@ class Node(Section, frozen=True, kw_only=True):
 class Secrets(Section, frozen=True, kw_only=True):
     admin_token: str = ""
     ledger_password: str = ""
+    ceph_key: str = ""  # from which a replicated store derives all its inner keys
     # Heads and workers get only these:
     ray_token: str
     pool_key: str  # for requests to workers and to the driver
@@ -90,7 +91,7 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
 
 class StoreSettings(Section, frozen=True, kw_only=True):
     capacity_bytes: int = 0  # of each bundled store node; 0 is as much as its disk holds
-    repair_after_s: float = 60  # how long a store node may be silent before its copies are made again
+    repair_after_s: float = 600  # how long one of four or more nodes may be away before its copies are remade
 
 
 class PolicySettings(Section, frozen=True, kw_only=True):
@@ -150,10 +151,14 @@ class Config(Section, frozen=True, kw_only=True):
         """All that heads and workers may know, since whoever takes over one of them can read it."""
         return replace(
             self,
-            secrets=replace(self.secrets, admin_token="", ledger_password=""),
+            secrets=replace(self.secrets, admin_token="", ledger_password="", ceph_key=""),
             tls=self.tls and Tls(authority=self.tls.authority),
             external=replace(self.external, ledger_dsn=""),
         )
+
+    @property
+    def runs_ceph(self) -> bool:
+        return len(self.nodes_of("store")) > 1
 
     @property
     def store_urls(self) -> list[str]:
@@ -164,17 +169,24 @@ class Config(Section, frozen=True, kw_only=True):
 
 def load(path: Path) -> Config:
     try:
-        return msgspec.convert(_refuse_outdated(path, tomllib.loads(path.read_text())), Config)
+        config = msgspec.convert(_refuse_outdated(path, tomllib.loads(path.read_text())), Config)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise KinmulError(f"{path}: {error}; docs/operating.md lists the settings") from None
+    if config.runs_ceph and config.secrets.admin_token and not config.secrets.ceph_key:
+        raise _outdated(path, "fe26d86")  # its store nodes are a SeaweedFS cluster
+    return config
 
 
 def _refuse_outdated(path: Path, tables: dict[str, Any]) -> dict[str, Any]:
     """Refuses a file of commit 3f03ce4, before a node can change data that has yet to be backed up by it."""
     if isinstance(secrets := tables.get("secrets"), dict) and "lane_key" in secrets:
-        raise KinmulError(
-            f"{path} belongs to a cluster of an earlier kinmul, which this one cannot run; nothing was "
-            "changed. Run `kinmul backup` with that version (commit 3f03ce4), make a new cluster with this "
-            "one, and `kinmul restore` into it. docs/backup.md has the steps"
-        )
+        raise _outdated(path, "3f03ce4")
     return tables
+
+
+def _outdated(path: Path, commit: str) -> KinmulError:
+    return KinmulError(
+        f"{path} belongs to a cluster of an earlier kinmul, which this one cannot run; nothing was "
+        f"changed. Run `kinmul backup` with that version (commit {commit}), make a new cluster with this "
+        "one, and `kinmul restore` into it. docs/backup.md has the steps"
+    )

@@ -1,8 +1,9 @@
 """Deleted genotypes leave every disk in the end, also those of nodes that were away."""
 
 import asyncio
-import contextlib
+import os
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from kinmul.genotypes.sources import open_source
 from kinmul.store.client import Store
 from tests import matrices
 from tests.cluster import command_line, running, signal_all, wait_until
+from tests.store.rig import written
 
 
 def copies(nodes, genotypes):
@@ -19,19 +21,19 @@ def copies(nodes, genotypes):
     packed, count = open_source(genotypes).packed(0, len(genotypes)).tobytes(), 0
     compressed = chunks.compress(packed, genotypes.shape[1]), chunks.compress(packed)  # workers write both
     forms = {bytes(form[:1000]) for form in (packed, *compressed)}
-    for path in (path for node in nodes for path in node.dir.rglob("*")):
-        with contextlib.suppress(OSError):
-            count += sum(map(path.read_bytes().count, forms)) if path.is_file() else 0
+    # Unlike `rglob`, `os.walk` passes over a folder that a starting node removes meanwhile.
+    for path in (Path(at, name) for node in nodes for at, _, names in os.walk(node.dir) for name in names):
+        count += sum(data.count(form) for _, data in written(path) for form in forms) if path.is_file() else 0
     return count
 
 
 def delete_and_kill_halfway(cluster, cohort, store):
-    """The node has forgotten the names, and its volume server never hears that the bytes can go."""
+    """The names are gone, and this node's OSD never hears that the bytes can go."""
 
     async def names():
         return await Store(cluster.config).keys("cohorts/")
 
-    signal_all([each for each in store.processes() if "volume" in command_line(each)], signal.SIGSTOP)
+    signal_all([each for each in store.processes() if "ceph-osd" in command_line(each)], signal.SIGSTOP)
     cohort.delete()
     wait_until(lambda: not any(cohort.id in key for key in asyncio.run(names())), "the names to go")
     store.kill()
@@ -40,14 +42,12 @@ def delete_and_kill_halfway(cluster, cohort, store):
 @pytest.mark.parametrize(("killed", "limit_s"), [("between deletions", 120), ("in a deletion", 40)])
 def test_a_deleted_cohort_leaves_the_workers_and_a_store_node_that_was_away(killed, limit_s):
     deleted, kept = matrices.cohort(20, 4000, 1), matrices.cohort(4000, 4000, 2)
-    # Nothing is erased until the lost node's copies have been made again, which is put off for
-    # `repair_after_s`.
     settings = {"policy.erase_within_s": 10, "store.repair_after_s": 10}
     with running(workers=2, replicated=True, settings=settings) as cluster:
         client, stores = cluster.connect(), cluster.role("store")
         other, cohort = client.upload(kept), client.upload(deleted)
         if killed == "between deletions":
-            wait_until(lambda: copies(stores, deleted) == 2, "the staged copy to be erased")
+            wait_until(lambda: copies(stores, deleted) == 3, "the staged copy to be erased")
         job = client.submit(cohort, other)
         job.wait(100)
         assert copies(cluster.workers, deleted)

@@ -16,6 +16,7 @@ from kinmul.genotypes.chunks import digest
 from kinmul.ledger import connect
 from kinmul.reducers.storage import compress, compress_tile
 from kinmul.store import keys
+from tests import needs
 from tests.api.caller import Caller, genotypes, in_store
 from tests.client.support import MISSING, overwrite, write_bed
 from tests.cluster import Cluster
@@ -24,7 +25,7 @@ from tests.reducers.families import Pedigree
 
 CHROMIUM = shutil.which("chromium")
 
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs Debian's package chromium")
+pytestmark = needs.program("chromium")
 
 SHRINK = """async ([job, top, left]) => {
     const [{ call }, { shrink }] = [await import("./web/api.js"), await import("./web/pooling.js")];

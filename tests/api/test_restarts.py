@@ -67,3 +67,6 @@ def test_administrators_are_told_when_the_ledger_stops_being_durable(cluster: Cl
     wait_until(lambda: status_of(admin, "GET", "/service") == 200, "the API")
     wait_until(lambda: "synchronous_commit" in str(admin.ask("GET", "/service")["warnings"]), "the warning")
     assert "synchronous_commit" in (coordinator.dir / "logs" / "coordinator.jsonl").read_text()
+    with psycopg.connect(connect.dsn(cluster.config), autocommit=True) as ledger:
+        ledger.execute("ALTER ROLE CURRENT_USER RESET synchronous_commit")
+    coordinator.restart()

@@ -35,9 +35,8 @@ def store_down(cluster: Cluster) -> Iterator[None]:
     try:
         yield
     finally:
-        (store.dir / "ready").unlink(missing_ok=True)
         store.restart()
-        wait_until((store.dir / "ready").exists, "the store")
+        wait_until(store.ready.exists, "the store")
 
 
 def done_but_unarchived(cluster: Cluster, a: kinmul.Cohort, b: kinmul.Cohort) -> kinmul.Job:

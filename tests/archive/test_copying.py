@@ -1,15 +1,14 @@
 """A worker's tile files, and copying them to the store."""
 
 import asyncio
-import tempfile
+import contextlib
+import sqlite3
 from pathlib import Path
 
 import pytest
 
 from kinmul.errors import Unavailable
 from kinmul.genotypes.chunks import digest
-from kinmul.ledger.connect import short_connection
-from kinmul.ledger.store_catalog import SCHEMA
 from kinmul.protocol.tiles import Copied, Copy, Release
 from kinmul.store import client, keys
 from kinmul.worker import tile_files
@@ -24,12 +23,6 @@ ONE, TWO = b"one" * 100, b"two" * 100
 @pytest.fixture(scope="module")
 def stores(tmp_path_factory: pytest.TempPathFactory):
     with Stores.of(tmp_path_factory.mktemp("stores"), 1) as started:
-        yield started
-
-
-@pytest.fixture(scope="module")
-def replicated():
-    with tempfile.TemporaryDirectory(prefix="kinmul-test-") as root, Stores.of(Path(root), 3) as started:
         yield started
 
 
@@ -124,13 +117,13 @@ async def test_a_tile_that_is_damaged_on_its_way_is_sent_again(
 
 @pytest.mark.parametrize("holds_it", [True, False])
 async def test_a_write_that_a_killed_store_node_left_without_its_folder_is_completed(
-    tmp_path: Path, replicated: Stores, holds_it: bool
+    tmp_path: Path, stores: Stores, holds_it: bool
 ):
     """The object can be read, but no listing reaches it, so the store would erase its bytes as nameless."""
-    job, files, store = f"cut-{holds_it}", TileFiles(tmp_path, 1000), client.Store(replicated.config)
+    job, files, store = f"cut-{holds_it}", TileFiles(tmp_path, 1000), client.Store(stores.config)
     await store.put(key := keys.table_tile(job, digest(ONE)), ONE)
-    with short_connection(replicated.config) as ledger:
-        assert ledger.execute(f"DELETE FROM {SCHEMA}.filemeta WHERE name = %s", [job]).rowcount == 1
+    with contextlib.closing(sqlite3.connect(stores.root / "store-0/data/names.sqlite")) as names, names:
+        assert names.execute("DELETE FROM kinmul WHERE name = ?", [job]).rowcount == 1
     assert key not in await store.keys("tables/") and await store.get(key) == ONE
     if holds_it:
         await files.put(job, digest(ONE), ONE)

@@ -14,7 +14,7 @@ from kinmul.config import MIB
 from kinmul.ledger.connect import short_connection
 from kinmul.protocol.models import Submission
 from kinmul.store.client import Store
-from tests import matrices
+from tests import logs, matrices
 from tests.archive.support import A, B, Expected, assert_exact, related, upload
 from tests.cluster import Cluster, running, wait_until
 from tests.store.images import mounted
@@ -30,7 +30,7 @@ def disk(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
 
 @pytest.fixture(scope="module")
 def cluster(disk: Path) -> Iterator[Cluster]:
-    with running(workers=3) as started:
+    with running(workers=3) as started, logs.watched(disk):
         store = started["store-0"]
         store.stop()
         shutil.copytree(store.dir, disk / "store", ignore=shutil.ignore_patterns("run", "ballast"))

@@ -54,6 +54,13 @@ def test_contenders_take_turns_with_their_own_codes(attach, tmp_path):
     assert timings["p=2,q=1"][0]["plan"].startswith("polynomial 2x1")
 
 
+def test_uploads_and_archives_are_timed(attach, tmp_path):
+    assert traffic.main([*TRAFFIC, *attach, "--archived", "--out", str(tmp_path / "run.json")]) == 0
+    run = results.load(tmp_path / "run.json")
+    assert all(job.archived_s >= job.turnaround_s for job in run.jobs)
+    assert {samples for samples, _ in run.uploads} == {n for job in run.jobs for n in (job.rows, job.columns)}
+
+
 def test_a_cohort_with_itself_is_checked_in_a_stream(attach):
     assert full_size.main([*attach, "--samples", "900"]) == 0
 

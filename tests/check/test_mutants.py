@@ -22,7 +22,7 @@ ROOT = Path(__file__).parents[2]
 
 def run(job: str, folder: Path, mutant: Mutant | None = None) -> dict:
     if mutant and mutant.needs_compiled_kernel and (kernel.name() == "numpy" or not shutil.which("cc")):
-        pytest.skip("needs x86 and a compiler")
+        pytest.skip("it needs x86, and `apt-get install gcc` before `make install`")
     env = {**os.environ, "OPENBLAS_NUM_THREADS": "1", **(mutant.install(folder) if mutant else {})}
     command = [sys.executable, "-m", "tests.check.jobs", job, folder / "worker"]
     done = subprocess.run(command, cwd=ROOT, env=env, capture_output=True, text=True)

@@ -1,6 +1,5 @@
 import json
 import os
-import shutil
 import subprocess
 from dataclasses import replace
 from pathlib import Path
@@ -10,7 +9,7 @@ import pytest
 
 import kinmul
 from kinmul.protocol import models
-from tests import matrices
+from tests import matrices, needs
 from tests.cli.test_kinship import europeans, load  # noqa: F401 (a fixture)
 from tests.cluster import KINMUL
 from tests.genotypes.writers import study, write
@@ -91,7 +90,7 @@ def test_real_people_with_calls_blanked_have_plink2s_matrix(run, europeans):  # 
     assert_as_plink2(run, load(europeans, 0.03), 0.02)
 
 
-@pytest.mark.skipif(not shutil.which("plink2"), reason="needs Debian's plink2")
+@needs.program("plink2")
 @pytest.mark.parametrize("missing", [0, 0.05])
 def test_rare_and_monomorphic_markers_give_plink2s_matrix(run, missing):
     assert_as_plink2(run, with_rare_markers(900, 3001, missing), 0.1)

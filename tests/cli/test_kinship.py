@@ -16,6 +16,7 @@ import kinmul
 from kinmul.client import kinship as kin0
 from kinmul.errors import Corrupt
 from kinmul.genotypes.labels import Marker
+from tests import needs
 from tests.cluster import KINMUL
 from tests.genotypes.writers import Study, study, write
 
@@ -138,7 +139,7 @@ def test_a_download_that_breaks_off_leaves_no_file(cluster, tmp_path):
 def europeans(tmp_path_factory):
     """379 people of the 1000 Genomes Project, at 54,051 markers."""
     if not (EXAMPLES.exists() and shutil.which("plink2")):
-        pytest.skip("needs Debian's plink2 and bolt-lmm-example")
+        pytest.skip(needs.packages("plink2", "bolt-lmm-example"))
     folder = tmp_path_factory.mktemp("europeans")
     with tarfile.open(EXAMPLES) as archive:
         for member in archive:

@@ -324,7 +324,7 @@ def test_late_copies_of_an_administrators_requests_undo_nothing(cluster):
     releasing = late_copy_of(client, lambda: client.release_worker(worker))
     draining = late_copy_of(client, lambda: client.drain_worker(worker))
     releasing()
-    assert cluster.states()[worker] == "draining"
+    assert wait_until(cluster.states, "the API")[worker] == "draining"
     client.release_worker(worker)
     draining()
-    assert cluster.states()[worker] != "draining"
+    assert wait_until(cluster.states, "the API")[worker] != "draining"

@@ -250,3 +250,4 @@ def test_frozen_and_killed_workers_cost_only_time_and_one_that_misreads_is_quara
         return [worker.name for worker in client.workers() if worker.quarantined]
 
     assert wait_until(caught, "the worker that misreads to be asked") == liar.workers
+    cluster.revive()

@@ -4,13 +4,11 @@ import numpy as np
 import pytest
 
 import kinmul
-from tests import matrices
+from tests import matrices, needs
 from tests.cluster import running
 
 
-@pytest.mark.skipif(
-    not any(Path("/usr/lib/postgresql").glob("*/bin")), reason="TLS needs Debian's postgresql"
-)
+@pytest.mark.skipif(not any(Path("/usr/lib/postgresql").glob("*/bin")), reason=needs.packages("postgresql"))
 def test_the_api_and_the_store_are_trusted_through_kinmul_ca_and_not_without(monkeypatch):
     calls = matrices.cohort(30, 20, seed=1)
     with running(workers=2, tls=True) as cluster:

@@ -26,14 +26,6 @@ def service():
         yield cluster, client, client.upload(A), client.upload(B)
 
 
-@pytest.fixture(autouse=True)
-def _all_live(service):
-    cluster, client, *_ = service
-    for worker in client.workers():
-        client.release_worker(worker.name)
-    cluster.wait_for_state("live")
-
-
 def await_lack_of_checker(job):
     wait_until(lambda: "to check" in (job.report()["waiting_for"] or ""), "a tile that nobody can check")
 

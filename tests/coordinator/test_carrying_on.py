@@ -17,10 +17,6 @@ def service():
 @pytest.fixture
 def submit(service):
     cluster, client, a, b = service
-    for coordinator in (0, 1):
-        wait_until(
-            lambda at=coordinator: list(cluster.states(at).values()).count("live") == 6, "a healthy pool"
-        )
     yield lambda **code: client.submit(a, b, reuse=False, **code)
     for node in cluster.nodes:
         node.thaw() if node.alive else node.restart()

@@ -23,8 +23,6 @@ def service():
 
 @pytest.fixture
 def cluster(service):
-    for coordinator in (0, 1):
-        service[0].wait_for_state("live", coordinator=coordinator)
     return service[0]
 
 

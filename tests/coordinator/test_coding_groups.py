@@ -3,10 +3,12 @@
 import psutil
 import pytest
 
-from tests import matrices
+from tests import matrices, needs
 from tests.cluster import running, wait_until
 
-pytestmark = pytest.mark.skipif(psutil.virtual_memory().total < 20 << 30, reason="34 workers need 20 GB")
+pytestmark = pytest.mark.skipif(
+    psutil.virtual_memory().total < 20 << 30, reason=needs.hardware("20 GB of memory")
+)
 
 
 @pytest.fixture(scope="module")
@@ -46,3 +48,5 @@ def test_a_job_outlives_the_loss_of_a_group(cluster):
         for name in names[: job.info.plan.workers]:
             cluster[name].freeze()
     assert (job.result(timeout=300)[:] == matrices.product(a, b)).all()
+    for name in names:
+        cluster[name].thaw()

@@ -17,7 +17,9 @@ def has_namespaces() -> bool:
     return bool(shutil.which("unshare")) and not subprocess.run(trial, capture_output=True).returncode
 
 
-@pytest.mark.skipif(not has_namespaces(), reason="it needs root and iproute2, to make network namespaces")
+@pytest.mark.skipif(
+    not has_namespaces(), reason="network namespaces need root and `apt-get install iproute2`"
+)
 def test_every_job_ends_while_a_coordinator_and_workers_stay_cut_off_and_a_store_node_stays_down():
     """The cut is never healed, so a job that waited for anything beyond it would not end."""
     sizes = "--near 3 --far 2 --users 2 --samples 3000 --markers 4000 --seconds 0"

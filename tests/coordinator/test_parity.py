@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from kinmul.coding import grid
-from tests import matrices
+from tests import matrices, needs
 from tests.client.support import MISSING, write_bed
 from tests.cluster import Cluster, running
 
@@ -118,7 +118,7 @@ def test_kinship_is_exact_whichever_worker_is_frozen(six, tmp_path, missing, wit
 @pytest.fixture(scope="module")
 def many(tmp_path_factory):
     if psutil.virtual_memory().total < 16 << 30:
-        pytest.skip("24 workers need 16 GB")
+        pytest.skip(needs.hardware("16 GB of memory"))
     with without_timeouts(tmp_path_factory, 24) as cluster:
         yield cluster
 

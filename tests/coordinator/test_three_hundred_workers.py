@@ -6,7 +6,7 @@ import random
 import psutil
 import pytest
 
-from tests import matrices
+from tests import matrices, needs
 from tests.cluster import running, wait_until
 
 MEMORY = 80 << 30
@@ -15,7 +15,7 @@ pytestmark = [
     pytest.mark.timeout(900),
     pytest.mark.skipif(
         psutil.virtual_memory().total < MEMORY or len(os.sched_getaffinity(0)) < 16,
-        reason=f"300 workers need {MEMORY >> 30} GB of memory and 16 cores",
+        reason=needs.hardware(f"{MEMORY >> 30} GB of memory and 16 cores"),
     ),
 ]
 

@@ -17,6 +17,7 @@ import psutil
 import pytest
 
 from kinmul.ops import ports
+from tests import logs
 from tests.cluster import Cluster, kill_tree, running, thread_heaps, tree, wait_until
 from tests.ops.products import multiplies
 
@@ -65,8 +66,9 @@ def own_ray() -> Iterator[Ray]:
     folder = Path(tempfile.mkdtemp(prefix="ray-"))  # pytest's own path is too long for Ray's sockets
     started = Ray(folder)
     try:
-        started.add(), started.add()
-        yield started
+        with logs.watched(folder):
+            started.add(), started.add()
+            yield started
     finally:
         for node in started.nodes:
             kill_tree(node)

@@ -9,7 +9,7 @@ import psutil
 import pytest
 import zarr
 
-from tests import matrices
+from tests import matrices, needs
 from tests.client.support import write_bed
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -18,6 +18,7 @@ COHORTS = {
     "leeds": matrices.cohort(40, 300, 2),
     "york": matrices.cohort(70, 300, 3),
 }
+R_PACKAGES = "r-base-core r-cran-httr r-cran-jsonlite r-cran-digest r-cran-rcpp libblosc-dev g++"
 R_NEEDS = 'for (p in c("httr", "jsonlite", "digest", "Rcpp")) loadNamespace(p)'
 
 
@@ -56,7 +57,7 @@ def test_the_python_example_finds_the_largest_entry(cluster, data, tmp_path):
 
 def test_the_r_example_reads_a_table_over_http(cluster, data, tmp_path):
     if not has_r():
-        pytest.skip("needs the Debian packages named at the top of examples/multiply.R")
+        pytest.skip(needs.packages(R_PACKAGES))
     for name, path in data.items():
         cluster.connect().upload(path, name)
     for a, b in [("york", "hull"), ("hull", "york"), ("leeds", "leeds")]:  # plain, transposed, symmetric
@@ -66,7 +67,7 @@ def test_the_r_example_reads_a_table_over_http(cluster, data, tmp_path):
         assert np.array_equal(cells[1:, 1:].astype(int), matrices.product(COHORTS[a], COHORTS[b]))
 
 
-@pytest.mark.skipif(not shutil.which("snakemake"), reason="needs Debian's snakemake")
+@needs.program("snakemake")
 def test_the_snakemake_example_makes_and_verifies_every_table(cluster, data, tmp_path):
     run(["snakemake", "--cores", "2", "--snakefile", EXAMPLES / "Snakefile"], tmp_path, cluster.env)
     assert len(list(tmp_path.glob("tables/*/*.verified.json"))) == 3

@@ -1,5 +1,4 @@
 import resource
-import shutil
 import subprocess
 import sys
 
@@ -11,6 +10,7 @@ import zarr
 from kinmul.errors import Refused
 from kinmul.genotypes.files import is_path
 from kinmul.genotypes.sources import open_source
+from tests import needs
 from tests.genotypes.writers import SUFFIXES, codes, study, vcf_text, write, write_pgen_labels
 
 DATA = study(23, 121, missing=0.05)
@@ -176,7 +176,7 @@ def test_a_full_scratch_disk_is_reported_with_the_remedy(tmp_path):
     assert "Refused" in child.stderr and "set TMPDIR" in child.stderr
 
 
-@pytest.mark.skipif(not shutil.which("plink2"), reason="needs Debian's plink2")
+@needs.program("plink2")
 def test_what_plink2_converts_reads_the_same(tmp_path):
     write(DATA, tmp_path / "a.bed")
     for options in ("--make-pgen vzs", "--export vcf bgz id-paste=iid", "--export bcf id-paste=iid"):

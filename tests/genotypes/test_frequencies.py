@@ -1,6 +1,5 @@
 """--maf and --geno keep the markers that plink2 keeps."""
 
-import shutil
 import subprocess
 
 import numpy as np
@@ -8,6 +7,7 @@ import pytest
 
 from kinmul.genotypes.packing import count_by_marker, pack
 from kinmul.genotypes.sources import open_source
+from tests import needs
 from tests.genotypes.writers import codes, study, write
 
 
@@ -19,7 +19,7 @@ def test_counts_by_marker(rows):
     assert np.array_equal(count_by_marker(pack(calls), 13), expected)
 
 
-@pytest.mark.skipif(not shutil.which("plink2"), reason="plink2 is not installed")
+@needs.program("plink2")
 @pytest.mark.parametrize(
     "options", [{"maf": 0.15}, {"geno": 0.07}, {"maf": 0.29, "geno": 0.05}, {"maf": 0.5}]
 )

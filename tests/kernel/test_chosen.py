@@ -8,11 +8,11 @@ import pytest
 from kinmul.check import sums
 from kinmul.kernel import chosen, library
 from kinmul.kernel.operand import Share
+from tests import needs
 
 
-@pytest.mark.skipif(
-    platform.machine() != "x86_64" or not shutil.which("cc"), reason="needs x86 and a compiler"
-)
+@pytest.mark.skipif(platform.machine() != "x86_64", reason=needs.hardware("x86"))
+@pytest.mark.skipif(not shutil.which("cc"), reason=needs.packages("gcc"))
 def test_every_path_that_the_cpu_has_was_built():
     # The build may fail without failing the install, and then the other tests would try numpy alone.
     flags = set(Path("/proc/cpuinfo").read_text().split())

@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from kinmul.coding import grid
-from kinmul.kernel import library
+from kinmul.kernel import chosen, library
 from kinmul.kernel.forms import Form
 from kinmul.kernel.native import Native
 from kinmul.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, Share, Stop, Stopped
@@ -19,6 +19,10 @@ LARGEST = (1 << 31) - 1
 CODINGS = [DOSAGE, CALLED, HETEROZYGOUS, CENTRED, (2, 1, 0, 0), (-1, -1, -1, 0)]
 THREE_BITS = [(1,), (-1,), (3,), (1, 1), (1, -1), (1, 2), (-2, 1), (-1, -2), (1, -1, 1), (0, 2)]
 codings, primes = st.sampled_from(CODINGS), st.sampled_from([251, 65521, LARGEST])
+# numpy has one form, and no lists.
+on_compiled_paths = pytest.mark.parametrize(
+    "kernel", [each for each in chosen.usable() if isinstance(each, Native)], ids=Native.name
+)
 
 
 @pytest.fixture
@@ -69,10 +73,9 @@ def test_turning_and_centring_change_no_entry(kernel, left_coding, right_coding,
     ("frequencies", "tables", "wanted"),
     [([0.05, 0.95], 8, 0.1), ([0.5], 8, 0.5), ([0.05] * 9 + [0.5], 1, 0.19)],
 )
+@on_compiled_paths
 def test_lists_are_short_whichever_genotype_is_commonest(kernel, frequencies, tables, wanted):
     """But markers are not centred when a second list would cost more than it saves."""
-    if not isinstance(kernel, Native):
-        pytest.skip("numpy has no lists")
     rng, density = np.random.default_rng(0), np.zeros(1)
     rows = population(rng, rng.choice(frequencies, 8192), 64)
     table = library.AddressedRows([rows], 8192)
@@ -155,9 +158,8 @@ def test_tall_shares_are_cut_and_can_be_stopped(kernel, form):
 @pytest.mark.parametrize(
     ("p", "spare", "form"), [(2, 0, Form.DIFFERENCES), (2, 1, Form.DIFFERENCES), (3, 0, Form.SMALL)]
 )
+@on_compiled_paths
 def test_a_spare_makes_one_product(kernel, forms_used, p, spare, form):
-    if not isinstance(kernel, Native):
-        pytest.skip("numpy has one form")
     rng = np.random.default_rng(0)
     frequencies = rng.choice([0.1, 0.9], 4096)
     left, right = (

@@ -6,6 +6,7 @@ import pytest
 from kinmul import kernel
 from kinmul.kernel import library, native, trial
 from kinmul.kernel.forms import Form
+from tests import needs
 
 
 def test_the_kernel_in_use_proves_itself_and_has_a_rate():
@@ -16,7 +17,7 @@ def test_the_kernel_in_use_proves_itself_and_has_a_rate():
 @pytest.mark.parametrize("path", native.PATHS, ids=native.Native.name)
 def test_the_proof_reaches_every_form_with_long_rows(monkeypatch, path):
     if not library.usable(path.path):
-        pytest.skip("this machine cannot run the path")
+        pytest.skip(needs.hardware("a CPU that runs this path"))
     honest, reached = library.call, set()
 
     def watched(path, operation, *arguments):

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from kinmul.ledger import Ledger
-from tests import logs
+from tests import health, logs
 from tests.ledger.desk import Desk, Server
 
 
@@ -15,7 +15,8 @@ def server() -> Iterator[Server]:
         started = Server(Path(root))
         try:
             started.start()
-            yield started
+            with health.checked(started):
+                yield started
         finally:
             started.stop()
 

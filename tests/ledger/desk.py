@@ -63,6 +63,22 @@ class Server:
         self.node.thaw()
         self.node.stop()
 
+    @property
+    def struck(self) -> bool:
+        return self.node.struck
+
+    @struck.setter
+    def struck(self, value: bool) -> None:
+        self.node.struck = value
+
+    def await_healthy(self) -> None:
+        assert not self.node.damage, f"the ledger is {self.node.damage}"
+        self.start()
+
+    def revive(self) -> None:
+        self.node.thaw()
+        self.start()
+
     def sql(self, query: str) -> list[Any]:
         with psycopg.connect(connect.dsn(self.config), autocommit=True) as connection:
             cursor = connection.execute(query)

@@ -160,6 +160,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
 async def maintain(ledger: Ledger) -> None:
     await ledger.garbage.collect()
     await ledger.garbage.scanned(await ledger.garbage.take_due(100))
+    await ledger.garbage.emptied_among([f"tables/{job_id(number)}" for number in range(100)])
     for age_s in (0, 1e9):
         await ledger.tables.next_to_scrub(age_s)
 

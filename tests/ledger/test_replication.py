@@ -10,7 +10,6 @@ import pytest
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.ownership import JobProgress
-from kinmul.ledger.store_catalog import RepairLock
 from tests.ledger.desk import TILES, Desk
 from tests.ops import ledgers
 
@@ -47,6 +46,8 @@ async def test_a_commit_that_only_the_primary_holds_is_never_reported(desk: Desk
         lambda: ledger.jobs.with_key("ann", "run-7"),
         lambda: ledger.jobs.get("ann", running.id),
         lambda: ledger.tables.get("ann", running.id),
+        lambda: ledger.garbage.take_due(1),  # a failover must not undo a tombstone after its DELETE
+        lambda: ledger.garbage.emptied_among(["tables/any"]),
     ]
 
     async def outcomes(tried: list) -> set[type]:
@@ -68,20 +69,3 @@ async def test_a_commit_that_only_the_primary_holds_is_never_reported(desk: Desk
     server.nodes.kill(primary)
     assert (await answered(calls[2])).id == accepted.id
     assert (await answered(calls[3])).state == "done"
-
-
-def test_a_store_node_knows_when_a_failover_has_ended_its_turn_to_repair(server):
-    nodes, config = server.nodes, server.config
-
-    def anothers_turn() -> bool:
-        with RepairLock(config) as theirs:
-            return theirs.is_held()
-
-    primary, *_ = nodes.roles()
-    with RepairLock(config) as ours:
-        assert ours.is_held()
-        assert not anothers_turn()
-        nodes.signal(signal.SIGSTOP, primary)
-        ledgers.until("a turn at the new primary", anothers_turn)
-        nodes.signal(signal.SIGCONT, primary)  # it may answer before it learns that it was deposed
-        assert not ours.is_held()

@@ -6,7 +6,6 @@ import shutil
 import signal
 import subprocess
 import threading
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
@@ -24,7 +23,7 @@ from kinmul.ops.children import alive
 from kinmul.ops.credentials import Credentials
 from kinmul.ops.postgres_ha.etcd import Etcd
 from tests import logs
-from tests.cluster import KINMUL, freeze_tree, local_configuration, signal_all, tree
+from tests.cluster import KINMUL, freeze_tree, local_configuration, signal_all, tree, wait_until
 
 T = TypeVar("T")
 
@@ -32,15 +31,7 @@ TIMEOUT_S = 150
 
 
 def until(what: str, condition: Callable[[], T], timeout_s: float = TIMEOUT_S) -> T:
-    deadline, error = time.monotonic() + timeout_s, None
-    while time.monotonic() < deadline:
-        try:
-            if outcome := condition():
-                return outcome
-        except (psycopg.OperationalError, Unavailable) as failure:
-            error = failure
-        time.sleep(0.1)
-    raise TimeoutError(f"waited {timeout_s} s for {what}; last error: {error}")
+    return wait_until(condition, what, timeout_s, despite=(psycopg.OperationalError, Unavailable))
 
 
 def configuration(replicas: int) -> Config:

@@ -19,6 +19,7 @@ from kinmul.net import certificates, tls
 from kinmul.ops import layout, ports
 from kinmul.ops.admin import admin_client
 from kinmul.ops.ray_node import self_certified
+from tests import needs
 from tests.cluster import KINMUL, Cluster, kill_tree, tree, wait_until
 from tests.ops.products import multiplies
 
@@ -70,7 +71,7 @@ def test_secrets_are_never_overwritten(tmp_path):
 @pytest.mark.parametrize("secure", [False, True], ids=["plain", "tls"])
 def test_nodes_started_in_any_order_on_several_addresses_run_a_job(tmp_path, secure):
     if secure and not HAS_TLS_POSTGRES:
-        pytest.skip("TLS needs Debian's postgresql")
+        pytest.skip(needs.packages("postgresql"))
     path, blocks = tmp_path / "cluster.toml", ports.free_blocks()
     roles = ["coordinator", "head", "ledger", "store"]
     places = [f"--{role}=127.0.0.{index + 2}:{next(blocks)}" for index, role in enumerate(roles)]

@@ -4,9 +4,9 @@ import asyncio
 
 import psycopg
 import pytest
-from msgspec.structs import replace
 from psycopg.conninfo import make_conninfo
 
+from kinmul.ledger import Ledger
 from kinmul.ledger.connect import SUPERUSER, dsn
 from kinmul.store.client import Store
 from tests import matrices
@@ -64,9 +64,14 @@ def test_a_table_is_made_kept_through_a_restart_and_deleted(own_database, own_s3
         wait_until(lambda: not stored(), "the table to leave the bucket")
 
 
-def test_a_replicated_store_keeps_its_names_in_the_operators_database(own_database, tmp_path):
-    stores = Stores.of(tmp_path, 3, f"external.ledger_dsn={own_database}")
-    stores.config = replace(stores.config, nodes=stores.config.nodes_of("store"))
-    with stores:
+def test_a_replicated_store_tells_the_operators_database_its_room(own_database, tmp_path):
+    def measured():
+        with psycopg.connect(own_database) as database:
+            return database.execute("SELECT capacity_bytes FROM store_room").fetchone()
+
+    with Stores.of(tmp_path, 3, f"external.ledger_dsn={own_database}") as stores:
         objects = asyncio.run(fill(Store(stores.config), "own", 5))
         assert asyncio.run(unreadable(Store(stores.config), objects)) == []
+        asyncio.run((ledger := Ledger(stores.config)).migrate())
+        ledger.close()
+        assert wait_until(measured, "a measurement")[0] > 0

@@ -21,11 +21,6 @@ def cluster():
         yield started
 
 
-@pytest.fixture(autouse=True)
-def _whole_again(cluster):
-    cluster.wait_for_state("live")
-
-
 def actors(cluster: Cluster) -> dict[str, str]:
     return {member.name: member.actor for member in members.registered(cluster.config)}
 

@@ -15,8 +15,8 @@ import pytest
 from kinmul.ops import doctor
 from kinmul.ops.children import alive
 from kinmul.ops.configure import with_settings
-from tests import logs
-from tests.cluster import KINMUL, Cluster, tree, wait_until
+from tests import health, logs
+from tests.cluster import KINMUL, Cluster, command_line, tree, wait_until
 from tests.ops.products import multiplies
 
 
@@ -27,7 +27,7 @@ def cluster(tmp_path_factory):
     directory.mkdir()
     started = Cluster(directory)
     try:
-        with logs.watched(directory):
+        with logs.watched(directory), health.checked(started):
             started.start("--workers", "3", "--set", "policy.quota_bytes=1e9")
             yield started
             started.stop()
@@ -99,6 +99,7 @@ def test_the_doctor_finds_nothing_wrong_until_something_is(cluster):
     assert found.keys() == {"ports", "head", "coordinators", "workers"}
     assert "kinmul node head --name head-0" in found["ports"][0]
     assert "worker-000" in found["workers"][0]
+    cluster.revive()
 
 
 def test_the_doctor_notices_a_wrong_clock_and_a_cache_too_large(cluster, monkeypatch):
@@ -110,11 +111,15 @@ def test_the_doctor_notices_a_wrong_clock_and_a_cache_too_large(cluster, monkeyp
 
 
 def test_it_restarts_nothing_stops_everything_and_carries_on_with_other_workers(cluster):
-    assert not cluster["head-0"].alive
-    cluster["head-0"].restart()
+    lost = cluster.workers[2]
+    lost.kill()
+    wait_until(lambda: f"{lost.name} exited" in (cluster.dir / "up.log").read_text(), "`up` to notice")
+    cluster.wait_for_state("down", lost)
     samples = np.arange(600, dtype=np.int8).reshape(20, 30) % 3
     cohort, token, taken = cluster.connect().upload(samples).id, cluster.token, cluster["head-0"].ports[0]
+    assert not any(str(lost.dir) in command_line(process) for process in tree(cluster.up))
     cluster["head-0"].stop()
+    cluster.workers[0].stop()  # `up` does not know a node that an earlier test restarted
     cluster.workers[1].freeze()
     processes = tree(cluster.up)
     cluster.up.send_signal(signal.SIGINT)
@@ -134,6 +139,7 @@ def test_no_node_outlives_a_killed_up(cluster):
     processes = tree(cluster.up)
     cluster.up.kill()
     wait_until(lambda: not any(map(alive, processes)), "the nodes to end")
+    cluster.start()
 
 
 @pytest.mark.parametrize(

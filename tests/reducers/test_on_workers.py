@@ -175,3 +175,4 @@ def test_a_machine_that_reduces_wrongly_spoils_no_answer_and_is_quarantined(
         return job.info.quarantined
 
     assert wait_until(job_named_somebody, "a quarantine") == [culprit.name]
+    cluster.revive()

@@ -1,5 +1,4 @@
 import itertools
-import shutil
 import subprocess
 
 import numpy as np
@@ -8,6 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from kinmul.reducers import kinship, unrelated
+from tests import needs
 from tests.genotypes.writers import write
 from tests.reducers.families import Pedigree, related_cohort
 from tests.reducers.test_kinship_counts import reduce
@@ -28,7 +28,7 @@ def test_of_two_parents_and_their_children_the_parents_are_kept():
     assert unrelated.choose(7, related) == [5, 6]
 
 
-@pytest.mark.skipif(not shutil.which("plink2"), reason="needs Debian's plink2")
+@needs.program("plink2")
 @pytest.mark.parametrize("kind", ["large families", "sibships", "village"])
 def test_the_set_is_at_least_as_large_as_plink2s_because_one_of_its_rules_is_plink2s(kind, tmp_path):
     data = related_cohort(kind)

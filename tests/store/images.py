@@ -38,7 +38,7 @@ class Image:
 @contextlib.contextmanager
 def mounted(root: Path, kind: str, size: int) -> Iterator[Image]:
     if os.geteuid() != 0 or not shutil.which(f"mkfs.{kind}"):
-        pytest.skip(f"mounting a filesystem needs root and mkfs.{kind}")
+        pytest.skip("mounting a filesystem needs root and `apt-get install e2fsprogs xfsprogs`")
     image = Image(root)
     image.point.mkdir()
     image.file.touch()

@@ -1,9 +1,9 @@
-"""Real store nodes with nothing around them but the ledger that several need, and ways to hurt them."""
+"""Real store nodes with nothing around them, and ways to hurt them. One is SeaweedFS; three are Ceph."""
 
 import asyncio
 import contextlib
+import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -19,11 +19,21 @@ from obstore.store import S3Store
 
 from kinmul.config import Config, Node
 from kinmul.ops import configure
+from kinmul.ops.ceph import reports, rules
 from kinmul.ops.children import alive
 from kinmul.store import keys
 from kinmul.store.client import Store, connect
-from tests import logs
-from tests.cluster import free_segments, local_configuration, signal_all, tree, wait_until
+from tests import health, logs, needs
+from tests.cluster import (
+    free_segments,
+    freeze_tree,
+    is_stopped,
+    local_configuration,
+    signal_all,
+    tree,
+    wait_until,
+)
+from tests.waiting import timed_out
 
 DEADLINE_S = 90
 
@@ -32,17 +42,21 @@ class Stores:
     def __init__(self, root: Path, config: Config) -> None:
         self.root = root
         self.config = config
-        self.names = [node.name for node in config.nodes_of("store")]
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.struck = False
+        self._output_from: dict[str, int] = {}
         self._watching = contextlib.ExitStack()
+        if config.runs_ceph:
+            needs.ceph()
 
     @classmethod
-    def of(cls, root: Path, count: int, *settings: str) -> Self:
-        config = local_configuration({"store": count, "ledger": count > 1})
+    def of(cls, root: Path, count: int, *settings: str, ledger: bool = False) -> Self:
+        config = local_configuration({"store": count, "ledger": ledger})
         return cls(root, configure.with_settings(config, settings))
 
     def __enter__(self) -> Self:
         self._watching.enter_context(logs.watched(self.root))
+        self._watching.enter_context(health.checked(self))
         try:
             self.start(*(node.name for node in self.config.nodes))
         except BaseException:
@@ -55,6 +69,10 @@ class Stores:
         self.kill(*self.processes)
         free_segments()
 
+    @property
+    def names(self) -> list[str]:
+        return [node.name for node in self.config.nodes_of("store")]
+
     def node(self, name: str) -> Node:
         return next(node for node in self.config.nodes if node.name == name)
 
@@ -65,15 +83,41 @@ class Stores:
         """Single attempts at one node."""
         return connect(self.config, self.url(name))
 
+    def problems(self) -> list[str]:
+        """What `kinmul doctor` says about the copies."""
+        return list(rules.problems(self.config.nodes_of("store"), reports.of_all(self.config)))
+
+    def waiting_for(self, name: str) -> str:
+        report = reports.of_all(self.config).get(self.node(name))
+        return report.waiting_for if report else ""
+
+    def ceph(self, name: str, *words: object) -> str:
+        """As docs/store.md tells an operator to run it."""
+        argv = ["ceph", "-c", "run/ceph.conf", *map(str, words)]
+        done = subprocess.run(argv, cwd=self.root / name, capture_output=True, text=True, timeout=DEADLINE_S)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def groups_held(self, name: str) -> int:
+        return json.loads(self.ceph(name, "daemon", "run/osd.socket", "status"))["num_pgs"]
+
+    def all_have_peered(self) -> bool:
+        """Whether every OSD is up, and knows which objects there are, though it may lack some."""
+        seen = reports.of_all(self.config)
+        epochs = [report.osd_epoch for report in seen.values()]
+        return (
+            len(epochs) == len(self.names)
+            and all(epochs)
+            and rules.all_groups_are("active", seen, max(epochs))
+        )
+
     def leader(self) -> str:
-        """The node of the leading master, as the running nodes last logged it."""
+        """The node whose monitor leads."""
 
-        def agreed() -> str | None:
-            running = (name for name in self.names if name in self.processes)
-            last = {re.findall(r"following the master on ([\w-]+)", self.output(n))[-1] for n in running}
-            return last.pop() if len(last) == 1 else None
+        def leading() -> list[str]:
+            return [node.name for node, report in reports.of_all(self.config).items() if report.leads]
 
-        return wait_until(agreed, "the nodes to agree on a leader")
+        return wait_until(leading, "a monitor to lead")[0]
 
     def followers(self) -> list[str]:
         return sorted(set(self.names) - {self.leader()})
@@ -90,14 +134,16 @@ class Stores:
         file = self.root / "cluster.toml"
         configure.save(self.config, file)
         command = ["node", self.node(name).role, "--config", file, "--dir", self.root / name, "--name", name]
-        with (self.root / f"{name}.out").open("wb") as output:
+        with (self.root / f"{name}.out").open("ab") as output:
+            self._output_from[name] = output.tell()
             self.processes[name] = subprocess.Popen(
                 [Path(sys.executable).with_name("kinmul"), *command], stdout=output, stderr=output
             )
         return self.processes[name]
 
     def output(self, name: str) -> str:
-        return (self.root / f"{name}.out").read_text()
+        """Since it was last started."""
+        return (self.root / f"{name}.out").read_bytes()[self._output_from[name] :].decode()
 
     def start(self, *names: str) -> None:
         for name in names:
@@ -105,31 +151,54 @@ class Stores:
         self.await_serving(*names)
 
     def await_serving(self, *names: str) -> None:
-        deadline = time.monotonic() + DEADLINE_S
+        began = time.monotonic()
         for name in names:
             while not (self.root / name / "ready").exists():
-                if self.processes[name].poll() is not None or time.monotonic() > deadline:
+                if self.processes[name].poll() is not None:
                     raise RuntimeError(f"{name} does not serve:\n{self.output(name)}")
+                if time.monotonic() > began + DEADLINE_S:
+                    seen = self.problems() if self.config.runs_ceph else None
+                    raise timed_out(f"{name} to be ready", began, seen, self.output(name)[-3000:])
                 time.sleep(0.05)
 
+    def await_healthy(self) -> None:
+        for name in self.names:
+            assert name in self.processes, f"{name} is dead"
+            assert not any(map(is_stopped, self.family(name))), f"{name} is frozen"
+        if self.config.runs_ceph:  # a node that was frozen still has its file `ready`
+            wait_until(lambda: not self.problems(), "every object to have all its copies", DEADLINE_S)
+        self.await_serving(*self.names)
+
+    def revive(self) -> None:
+        for name in self.names:
+            if name in self.processes and (family := self.family(name)):
+                signal_all(family, signal.SIGCONT)
+            else:
+                self.spawn(name)
+        self.await_healthy()
+
     def family(self, name: str) -> list[psutil.Process]:
+        self.struck = True  # the caller may signal them
         process = self.processes[name]  # once it has been waited for, its pid may be a stranger's
         return tree(psutil.Process(process.pid)) if process.poll() is None else []
 
     def kill(self, *names: str) -> None:
         for name in names:
-            family = self.family(name)
+            family = self._freeze(name)
             signal_all(family, signal.SIGKILL)
             self.processes.pop(name).wait()
             wait_until(lambda family=family: not any(map(alive, family)), f"{name} to end")
 
     @contextlib.contextmanager
     def paused(self, name: str) -> Iterator[None]:
-        signal_all(self.family(name), signal.SIGSTOP)
+        self._freeze(name)
         try:
             yield
         finally:
             signal_all(self.family(name), signal.SIGCONT)
+
+    def _freeze(self, name: str) -> list[psutil.Process]:
+        return freeze_tree(family[0]) if (family := self.family(name)) else []
 
     def empty(self, name: str) -> None:
         logs.save(self.root / name)
@@ -147,23 +216,41 @@ class Stores:
 
     def holdings(self, name: str, objects: dict[str, bytes]) -> set[str]:
         """Those of these random objects whose bytes are on this node's disk."""
-        content = b""
-        for path in (self.root / name / "data" / "volumes").iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                content += path.read_bytes()
+        content = b"".join(data for path in _object_files(self.root / name) for _, data in written(path))
         return {key for key, data in objects.items() if data[:64] in content}
+
+
+def short_of_copies(stores: Stores, objects: dict[str, bytes], *names: str) -> set[str]:
+    """Those that are on fewer than three of these nodes' disks, or of all."""
+    held = [stores.holdings(name, objects) for name in names or stores.names]
+    return {key for key in objects if sum(key in each for each in held) < 3}
+
+
+def _object_files(directory: Path) -> list[Path]:
+    return [*directory.glob("data/volumes/*"), *directory.glob("data/osd/block")]
+
+
+def written(path: Path) -> Iterator[tuple[int, bytes]]:
+    """The parts of a file that are not holes, with their offsets. An OSD's file is huge, and mostly holes."""
+    with contextlib.suppress(OSError), path.open("rb", buffering=0) as file:  # it has gone, or has no more
+        end = 0
+        while True:
+            start = os.lseek(file.fileno(), end, os.SEEK_DATA)
+            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
+            yield start, os.pread(file.fileno(), end - start, start)
 
 
 def flip_on_disk(directory: Path, data: bytes) -> bool:
     """Flips a bit in the middle of every copy of `data` on a store node's disk. False if there is none."""
     found = False
-    for path in directory.rglob("*.dat"):
-        content, at = path.read_bytes(), -1
-        while (at := content.find(data, at + 1)) >= 0:
-            with path.open("r+b") as file:
-                file.seek(at + len(data) // 2)
-                file.write(bytes([data[len(data) // 2] ^ 1]))
-            found = True
+    for path in _object_files(directory):
+        for offset, content in list(written(path)):
+            at = -1
+            while (at := content.find(data, at + 1)) >= 0:
+                with path.open("r+b") as file:
+                    file.seek(offset + at + len(data) // 2)
+                    file.write(bytes([data[len(data) // 2] ^ 1]))
+                found = True
     return found
 
 
@@ -184,6 +271,10 @@ async def unreadable(store: Store, objects: dict[str, bytes]) -> list[str]:
 
 
 async def until(condition: Callable[[], Awaitable[object]]) -> None:
-    async with asyncio.timeout(DEADLINE_S):
-        while not await condition():
-            await asyncio.sleep(0.2)
+    began, seen = time.monotonic(), None
+    try:
+        async with asyncio.timeout(DEADLINE_S):
+            while not (seen := await condition()):
+                await asyncio.sleep(0.2)
+    except TimeoutError:
+        raise timed_out(condition.__qualname__, began, seen) from None

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import itertools
 import json
+import re
 import socket
 import ssl
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -35,13 +37,19 @@ OWN_KEY = {  # with which nobody else could read the object
     "x-amz-server-side-encryption-customer-key": "A" * 43 + "=",
     "x-amz-server-side-encryption-customer-key-md5": "cLyPS3KoaSFGi/joRB3OUQ==",
 }
+EVERYBODY = "http://acs.amazonaws.com/groups/global/AllUsers"
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 
 
-@pytest.fixture(scope="module", params=["plain", "tls"])
+SEAWEED, CEPH = ["plain", "tls"], ["ceph", "ceph with tls"]
+on_seaweed = pytest.mark.parametrize("stores", SEAWEED, indirect=True)
+on_ceph = pytest.mark.parametrize("stores", CEPH, indirect=True)
+
+
+@pytest.fixture(scope="module", params=SEAWEED + CEPH)
 def stores(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stores]:
-    stores = Stores.of(tmp_path_factory.mktemp("access"), 1)
-    if request.param == "tls":
+    stores = Stores.of(tmp_path_factory.mktemp("access"), 3 if request.param in CEPH else 1)
+    if "tls" in request.param:
         stores.config = msgspec.structs.replace(stores.config, tls=certificates.new_authority("test", []))
     with stores:
         asyncio.run(Store(stores.config).put(KEY, SECRET))
@@ -62,7 +70,9 @@ def listening(stores: Stores) -> list[tuple[str, int]]:
 
 def test_only_its_own_ports_are_open_and_only_on_loopback(stores: Stores) -> None:
     node = stores.node(NAME)
-    assert listening(stores) == [(node.host, node.port + offset) for offset in range(PORTS["store"])]
+    used = PORTS["store"] - stores.config.runs_ceph  # an OSD keeps one for when it has been given up
+    own = {(node.host, port) for port in node.ports}
+    assert set(listening(stores)) <= own and len(listening(stores)) == used
 
 
 def own_certificate(stores: Stores) -> str:
@@ -87,6 +97,7 @@ def stranger(stores: Stores) -> str:
     return "other.pem"
 
 
+@on_seaweed
 async def test_no_port_gives_or_changes_anything_without_a_credential(stores: Stores, stranger: str) -> None:
     paths = ["", "kinmul", "kinmul?list-type=2", f"kinmul/{KEY}", f"buckets/kinmul/{KEY}", "ui/index.html"]
     paths += ["dir/assign", "dir/status", "col/delete?collection=kinmul", "submit", "metrics", "debug/pprof/"]
@@ -139,6 +150,58 @@ def test_the_s3_key_administers_nothing(stores: Stores, http: httpx.Client) -> N
     assert status("DELETE", "kinmul/tables/public") == 204
 
 
+@on_ceph
+async def test_cephs_gateway_and_the_nodes_report_give_a_stranger_nothing(
+    stores: Stores, http: httpx.Client, stranger: str
+) -> None:
+    paths = [
+        "kinmul",
+        "kinmul?list-type=2",
+        f"kinmul/{KEY}",
+        "kinmul?policy",
+        "admin/user",
+        "swift/v1/kinmul",
+    ]
+    answers = [http.request(how, f"{stores.url(NAME)}/{path}") for path in paths for how in METHODS]
+    assert [answer.request for answer in answers if not answer.is_error] == []
+    assert "kinmul" not in http.get(stores.url(NAME)).text
+    assert await Store(stores.config).keys("tables/") == [KEY]
+
+    def reports(scheme: str, pem: str | None) -> bool:
+        with (
+            contextlib.suppress(httpx.TransportError),
+            httpx.Client(verify=inner_context(stores, pem)) as inner,
+        ):
+            return "groups" in inner.get(f"{scheme}://127.0.0.1:{stores.node(NAME).port + 1}").text
+        return False
+
+    assert reports("https", own_certificate(stores))
+    assert [reports("http", None), reports("https", None), reports("https", stranger)] == [False] * 3
+
+
+@on_ceph
+def test_cephs_own_ports_want_its_key_and_with_tls_encryption(stores: Stores, tmp_path: Path) -> None:
+    def lists_objects(*options: str) -> bool:
+        argv = [
+            "rados",
+            "-c",
+            "run/ceph.conf",
+            "--client-mount-timeout=15",
+            "--rados-osd-op-timeout=15",
+            *options,
+        ]
+        argv += ["--pool=default.rgw.buckets.data", "ls"]
+        return KEY in subprocess.run(argv, cwd=stores.root / NAME, capture_output=True, text=True).stdout
+
+    other = tmp_path / "keyring"
+    subprocess.run(["ceph-authtool", "-C", other, "--gen-key", "-n", "client.admin"], check=True)
+    assert lists_objects()
+    assert not lists_objects(f"--keyring={other}")
+    assert not lists_objects("--auth-client-required=none")
+    assert lists_objects("--ms-client-mode=crc") == (not stores.config.tls)
+
+
+@on_seaweed
 @pytest.mark.parametrize("offset", [1, 3, 5, 7])
 def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: int, stranger: str) -> None:
     def greeted(context: ssl.SSLContext | None) -> bool:
@@ -166,7 +229,7 @@ async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
     stores: Stores, http: httpx.Client
 ) -> None:
     store, staged = Store(stores.config), keys.staged("mine", 0)
-    [[url]] = store.upload_urls([(staged, 4)], 60)
+    [[url, *_]] = store.upload_urls([(staged, 4)], 60)
     source = f"/kinmul/{KEY}"
     tricks = [
         http.put(url, content=b"x"),
@@ -176,16 +239,26 @@ async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
         http.put(url.replace(staged, f"{staged}/..%2F..%2F..%2F{KEY}"), content=b"four"),
         http.put(url.replace(staged, keys.staged("mine", 1)), content=b"four"),
         http.put(url, headers={"x-amz-copy-source": source}, content=b"four"),
-        http.put(url, headers={"x-amz-rename-source": source}, content=b"four"),
+        http.put(
+            url,
+            headers={"x-amz-copy-source": source, "x-amz-copy-source-range": "bytes=0-3"},
+            content=b"four",
+        ),
         http.put(f"{url}&x-amz-copy-source={source}", content=b"four"),
         http.put(url, headers={"x-amz-acl": "public-read"}, content=b"four"),
-        http.put(url, headers=OWN_KEY, content=b"four"),
+        http.put(url, headers={"x-amz-grant-read": f'uri="{EVERYBODY}"'}, content=b"four"),
         http.put(f"{url}&acl", content=b"four"),
         http.get(url),
         http.delete(url),
     ]
+    # Ceph ignores the first, and with TLS obeys the second. They spoil no more than the sender's own upload.
+    own_harm = [{"x-amz-rename-source": source}, OWN_KEY]
+    if not stores.config.runs_ceph:
+        tricks += [http.put(url, headers=headers, content=b"four") for headers in own_harm]
     assert [trick.request for trick in tricks if not trick.is_error] == []
     assert await store.keys(keys.STAGING) == []
+    for headers in own_harm:
+        http.put(url, headers=headers, content=b"four")
     http.put(url, content=b"mine").raise_for_status()
     assert [await store.get(staged), await store.get(KEY)] == [b"mine", SECRET]
     with pytest.raises(ValueError, match="only staging"):
@@ -194,7 +267,7 @@ async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
 
 async def test_a_signed_get_reads_its_key_until_it_expires(stores: Stores, http: httpx.Client) -> None:
     store = Store(stores.config)
-    [[url]], [[brief]] = await store.download_urls([KEY], 60), await store.download_urls([KEY], 1)
+    [[url, *_]], [[brief, *_]] = await store.download_urls([KEY], 60), await store.download_urls([KEY], 1)
     assert url.startswith("https:" if stores.config.tls else "http:")
     assert http.get(url).content == SECRET
     assert http.get(url.replace(KEY, f"{keys.PROBES}{NAME}")).status_code == 403
@@ -208,7 +281,13 @@ def test_no_secret_is_in_a_command_line_a_log_or_a_file_that_others_can_read(sto
     directory = stores.root / NAME
     texts = [" ".join(command_line(process)) for process in stores.family(NAME)]
     texts += [path.read_text() for path in (directory / "logs").iterdir()]
-    assert not any(stores.config.secrets.store_secret_key in text for text in texts)
+    secrets = [stores.config.secrets.store_secret_key, stores.config.secrets.ceph_key]
+    if stores.config.runs_ceph:
+        secrets += [
+            *re.findall(r"key = (\S+)", (directory / "run" / "keyring").read_text()),
+            "X-Amz-Signature",
+        ]
+    assert not any(secret in text for text in texts for secret in secrets)
     assert [(directory / name).stat().st_mode & 0o077 for name in ("data", "run")] == [0, 0]
 
 

@@ -1,22 +1,20 @@
 """Store nodes that return with an empty or an old disk, or do not return."""
 
 import asyncio
-import json
-import re
+import os
 import shutil
 import signal
-import time
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-import psycopg
 import pytest
 
-from kinmul.ledger.connect import dsn
+from kinmul.errors import Unavailable
 from kinmul.store.client import Store
 from tests import logs
 from tests.cluster import signal_all, wait_until
-from tests.store.rig import Stores, fill, unreadable, until
+from tests.store.rig import DEADLINE_S, Stores, fill, short_of_copies, unreadable, until
 
 
 @pytest.fixture
@@ -25,117 +23,177 @@ def stores(tmp_path: Path) -> Iterator[Stores]:
         yield stores
 
 
-def with_one_copy(stores: Stores, objects: dict[str, bytes], *names: str) -> set[str]:
-    held = [stores.holdings(name, objects) for name in names or stores.names]
-    return {key for key in objects if sum(key in each for each in held) < 2}
+def copy_disk(stores: Stores, name: str) -> None:
+    with stores.paused(name):
+        subprocess.run(["cp", "-a", stores.root / name / "data", stores.root / "old"], check=True)
 
 
-async def test_an_emptied_node_is_not_ready_without_its_share(stores: Stores) -> None:
+def put_old_disk_back(stores: Stores, name: str) -> None:
+    shutil.rmtree(stores.root / name / "data")
+    (stores.root / "old").rename(stores.root / name / "data")
+
+
+@pytest.mark.parametrize("lost", ["disk", "machine"])
+async def test_an_emptied_node_is_not_formatted_until_the_others_serve(stores: Stores, lost: str) -> None:
     """Disks are replaced in turn, each once the last says `ready`, and another node stalls meanwhile."""
     objects = await fill(Store(stores.config), "emptied", 200)
     emptied, stalled = stores.followers()
     stores.kill(emptied)
     stores.empty(emptied)
+    if lost == "machine":  # so that the node cannot know that it once held data
+        next(stores.root.glob(f".{emptied}.*.held-data")).unlink()
     with stores.paused(stalled):
         stores.spawn(emptied)
-        await Store(stores.config, endpoints=[stores.url(emptied)]).keys("tables/")  # its gateway is up
+        wait_until(
+            lambda: f"is empty; start {stalled}" in stores.output(emptied), "it to say what it waits for"
+        )
         await asyncio.sleep(5)
         assert not (stores.root / emptied / "ready").exists()
+        assert list((stores.root / emptied / "data").iterdir()) == []
     stores.await_serving(emptied)
-    assert with_one_copy(stores, objects) == set()
+    assert short_of_copies(stores, objects) == set()
     stores.kill(stalled)
     stores.empty(stalled)
     assert await unreadable(Store(stores.config), objects) == []
 
 
 async def test_a_node_on_an_old_disk_is_not_ready_until_it_has_caught_up(stores: Stores) -> None:
-    """SeaweedFS repairs volumes that were compacted in another way than the others, so there are both."""
-    store, name = Store(stores.config), stores.followers()[0]
-    objects, deleted = await fill(store, "old", 30), await fill(store, "deleted", 16, 500_000)
+    store, (name, other) = Store(stores.config), stores.followers()
+    objects, _ = await fill(store, "old", 30), await fill(store, "deleted", 16, 500_000)
+    copy_disk(stores, name)
     await store.delete_prefix("tables/deleted/")
-    await until(lambda: asyncio.to_thread(lambda: not any(stores.holdings(n, deleted) for n in stores.names)))
-    data, old = stores.root / name / "data", stores.root / "old"
-    with stores.paused(name):
-        shutil.copytree(data, old)
     objects |= await fill(store, "new", 200)
     stores.kill(name)
-    shutil.rmtree(data)
-    old.rename(data)
-    assert with_one_copy(stores, objects)
+    put_old_disk_back(stores, name)
+    assert short_of_copies(stores, objects)
     stores.start(name)
-    assert with_one_copy(stores, objects) == set()
-    await asyncio.sleep(5)  # the leader compares the copies too, and may still be at it
-    log = (stores.root / name / "logs" / "volume.log").read_text()
-    replaced = re.findall(r"deleted existing volume (\d+) before copying", log)
-    assert replaced and len(replaced) == len(set(replaced)), "a sound copy was deleted, to be made again"
+    assert short_of_copies(stores, objects) == set()
     objects |= await fill(store, "newer", 30)
-    stores.kill(next(other for other in stores.followers() if other != name))
+    stores.kill(other)
     assert await unreadable(store, objects) == []
+    assert await store.keys("tables/") == sorted(objects)
 
 
-async def test_a_node_is_not_ready_until_its_master_has_heard_from_the_leader(stores: Stores) -> None:
-    """The leader calls a master that was away ever more rarely, and without it cannot lose the third."""
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+async def test_an_old_disk_makes_no_majority_with_a_node_that_was_away(stores: Stores, fault: int) -> None:
+    """Neither has the new objects, and both would call them missing. The third node's OSD is slow, too."""
+    store, (old, away, current) = Store(stores.config), stores.names
+    objects = await fill(store, "before", 10)
+    copy_disk(stores, old)
+    signal_all(stores.family(away), fault)
+    new = await fill(store, "meanwhile", 30)
+    stores.kill(*stores.names)
+    put_old_disk_back(stores, old)
+
+    async def outcomes() -> set[type]:
+        hasty = Store(stores.config, deadline_s=20)
+        return set(map(type, await asyncio.gather(*map(hasty.get, new), return_exceptions=True)))
+
+    stores.spawn(old), stores.spawn(away)
+    assert await outcomes() == {Unavailable}
+    wait_until(lambda: stores.waiting_for(old).startswith(f"{current} to return"), "it to say why it waits")
+    stores.spawn(current)
+    signal_all(osd := wait_until(lambda: stores.part(current, "ceph-osd"), "its OSD"), signal.SIGSTOP)
+    assert await outcomes() == {Unavailable}
+    signal_all(osd, signal.SIGCONT)
+    stores.await_serving(*stores.names)
+    assert short_of_copies(stores, objects | new) == set()
+    assert await unreadable(store, objects | new) == []
+
+
+async def test_an_old_disk_does_not_speak_for_objects_of_which_the_monitors_know_nothing(
+    tmp_path: Path,
+) -> None:
+    """With four nodes, the one that stays up holds only three quarters of them."""
+    with Stores.of(tmp_path, 4) as stores:
+        old, _, current, away = stores.names
+        copy_disk(stores, old)
+        stores.kill(away)
+        objects = await fill(Store(stores.config), "meanwhile", 100)
+        stores.kill(old, current)
+        put_old_disk_back(stores, old)
+        stores.spawn(old), stores.spawn(away)
+        wait_until(lambda: stores.waiting_for(old).startswith(f"{current} to return"), "it to wait")
+        stores.spawn(current)
+        signal_all(osd := wait_until(lambda: stores.part(current, "ceph-osd"), "its OSD"), signal.SIGSTOP)
+        wait_until(lambda: stores.waiting_for(old).startswith(f"the OSD on {current},"), "its OSD to wait")
+        await asyncio.sleep(10)
+        assert not stores.part(old, "ceph-osd")
+        signal_all(osd, signal.SIGCONT)
+        stores.await_serving(*stores.names)
+        assert await unreadable(Store(stores.config), objects) == []
+
+
+@pytest.mark.parametrize("step", ["--mkfs", "pool", "quota"])
+async def test_a_first_start_that_was_cut_short_goes_on(tmp_path: Path, step: str) -> None:
+    stores = Stores.of(tmp_path, 3)
+    try:
+        with logs.watched(tmp_path):
+            for name in stores.names:
+                stores.spawn(name)
+            async with asyncio.timeout(DEADLINE_S):
+                while not stores.part("store-0", step):
+                    await asyncio.sleep(0.005)
+            stores.kill(*stores.names)
+            stores.start(*stores.names)
+            assert short_of_copies(stores, await fill(Store(stores.config), "first", 20)) == set()
+    finally:
+        stores.__exit__()
+
+
+async def test_a_node_is_not_ready_until_its_monitor_votes(stores: Stores) -> None:
+    """Without it, the store cannot lose another node."""
     name, store = stores.followers()[0], Store(stores.config)
     stores.kill(name)
     stores.spawn(name)
-    signal_all(master := wait_until(lambda: stores.part(name, "master"), "its master"), signal.SIGSTOP)
+    signal_all(monitor := wait_until(lambda: stores.part(name, "ceph-mon"), "its monitor"), signal.SIGSTOP)
     await Store(stores.config, endpoints=[stores.url(name)]).keys("tables/")  # its gateway is up
     await asyncio.sleep(8)
     assert not (stores.root / name / "ready").exists()
-    signal_all(master, signal.SIGCONT)
+    signal_all(monitor, signal.SIGCONT)
     stores.await_serving(name)
     assert await unreadable(store, await fill(store, "rejoined", 10)) == []
 
 
-def test_the_leader_has_compared_the_copies_before_a_returning_node_is_ready(stores: Stores) -> None:
-    """A comparison that hangs on the next frozen node would keep writes going to that node for 10 s."""
-
-    def lock_is_taken() -> bool:
-        with psycopg.connect(dsn(stores.config)) as ledger:
-            return bool(ledger.execute("SELECT FROM pg_locks WHERE locktype = 'advisory'").rowcount)
-
-    def comparisons(name: str) -> list[str]:
-        lines = stores.output(name).splitlines()
-        return [json.loads(line)["time"] for line in lines if "the copies were compared" in line]
-
-    name, leader = stores.followers()[0], stores.leader()
-    stores.kill(name)
-    wait_until(lock_is_taken, "the leader to reserve its comparison", 30)
-    earlier = len(comparisons(leader))
-    stores.start(name)
-    time.sleep(3)
-    assert {at <= comparisons(name)[-1] for at in comparisons(leader)[earlier:]} == {True}
-
-
-async def test_gateways_that_began_before_the_third_node_write_to_it_too(tmp_path: Path) -> None:
-    """Otherwise each shares all its volumes with the other, and cannot write while that is frozen."""
+@pytest.mark.parametrize("late", ["store-0", "store-2"])
+async def test_a_new_store_waits_for_its_third_node_and_writes_to_it_too(tmp_path: Path, late: str) -> None:
+    """Two empty nodes cannot tell a new store from one whose only remaining disk is in the third."""
     stores = Stores.of(tmp_path, 3)
-    *early, late = sorted(stores.names, key=stores.url)  # only the lowest address starts a new cluster
-    gateways = {name: Store(stores.config, endpoints=[stores.url(name)]) for name in early}
     try:
         with logs.watched(tmp_path):
-            stores.start("ledger-0")
-            for name in early:
+            for name in set(stores.names) - {late}:
                 stores.spawn(name)
-            for gateway in gateways.values():
-                await fill(gateway, "early", 1)
+            wait_until(lambda: stores.waiting_for("store-1").startswith(f"{late} to answer"), "it to wait")
+            assert list(tmp_path.glob("*/data/*")) == []
             stores.spawn(late)
             stores.await_serving(*stores.names)
-            for name, gateway in gateways.items():
-                objects = await fill(gateway, "late", 200, 1000)
-                assert stores.holdings(name, objects) & stores.holdings(late, objects)
+            assert short_of_copies(stores, await fill(Store(stores.config), "late", 100, 5000)) == set()
     finally:
         stores.__exit__()
 
 
 async def test_lost_copies_return_by_themselves_and_surplus_ones_go(tmp_path: Path) -> None:
-    with Stores.of(tmp_path, 3, "store.repair_after_s=1") as stores:
-        store, (lost, other) = Store(stores.config), stores.followers()
-        objects, staying = await fill(store, "lost", 60), (other, stores.leader())
+    with Stores.of(tmp_path, 4, "store.repair_after_s=1") as stores:
+        store, (lost, *staying) = Store(stores.config), stores.names
+        objects = await fill(store, "lost", 60)
+        assert stores.holdings(lost, objects)
         stores.kill(lost)
-        await until(lambda: asyncio.to_thread(lambda: not with_one_copy(stores, objects, *staying)))
+        await until(lambda: asyncio.to_thread(lambda: not short_of_copies(stores, objects, *staying)))
         stores.start(lost)
-        assert sum(len(stores.holdings(name, objects)) for name in stores.names) == 2 * len(objects)
+        # Or each erasure below would count as a long absence, and make further copies.
+        stores.ceph(lost, "tell", "mon.*", "config", "set", "mon_osd_down_out_interval", 600)
+
+        def groups_held() -> int:
+            return sum(stores.groups_held(name) for name in stores.names)
+
+        wait_until(lambda: groups_held() == 3 * 40, "each of the 40 placement groups to be on three nodes")
+        for name in stores.names:
+            os.utime(tmp_path / name / "erased", (0, 0))  # which makes an erasure due
+
+        def copies() -> int:
+            return sum(len(stores.holdings(name, objects)) for name in stores.names)
+
+        wait_until(lambda: copies() == 3 * len(objects), "the surplus copies to leave the disks")
         assert await unreadable(store, objects) == []
 
 

@@ -71,3 +71,17 @@ async def test_a_large_write_is_not_retried_merely_because_it_is_slow() -> None:
 
     await store._call(store._writes, "key", write, 4_000_000 / SLOWEST_BYTES_S)
     assert len(attempts) == 1
+
+
+@in_simulated_time
+async def test_a_pause_of_the_whole_store_does_not_put_off_leaving_a_frozen_gateway() -> None:
+    """Ceph answers nothing for some seconds after a fault, and that is all that the client has timed."""
+    frozen, *_ = endpoints = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
+    store, loop = client(60, endpoints), asyncio.get_running_loop()
+    store._writes.hedge_delay_s, began = 20, loop.time()
+
+    async def write(_: object, attempt: Attempt) -> None:
+        await asyncio.sleep(3600 if attempt.endpoint == frozen else 0.05)
+
+    await asyncio.gather(*(store._call(store._writes, "key", write) for _ in range(16)))
+    assert loop.time() - began < 20

@@ -51,8 +51,8 @@ async def test_confirmed_objects_survive_power_cuts(tmp_path: Path, kind: str) -
             assert set(await store.keys("tables/")) >= objects.keys()
 
 
-async def test_confirmed_objects_survive_a_power_cut_of_all_replicas_and_the_ledger(tmp_path: Path) -> None:
-    with mounted(tmp_path, "ext4", 2048 * MIB) as image, Stores.of(image.point, 3) as stores:
+async def test_confirmed_objects_survive_a_power_cut_of_all_replicas(tmp_path: Path) -> None:
+    with mounted(tmp_path, "ext4", 8192 * MIB) as image, Stores.of(image.point, 3) as stores:
         objects = await confirmed_until_a_power_cut(stores, image, "cut")
         assert await unreadable(Store(stores.config), objects) == []
         stores.kill(stores.followers()[0])

@@ -2,22 +2,20 @@
 
 import asyncio
 import contextlib
-import os
-import time
+import signal
 from collections import Counter
 from collections.abc import Iterator
 
-import psycopg
 import pytest
-from psycopg.conninfo import make_conninfo
 
 from kinmul.errors import Unavailable
-from kinmul.ledger.connect import SUPERUSER, dsn
 from kinmul.store.client import Missing, Store
+from tests.cluster import signal_all, wait_until
 from tests.store.rig import Stores, chunk, fill, unreadable, until
 
-PROMPT_S = 10  # far less than the 80 s for which SeaweedFS by itself waits for a frozen node
-ELECTION_S = 45  # a new leader takes no writes for its first 15 s
+PROMPT_S = 10  # while Ceph has nothing to notice, or has noticed it already
+NOTICE_S = 25  # for a request that meets a fault; Ceph needs 6 s and more to give a node up
+FAILOVER_S = 45  # for all that a test asks after a fault
 
 
 @pytest.fixture(scope="module")
@@ -32,10 +30,10 @@ def store(stores: Stores) -> Iterator[Store]:
     stores.start(*(name for name in stores.names if name not in stores.processes))
 
 
-async def test_a_confirmed_object_is_already_on_two_nodes(stores: Stores, store: Store) -> None:
+async def test_a_confirmed_object_is_already_on_three_nodes(stores: Stores, store: Store) -> None:
     objects = await fill(store, "two", 30)
     held = Counter(key for name in stores.names for key in stores.holdings(name, objects))
-    assert held == dict.fromkeys(objects, 2)
+    assert held == dict.fromkeys(objects, 3)
 
 
 async def test_what_one_node_confirms_the_others_serve_at_once(stores: Stores, store: Store) -> None:
@@ -53,7 +51,7 @@ async def test_writers_that_race_or_die_spoil_no_confirmed_object(stores: Stores
     for number, (key, data) in enumerate(objects.items()):
         puts = (asyncio.wait_for(bucket.put_async(key, data), number / 1500) for bucket in buckets)
         await asyncio.gather(*puts, return_exceptions=True)
-    await asyncio.sleep(3)  # SeaweedFS frees replaced bytes in the background
+    await asyncio.sleep(3)  # abandoned writes may still arrive
     assert await unreadable(store, objects) == []
 
 
@@ -68,10 +66,10 @@ async def test_everything_goes_on_without_any_one_node(
     with stores.paused(name) if fault == "paused" else contextlib.nullcontext():
         if fault == "killed":
             stores.kill(name)
-        fresh = Store(stores.config, deadline_s=PROMPT_S)
-        writer = Store(stores.config, deadline_s=ELECTION_S) if role == "leader" else fresh
-        reader = writer if fault == "paused" else fresh  # a frozen leader holds up reads too
-        async with asyncio.timeout(ELECTION_S):
+        fresh, during = Store(stores.config, deadline_s=PROMPT_S), Store(stores.config, deadline_s=NOTICE_S)
+        writer = Store(stores.config, deadline_s=FAILOVER_S) if role == "leader" else during
+        reader = writer if fault == "paused" else during
+        async with asyncio.timeout(FAILOVER_S):
             written, missed = await asyncio.gather(fill(writer, job, 30), unreadable(reader, objects))
             assert missed == []
             assert await unreadable(fresh, objects | written) == []
@@ -79,7 +77,7 @@ async def test_everything_goes_on_without_any_one_node(
 
 
 async def test_no_write_goes_to_a_frozen_node_for_long(stores: Stores, store: Store) -> None:
-    """These are single attempts. Half of them would hang for 80 s."""
+    """These are single attempts, and each waits for all the copies that Ceph still counts on."""
     frozen, other = stores.followers()
 
     async def twenty_succeed() -> bool:
@@ -90,57 +88,42 @@ async def test_no_write_goes_to_a_frozen_node_for_long(stores: Stores, store: St
 
     await until(twenty_succeed)
     with stores.paused(frozen):
-        await asyncio.wait_for(until(twenty_succeed), ELECTION_S)
+        await asyncio.wait_for(until(twenty_succeed), FAILOVER_S)
 
 
-async def test_a_write_whose_commit_got_no_answer_is_not_lost_once_confirmed(
-    stores: Stores, store: Store
-) -> None:
-    """The name is in the database, but the gateway is told of a failure, as when the primary dies."""
-    await fill(store, "unanswered", 1)
-    objects = dict(chunk("unanswered") for _ in range(6))
-
-    def administer(statement: str) -> int:
-        with psycopg.connect(make_conninfo(dsn(stores.config), user=SUPERUSER), autocommit=True) as admin:
-            return admin.execute(statement).rowcount
-
-    def wait_for_standby(name: str) -> None:
-        administer(f"ALTER SYSTEM SET synchronous_standby_names = '{name}'")
-        administer("SELECT pg_reload_conf()")
-
-    wait_for_standby("absent")
-    try:
-        await asyncio.sleep(0.5)
-        puts = asyncio.gather(*map(store.put, objects, objects.values()))
-        await until(
-            lambda: asyncio.to_thread(administer, "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
-        )
-        stores.kill("ledger-0")
-        await asyncio.sleep(5)
-        stores.start("ledger-0")
-    finally:
-        wait_for_standby("")
-    await puts
-    await asyncio.sleep(5)  # SeaweedFS frees bytes in the background
-    await compact(stores)
-    assert await unreadable(Store(stores.config, deadline_s=PROMPT_S), objects) == []
+async def test_a_write_that_got_no_answer_is_not_lost_once_confirmed(stores: Stores, store: Store) -> None:
+    """Its gateway dies at any point between the object and its entry in the bucket's index."""
+    objects = dict(chunk("unanswered") for _ in range(200))
+    first = [asyncio.ensure_future(stores.bucket("store-0").put_async(*each)) for each in objects.items()]
+    await asyncio.wait(first, return_when="FIRST_COMPLETED")
+    stores.kill("store-0")
+    assert any(isinstance(end, Exception) for end in await asyncio.gather(*first, return_exceptions=True))
+    await asyncio.gather(*map(store.put, objects, objects.values()))
+    assert await unreadable(store, objects) == []
+    assert await store.keys("tables/unanswered/") == sorted(objects)
 
 
-async def compact(stores: Stores) -> None:
-    """Freed bytes can be read until then."""
-    erased = stores.root / stores.leader() / "erased"
-    os.utime(erased, (0, 0))
-    await until(lambda: asyncio.to_thread(lambda: erased.stat().st_mtime > time.time() - 60))
+@pytest.mark.parametrize("program", ["ceph-mon", "ceph-osd", "radosgw"])
+async def test_a_daemon_that_dies_is_started_again(stores: Stores, program: str) -> None:
+    [before] = stores.part("store-1", program)
+    signal_all([before], signal.SIGKILL)
+    wait_until(lambda: stores.part("store-1", program) not in ([], [before]), f"another {program}")
+    stores.await_healthy()
+    own = Store(stores.config, endpoints=[stores.url("store-1")])
+    assert await unreadable(own, await fill(own, program, 10)) == []
 
 
 async def test_an_object_is_not_missing_while_its_holders_are_away(stores: Stores, store: Store) -> None:
     """Nor is a single copy ever confirmed."""
     objects = await fill(store, "last", 30)
-    *away, _ = names = [*stores.followers(), stores.leader()]
-    stores.kill(*away)
-    hasty, beyond = Store(stores.config, deadline_s=2), objects.keys() - stores.holdings(names[2], objects)
-    calls = [hasty.put(*chunk("alone")), *map(hasty.get, beyond)]
-    assert {type(error) for error in await asyncio.gather(*calls, return_exceptions=True)} == {Unavailable}
+    stores.kill(*(away := stores.followers()))
+    hasty = Store(stores.config, deadline_s=PROMPT_S)  # which is time enough for Ceph to notice
+    calls = [hasty.put(*chunk("alone")), *map(hasty.get, objects)]
+    put, *got = await asyncio.gather(*calls, return_exceptions=True)
+    assert isinstance(put, Unavailable)
+    assert all(
+        isinstance(end, Unavailable) or end == objects[key] for key, end in zip(objects, got, strict=True)
+    )
     stores.start(*away)
     assert await unreadable(store, objects) == []
     with pytest.raises(Missing):

@@ -23,19 +23,20 @@ from tests.store.rig import Stores, fill, unreadable, until
 NAME = "store-0"
 
 
-async def fill_to_the_brim(store: Store) -> tuple[dict[str, bytes], dict[str, bytes]]:
+async def fill_to_the_brim(store: Store, pause_s: float = 0) -> tuple[dict[str, bytes], dict[str, bytes]]:
     """Two tables, mixed in every volume: four parts of one to keep, and one part of one to delete."""
     kept, spare = {}, {}
     with pytest.raises(Refused) as refusal:
         for index in range(2000):
             (kept if index % 5 else spare).update(await fill(store, "kept" if index % 5 else "spare", 1, MIB))
+            await asyncio.sleep(pause_s)
     assert refusal.value.reason == "no-room"
     return kept, spare
 
 
-async def takes_a_write(store: Store) -> bool:
+async def takes_a_write(store: Store, size: int = 50_000) -> bool:
     try:
-        return bool(await fill(store, "later", 1))
+        return bool(await fill(store, "later", 1, size))
     except Refused:
         return False
 
@@ -61,15 +62,15 @@ async def test_a_store_at_its_capacity_refuses_until_something_is_deleted(tmp_pa
 async def test_replicas_refuse_once_one_of_them_is_full(tmp_path: Path) -> None:
     with Stores.of(tmp_path, 3, f"store.capacity_bytes={100 * MIB}") as stores:
         store = Store(stores.config)
-        kept, spare = await fill_to_the_brim(store)
-        assert 60 < len(kept | spare) < 180  # 300 MiB hold 150 twice
+        kept, spare = await fill_to_the_brim(store, 0.15)  # a gateway counts the others' writes a second late
+        assert 90 < len(kept | spare) < 120
         copies = Counter([key for name in stores.names for key in stores.holdings(name, kept | spare)])
-        assert min(copies[key] for key in kept | spare) >= 2
+        assert min(copies[key] for key in kept | spare) == 3
         stores.kill(*stores.names)
         stores.start(*stores.names)
         assert await unreadable(store, kept | spare) == []
         with pytest.raises(Refused):  # whatever room they have found, they still keep to their capacity
-            while len(kept | spare) < 180:
+            while len(kept | spare) < 120:
                 kept.update(await fill(store, "again", 1, MIB))
         await store.delete_prefix("tables/spare/")
 
@@ -115,7 +116,7 @@ async def test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in(
     tmp_path: Path, nodes: int
 ) -> None:
     """The writes under way when a store closes can take all of its reserve. Here another file does."""
-    with on_disks(Stores.of(tmp_path, nodes), nodes * [480 * MIB]) as stores:
+    with on_disks(Stores.of(tmp_path, nodes), [480 * MIB] if nodes == 1 else nodes * [1536 * MIB]) as stores:
         store, kept = Store(stores.config), {}
 
         async def write_until_refused(job: str) -> None:
@@ -134,8 +135,20 @@ async def test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in(
         assert await unreadable(store, kept) == []
 
 
-async def test_the_ledger_hears_how_much_unequal_disks_can_hold_in_two_copies(tmp_path: Path) -> None:
-    with on_disks(Stores.of(tmp_path, 3), [640 * MIB, 400 * MIB, 640 * MIB]) as stores:
+async def test_the_room_of_a_small_node_counts_while_it_is_away(tmp_path: Path) -> None:
+    """Or it could never catch up."""
+    with on_disks(Stores.of(tmp_path, 3), [2048 * MIB, 2048 * MIB, 1152 * MIB]) as stores:
+        store = Store(stores.config)
+        kept, spare = await fill_to_the_brim(store)
+        stores.kill("store-2")
+        await asyncio.sleep(15)  # for the others to go on without it, and to look at their room again
+        assert not await takes_a_write(store, 8 * MIB)
+        stores.start("store-2")
+        assert await unreadable(store, kept | spare) == []
+
+
+async def test_the_ledger_hears_how_much_unequal_disks_can_hold_in_three_copies(tmp_path: Path) -> None:
+    with on_disks(Stores.of(tmp_path, 3, ledger=True), [3072 * MIB, 2048 * MIB, 3072 * MIB]) as stores:
         ledger, store = Ledger(stores.config), Store(stores.config)
         await ledger.migrate()
         ledger.close()
@@ -145,8 +158,9 @@ async def test_the_ledger_hears_how_much_unequal_disks_can_hold_in_two_copies(tm
                 return connection.execute("SELECT capacity_bytes, free_bytes FROM store_room").fetchone()
 
         capacity, free = wait_until(measured, "a measurement")
-        # The smallest disk's free space, less the reserve and the ballast, on three nodes and in two copies.
-        expected = (shutil.disk_usage(tmp_path / "store-1").free - (144 + 40) * MIB) * 3 // 2
+        # The smallest disk counts. Its file takes nine tenths less 256 MiB, and of that the index has 512.
+        _, used, left = shutil.disk_usage(tmp_path / "store-1")
+        expected = 0.8 * (0.9 * (used + left) - (256 + 512) * MIB)
         assert 0.9 * expected < free <= capacity < 1.05 * expected
         await fill_to_the_brim(store)
         wait_until(lambda: measured()[1] == 0, "a full store to have no room")

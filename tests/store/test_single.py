@@ -177,8 +177,9 @@ def test_a_folder_of_the_earlier_store_is_refused_with_the_way_forward(tmp_path:
     assert "`kinmul backup` with that version" in stores.output(NAME)
 
 
-def test_an_emptied_node_without_a_replica_refuses_to_start(stores: Stores) -> None:
-    stores.kill(NAME)
-    stores.empty(NAME)
-    assert stores.spawn(NAME).wait(60) != 0
-    assert "was emptied" in stores.output(NAME)
+def test_an_emptied_node_without_a_replica_refuses_to_start(tmp_path: Path) -> None:
+    with Stores.of(tmp_path, 1) as stores:
+        stores.kill(NAME)
+        stores.empty(NAME)
+        assert stores.spawn(NAME).wait(60) != 0
+        assert "was emptied" in stores.output(NAME)

@@ -11,7 +11,7 @@ import kinmul
 from kinmul.config import MIB
 from kinmul.store import keys
 from kinmul.store.client import Store
-from tests import matrices
+from tests import logs, matrices
 from tests.cluster import running, thread_heaps, wait_until
 from tests.store.images import mounted
 
@@ -48,6 +48,14 @@ def kilobytes(process, field):
     return next(int(line.split()[1]) for line in lines if line.startswith(field))
 
 
+def take_peak(actors):
+    """The most kilobytes that any held since the last call, so that an overrun fails only one test."""
+    peak = max(kilobytes(actor, "VmHWM") for actor in actors)
+    for actor in actors:
+        Path(f"/proc/{actor.pid}/clear_refs").write_text("5")
+    return peak
+
+
 @pytest.mark.parametrize(
     ("samples", "others", "markers", "jobs"),
     [(160_000, 200, 20_000, 1), (18_000, 18_000, 100, 1), (4000, 4000, 100, 12)],
@@ -63,7 +71,7 @@ def test_a_worker_keeps_to_its_memory_on_work_several_times_larger(
     for job in [client.submit(*cohorts, reuse=False) for _ in range(jobs)]:
         assert (job.result(timeout=200)[:1009] == matrices.product(a.few, b)).all()
         job.delete()
-    assert max(kilobytes(actor, "VmHWM") for actor in actors) - idle < MEMORY // 1024
+    assert take_peak(actors) - idle < MEMORY // 1024
     for worker in cluster.workers:
         assert sum(path.stat().st_size for path in worker.cache.iterdir()) <= 100 * MIB
 
@@ -85,7 +93,7 @@ def test_a_researcher_cannot_fill_a_workers_memory_through_an_upload_url(cluster
             asyncio.run(Store(cluster.config).put(keys.staged(upload["id"], index), bytes(150 * MIB)))
         answer = api.post(f"{upload['id']}/complete", json={"digests": ["0" * 64] * 3})
     assert answer.json()["reason"] == "bad-input"
-    assert max(kilobytes(worker.actor(), "VmHWM") for worker in cluster.workers) - idle < MEMORY // 1024
+    assert take_peak([worker.actor() for worker in cluster.workers]) - idle < MEMORY // 1024
 
 
 @pytest.mark.parametrize("basis", ["grid", "lagrange"])
@@ -109,7 +117,7 @@ def test_two_workers_can_hold_all_four_points_of_large_replies(cluster, basis):
 def test_a_worker_whose_disk_is_full_holds_up_no_job_and_gives_up_its_cache_for_tiles(cluster, tmp_path):
     worker, client = cluster.workers[0], cluster.connect()
     a, b = matrices.cohort(3000, 20_000, 4), matrices.cohort(500, 20_000, 5)
-    with mounted(tmp_path, "ext4", 32 * MIB) as image:
+    with mounted(tmp_path, "ext4", 32 * MIB) as image, logs.watched(image.point):
         worker.stop()
         worker.argv[worker.argv.index("--dir") + 1] = str(image.point / "worker")
         worker.restart()
@@ -131,3 +139,5 @@ def test_a_worker_whose_disk_is_full_holds_up_no_job_and_gives_up_its_cache_for_
             does_its_part(full=True)  # it can keep no tile now, so the others do its work
         finally:
             worker.kill()
+            worker.argv[worker.argv.index("--dir") + 1] = str(worker.dir)
+            worker.restart()

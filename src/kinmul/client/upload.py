@@ -91,6 +91,8 @@ class _Upload:
             self._send_all(upload, progress)
             return self._complete(upload, completion)
         except Refused:
+            with suppress(KinmulError):  # an earlier request may have completed it meanwhile
+                return self._service.call(models.CohortInfo, "GET", f"/cohorts/{upload.id}")
             with suppress(KinmulError):  # otherwise it would take space and quota until it expires
                 self._service.delete(f"/cohorts/{upload.id}")
             raise

@@ -72,13 +72,16 @@ class Deriver:
             await self._for_each(count_some, [rows[at : at + step] for at in range(0, len(rows), step)])
         return total
 
-    async def derive(self, user: str, requests: Sequence[Derive]) -> list[str]:
-        """Stages these chunks, and returns their digests. Completing the upload checks what was staged."""
+    async def derive(self, user: str, requests: Sequence[Derive], *, stage: bool = True) -> list[str]:
+        """Stages these chunks, and returns their digests. Completing the upload checks what was staged.
+
+        An upload that is complete needs only the digests, and its staging area has been deleted.
+        """
         digests: dict[int, str] = {}
 
         async def derive_one(request: Derive) -> None:
             def with_digests(made: Iterable[bytes]) -> Derive:
-                return msgspec.structs.replace(request, stage_if=tuple(made))
+                return msgspec.structs.replace(request, stage_if=tuple(made) if stage else ())
 
             timeout_s = _timeout_s(request.parent, numbers.expand(request.rows, request.parent.samples))
             digests[request.index] = (await self._agreed("derive", with_digests, timeout_s)).decode()

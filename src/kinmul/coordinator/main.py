@@ -53,6 +53,7 @@ async def serve(config: Config, node: Node, folder: Path) -> None:
                 for task in (
                     maintenance.relay_endings,
                     maintenance.collect,
+                    maintenance.OrphanScan().scan_for_orphans,
                     maintenance.scrub,
                     maintenance.inspect,
                 ):

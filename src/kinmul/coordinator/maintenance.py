@@ -15,10 +15,14 @@ from kinmul.ledger.tables import StoredTile
 from kinmul.protocol import models
 from kinmul.store import durability as store_durability
 from kinmul.store.client import Store
+from kinmul.store.keys import prefix_of
 
 COLLECT_EVERY_S = 5.0
 PREFIXES_PER_PASS = 100
 PREFIXES_AT_ONCE = 4
+KEYS_PER_PAGE = 1000  # the most that S3 returns at once
+PAGE_REST_S = 0.1
+ORPHAN_SCAN_SHARE = 1 / 4  # of `policy.erase_within_s`; the store needs the rest to clear its disks
 SCRUB_BYTES_PER_S = 4 * MIB  # a third of a terabyte a day, for each coordinator
 SCRUB_IDLE_S = 10.0
 
@@ -65,6 +69,31 @@ async def empty_prefixes(ledger: Ledger, store: Store) -> tuple[int, int]:
     if found:
         await ledger.garbage.scanned(list(found))
     return len(found), sum(found.values())
+
+
+class OrphanScan:
+    """Lists the bucket for late writes under tombstones that are too old to be scanned soon.
+
+    That takes a request for a thousand objects. Scanning every tombstone as often would take one for each.
+    """
+
+    def __init__(self, keys_per_page: int = KEYS_PER_PAGE) -> None:
+        self._keys_per_page = keys_per_page
+        self._after = ""  # a round that fails goes on from here
+
+    async def scan_for_orphans(self, service: Service) -> float:
+        if await self.sweep_page(service.ledger, service.store):
+            return PAGE_REST_S
+        return max(COLLECT_EVERY_S, ORPHAN_SCAN_SHARE * service.config.policy.erase_within_s)
+
+    async def sweep_page(self, ledger: Ledger, store: Store) -> bool:
+        """Whether the round has another page."""
+        found = await store.page("", self._after, self._keys_per_page)
+        for prefix in await ledger.garbage.emptied_among(list(set(map(prefix_of, found)))):
+            log.info("deleting what was written to %s after its deletion", prefix)
+            await store.delete_prefix(f"{prefix}/")
+        self._after = found[-1] if len(found) == self._keys_per_page else ""
+        return bool(self._after)
 
 
 async def scrub(service: Service) -> float:

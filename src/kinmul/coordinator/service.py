@@ -39,6 +39,7 @@ class Service:
     offload: Offload = field(default_factory=Offload)
     upload_guard: UploadGuard = field(default_factory=UploadGuard)
     migrated: asyncio.Event = field(default_factory=asyncio.Event)
+    bucket_claimed: asyncio.Event = field(default_factory=asyncio.Event)
     warnings: list[str] = field(default_factory=list)
     # Few, because the threads share the interpreter with running jobs.
     threads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))

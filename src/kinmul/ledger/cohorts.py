@@ -1,6 +1,5 @@
 """Uploads, and the cohorts that they become. Every query names the user, so an ID alone grants nothing."""
 
-import secrets
 from datetime import datetime
 from typing import Any, Literal
 
@@ -69,15 +68,21 @@ _OWN = "id = %(id)s AND user_name = %(user)s"
 _OPEN = "(SELECT count(*) FROM cohorts WHERE user_name = %(user)s AND state = 'staging')"
 _ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free"
 
+# The server draws the ID, so that a late copy of this call cannot bring back one that has been deleted.
+_NEW_ID = "'c-' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 20)"
 _BEGIN = f"""
 {ONE_AT_A_TIME}
 {RESERVING}
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
-INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from)
-SELECT %(id)s, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s
-WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING;
-SELECT {_UPLOAD}, id = %(id)s AS fresh FROM cohorts
-WHERE user_name = %(user)s AND key = %(key)s
+WITH made AS (
+    INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from)
+    SELECT {_NEW_ID}, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s
+    WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING
+    RETURNING {_UPLOAD}
+)
+SELECT *, true AS fresh FROM made
+UNION ALL SELECT {_UPLOAD}, false FROM cohorts WHERE user_name = %(user)s AND key = %(key)s
+ORDER BY fresh DESC
 """
 
 _STAGING = f"EXISTS (SELECT FROM cohorts WHERE {_OWN} AND state = 'staging')"
@@ -215,8 +220,7 @@ class Cohorts:
         """The user's upload with this key, which is made if there is none."""
         quota = self._policy.quota_bytes
         values = {"user": user, "key": key, "samples": samples, "markers": markers, "size": size}
-        values |= {"id": f"c-{secrets.token_hex(10)}", "quota": quota, "room": self._room}
-        values |= {"parent": None, "borrowed_from": None}
+        values |= {"quota": quota, "room": self._room, "parent": None, "borrowed_from": None}
         if parent:
             original = parent.borrowed_from if parent.user == user else parent.facts.id
             values |= {"parent": parent.facts.id, "borrowed_from": original}

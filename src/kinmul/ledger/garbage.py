@@ -5,6 +5,7 @@ ledger may have been restored from a backup that is older than the store.
 
 A frozen worker can write to a prefix long after it was emptied. So each prefix is scanned again and again, at
 intervals that double: 23 times in its first year. A late write then lasts about as long as it was late.
+The coordinators' orphan scan sets a limit to that, however late it was.
 """
 
 from kinmul.config import PolicySettings
@@ -169,6 +170,13 @@ class Garbage:
     async def take_due(self, limit: int) -> list[str]:
         """Prefixes, written as 'tables/ID', that the caller is to empty. Their tombstones are replicated."""
         return [row["prefix"] for row in await self._database.run(_TAKE_DUE, {"limit": limit})]
+
+    async def emptied_among(self, prefixes: list[str]) -> list[str]:
+        """Those of the prefixes that have been emptied before. Their tombstones are replicated."""
+        sql = "SELECT prefix, scans FROM tombstones WHERE prefix = ANY (%(prefixes)s::text[])"
+        return [
+            row["prefix"] for row in await self._database.run(sql, {"prefixes": prefixes}) if row["scans"]
+        ]
 
     async def scanned(self, prefixes: list[str]) -> None:
         """Records that these are empty now, and schedules their next scans."""

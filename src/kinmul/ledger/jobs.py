@@ -195,13 +195,14 @@ _LOG_USE = f"""
     SELECT unnest(ARRAY[id, borrowed_from]) FROM cohorts WHERE id IN (%(a)s, %(b)s)))
 WHERE j.id = %(id)s AND j.accepted_at >= now();"""
 
+# A late copy of this call must not bring back the ID of a job that has been deleted and forgotten.
 _ACCEPT = f"""
 {ONE_AT_A_TIME}
 INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s)
 SELECT {_REQUESTED}, %(id)s, false, %(plan)s, %(grid_rows)s, %(grid_columns)s, %(triangle)s, %(stripes)s,
     %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s
 WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
-    AND {TABLE_CAN_FIT}
+    AND {TABLE_CAN_FIT} AND NOT EXISTS (SELECT FROM tombstones WHERE prefix = 'tables/' || %(id)s)
 ON CONFLICT DO NOTHING;
 {_LOG_USE}
 {_ACCEPTED}

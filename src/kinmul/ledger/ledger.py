@@ -35,6 +35,9 @@ class Ledger:
     async def migrate(self) -> None:
         await schema.migrate(self._requests)
 
+    async def identity(self) -> str:
+        return await schema.identity(self._requests)
+
     def close(self) -> None:
         self._requests.close()
         self._running.close()

@@ -66,9 +66,9 @@ _IS_SHORT = f"""WITH {ROOM} SELECT (SELECT free < capacity / {SPARE} FROM room)
 
 
 def configured_bytes(config: Config) -> int:
-    """The room for all cohorts and tables, or 0 if it is not set. Several bundled nodes keep two copies."""
+    """The room for all cohorts and tables, or 0 if it is not set. Several nodes keep three copies."""
     nodes = len(config.nodes_of("store"))
-    return config.policy.store_bytes or config.store.capacity_bytes * nodes // (2 if nodes > 1 else 1)
+    return config.policy.store_bytes or config.store.capacity_bytes * nodes // (3 if config.runs_ceph else 1)
 
 
 def report(config: Config, disk: int, capacity: int, free: int) -> bool:

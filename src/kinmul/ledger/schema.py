@@ -16,6 +16,8 @@ _WHOLE_TABLES = "SET LOCAL enable_seqscan = on;"
 _APPLIED = f"""{_LOCK}
     CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, applied_at timestamptz DEFAULT now());
     SELECT name FROM migrations"""
+_CREATED = """SELECT to_char(applied_at AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24MISS.US"Z"') AS at
+    FROM migrations ORDER BY name LIMIT 1"""
 
 
 class SchemaTooNew(KinmulError):
@@ -38,3 +40,9 @@ async def migrate(database: Database) -> None:
             with contextlib.suppress(UniqueViolation):  # another coordinator was first
                 record = f"INSERT INTO migrations VALUES ({sql.quote(name)});"
                 await database.run(f"{_LOCK} {_WHOLE_TABLES} {record}\n{script}", deadline_s=MIGRATION_S)
+
+
+async def identity(database: Database) -> str:
+    """The microsecond at which this ledger was made. Its standbys share it, and a backup does not copy it."""
+    [row] = await database.run(_CREATED)
+    return str(row["at"])

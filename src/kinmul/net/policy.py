@@ -288,6 +288,11 @@ class _Request:
         self.running.append(Attempt(endpoint, slot, budget, now, now, policy.hedge_delay_s, policy=policy))
         return self.running[-1]
 
+    @property
+    def _late_after_s(self) -> float:
+        """A pause of the whole service lengthens the hedge delay, just when one endpoint may be frozen."""
+        return min(self._policy.hedge_delay_s, self._silence_s)
+
     def _rank(self, slot: int) -> tuple[bool, int, float]:
         endpoint = self._endpoints[slot]
         asked = self._policy.ask_all_first and any(each.endpoint == endpoint for each in self.running)
@@ -303,7 +308,7 @@ class _Request:
         newest = self.running[-1]
         waited_s = now - newest.late_from - self._work_s
         idle = now >= policy.idle_at(self.running)
-        if waited_s < policy.hedge_delay_s and not idle:
+        if waited_s < self._late_after_s and not idle:
             return False, None
         if policy.failed_at(newest.endpoint) > newest.began and not policy.failed_at(endpoint):
             return True, None  # another request has found it frozen meanwhile
@@ -315,7 +320,7 @@ class _Request:
     def wait_s(self) -> float:
         due = min(self._ready_at.values(), default=math.inf)
         if self.running and not self._failure:
-            late_at = self.running[-1].late_from + self._work_s + self._policy.hedge_delay_s
+            late_at = self.running[-1].late_from + self._work_s + self._late_after_s
             due = max(due, min(late_at, self._policy.idle_at(self.running)))
         now = time.monotonic()
         self._wake_at = max(now + POLL_S, min(due, self._heard_at + self._timeout_s))

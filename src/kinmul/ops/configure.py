@@ -23,6 +23,7 @@ def fresh(nodes: Iterable[Node]) -> Config:
         ray_token=secrets.token_hex(32),
         pool_key=secrets.token_hex(32),
         ledger_password=secrets.token_hex(24),
+        ceph_key=secrets.token_hex(32),
         store_access_key=secrets.token_hex(10),
         store_secret_key=secrets.token_hex(20),
     )

@@ -1,6 +1,6 @@
 """Mutual TLS among the nodes of one service, which is always on: their inner ports take no other credential.
 
-Every node derives the same authority from the ledger's password, so there is nothing more to hand out.
+Every node derives the same authority from a secret of the cluster's, so there is nothing more to hand out.
 """
 
 import hashlib
@@ -35,7 +35,8 @@ class Credentials:
 
 def issue(config: Config, node: Node, directory: Path, service: str = "replication") -> Credentials:
     """Each service has an authority of its own. That of etcd and Patroni is "replication"."""
-    seed = hashlib.sha256(f"{service} authority {config.secrets.ledger_password}".encode()).digest()
+    secret = config.secrets.ceph_key if service == "ceph" else config.secrets.ledger_password
+    seed = hashlib.sha256(f"{service} authority {secret}".encode()).digest()
     tls = certificates.new_authority(f"{config.cluster_id} {service}", [node.host], seed=seed)
     files = Credentials.within(directory)
     for path, text in zip(astuple(files), (tls.authority, tls.certificate, tls.key), strict=True):

@@ -25,6 +25,7 @@ from kinmul.ledger import connect, members, positions
 from kinmul.ledger import durability as ledger_durability
 from kinmul.ops import layout, ports
 from kinmul.ops.admin import admin_client
+from kinmul.ops.ceph import reports, rules
 from kinmul.ops.postgres_ha import promotion
 from kinmul.ops.ray_node import Drivers, self_certified
 from kinmul.store import durability as store_durability
@@ -45,6 +46,7 @@ def examine(config: Config, path: Path, directory: Path | None) -> dict[str, lis
         "ledger": lambda: ledger_durability.problems(config),
         "failover": lambda: _failover(config),
         "store": lambda: store_durability.problems(config),
+        "copies": lambda: _copies(config),
         "head": lambda: _head(config),
         "coordinators": lambda: _coordinators(config),
         "workers": lambda: _workers(config),
@@ -107,6 +109,11 @@ def _failover(config: Config) -> Iterator[str]:
         f"the ledger's primary cannot be replaced now, because {reason}; keep the primary running until "
         "this clears, or if it is lost, start it again, on an empty disk if need be"
     )
+
+
+def _copies(config: Config) -> Iterator[str]:
+    if config.runs_ceph:
+        yield from rules.problems(config.nodes_of("store"), reports.of_all(config))
 
 
 def _head(config: Config) -> Iterator[str]:

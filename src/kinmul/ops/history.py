@@ -1,11 +1,13 @@
 """Telling a node's first start from a start on an emptied folder, by a marker kept outside that folder."""
 
 import os
+import re
 from pathlib import Path
 
 from kinmul import disks
 from kinmul.config import Config, Node
 from kinmul.ops.children import NodeFailed
+from kinmul.ops.configure import write_private
 
 
 def held_data(config: Config, node: Node, directory: Path) -> Path | None:
@@ -27,6 +29,19 @@ def record(config: Config, node: Node, directory: Path) -> None:
         disks.sync(marker, marker.parent)
         return
     raise NodeFailed(f"cannot write {markers[0]} or {markers[1]}; make one of their folders writable")
+
+
+def last_count(config: Config, node: Node, directory: Path) -> int:
+    """What `record_count` was last given, or 0."""
+    marker = held_data(config, node, directory)
+    found = marker and re.search(r"^count (\d+)$", marker.read_text(), re.MULTILINE)
+    return int(found[1]) if found else 0
+
+
+def record_count(config: Config, node: Node, directory: Path, count: int) -> None:
+    """Notes how far a node that holds data has come, so that an old copy of its folder can be recognised."""
+    if marker := held_data(config, node, directory):
+        write_private(marker, f"{node.name} keeps data in {directory.resolve()}\ncount {count}\n")
 
 
 def refuse_if_emptied(config: Config, node: Node, directory: Path) -> None:

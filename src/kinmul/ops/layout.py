@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from kinmul.config import GIB, MIB, Config, Node, Role, WorkerSettings, load
 from kinmul.net import certificates
-from kinmul.ops import configure, ports
+from kinmul.ops import configure, ports, store_node
+from kinmul.ops.ceph.programs import require_installed
 from kinmul.ops.children import NodeFailed
 
 DEFAULT_WORKERS = 4
@@ -66,7 +67,15 @@ def on_this_machine(
         folder = external.ray_directory or str(path.parent / "ray-workers")
         config = replace(config, external=replace(external, ray_workers=workers, ray_directory=folder))
     drivers = drivers or max((node.drivers for node in config.nodes), default=1)
-    return replace(config, nodes=tuple(_placed(config, _without_external(config, counts), workers, drivers)))
+    config = replace(
+        config, nodes=tuple(_placed(config, _without_external(config, counts), workers, drivers))
+    )
+    for node in config.nodes_of("store"):
+        store_node.require_usable(config, path.parent / node.name)
+    if config.runs_ceph and not config.store.capacity_bytes:
+        share = shutil.disk_usage(path.parent).free // 8  # three of these, beside the workers' half
+        config = replace(config, store=replace(config.store, capacity_bytes=share))
+    return config
 
 
 def on_machines(
@@ -131,7 +140,7 @@ def _placed(config: Config, counts: Mapping[Role, int], workers: int, drivers: i
             )
             node = _with_drivers(node, drivers)
             if node.port and not ports.take(node.port, len(node.ports)):
-                if role in ("etcd", "ledger") and count > 1:
+                if role in ("etcd", "ledger", "store") and count > 1:
                     raise NodeFailed(
                         f"ports {node.port} and up are in use, but the other nodes know {name} by them"
                     )
@@ -188,6 +197,8 @@ def _require_valid(config: Config) -> None:
             raise NodeFailed(f"pass either --{role} or your own {role} with --set external.…, not both")
     if len(config.nodes_of("store")) == 2:
         raise NodeFailed("a replicated store needs at least 3 nodes, not 2; pass --store HOST for each")
+    if config.runs_ceph:
+        require_installed()
     voters = len(config.nodes_of("etcd"))
     if len(config.nodes_of("ledger")) > 1 and voters < 3:
         raise NodeFailed(

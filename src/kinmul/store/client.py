@@ -74,9 +74,10 @@ class Store:
         self.bytes_confirmed = 0  # of those, each object once, when its `put` has succeeded
         self._config, self._deadline_s = config, deadline_s
         self._endpoints = list(endpoints or config.store_urls)
+        self._is_seaweed = not (config.external.store_urls or config.runs_ceph)
         self._bucket = cache(partial(connect, config))
         policy = partial(Policy, "endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S)
-        # A gateway without a copy of its own may go to the frozen one every time. Any gateway can write.
+        # A gateway with a copy of its own may be the only one that does not wait for a frozen server.
         self._reads, self._writes, self._listings = policy(ask_all_first=True), policy(), policy()
 
     async def put(self, key: str, data: Data, *, check: bool = False) -> None:
@@ -140,6 +141,16 @@ class Store:
 
         return await self._call(self._listings, prefix, listing)
 
+    async def page(self, prefix: str, after: str, limit: int) -> list[str]:
+        """The keys that follow `after`. There are fewer than `limit` only at the end."""
+
+        async def listing(bucket: S3Store, _: Attempt) -> list[str]:
+            async for page in obstore.list(bucket, prefix, offset=after or None, chunk_size=limit):
+                return [entry["path"] for entry in page]
+            return []
+
+        return await self._call(self._listings, prefix, listing)
+
     async def delete_prefix(self, prefix: str) -> None:
         if not prefix.strip("/"):
             raise ValueError("an empty prefix would delete the whole store")
@@ -177,7 +188,7 @@ class Store:
         extra_s: float = 0,
     ) -> T:
         async def send(attempt: Attempt) -> T:
-            with _translating(key, bundled=not self._config.external.store_urls):
+            with _translating(key, seaweed=self._is_seaweed):
                 return await operation(self._bucket(attempt.endpoint), attempt)
 
         order = ATTEMPTS_PER_ENDPOINT * random.sample(self._endpoints, len(self._endpoints))
@@ -190,7 +201,7 @@ class Store:
         try:
             data = await _download(bucket, attempt, key, size)
         except _Broken:
-            if self._config.external.store_urls or len(self._config.store_urls) > 1:
+            if not self._is_seaweed:
                 raise  # a replica may be away, and a replicated store repairs its own objects
             data = await _read_again(bucket, attempt, key, size)
         if digest is not None and not holds(key, data, digest):
@@ -286,7 +297,7 @@ async def _read_again(bucket: S3Store, attempt: Attempt, key: str, size: int | N
     """
 
     async def prove_health() -> None:
-        with contextlib.suppress(Refused), _translating(_PROBE, bundled=True):  # a full store can still read
+        with contextlib.suppress(Refused), _translating(_PROBE, seaweed=True):  # a full store can still read
             await obstore.put_async(bucket, _PROBE, b"?")
         try:
             await _download(bucket, attempt, _PROBE)
@@ -302,7 +313,7 @@ async def _read_again(bucket: S3Store, attempt: Attempt, key: str, size: int | N
 
 
 @contextlib.contextmanager
-def _translating(key: str, *, bundled: bool = False) -> Iterator[None]:
+def _translating(key: str, *, seaweed: bool = False) -> Iterator[None]:
     """obstore gives an error's status and S3 code only in its text."""
     try:
         yield
@@ -312,7 +323,7 @@ def _translating(key: str, *, bundled: bool = False) -> Iterator[None]:
         raise Missing(f"the store does not hold {key}") from error
     except BaseError as error:
         text, summary = str(error), str(error).partition("\n")[0][:300]
-        denied = bundled and "performing PUT" in text and "<Code>AccessDenied<" in text
+        denied = seaweed and "performing PUT" in text and "<Code>AccessDenied<" in text
         if denied or "<Code>QuotaExceeded<" in text or "507 Insufficient Storage" in text:
             advice = "delete cohorts or tables, or ask the operator for more space"
             raise Refused("no-room", f"the store is full and has no room for {key}; {advice}") from error

@@ -1,4 +1,9 @@
-"""Where things lie in the store. Each cohort, table and upload has a prefix that is deleted as a whole."""
+"""Where things lie in the store. Each cohort, table and upload has a prefix that is deleted as a whole.
+
+A DELETE that timed out can take effect minutes later, so a prefix that was deleted is never used again.
+Each has a random ID in it, and the same data gets another when it comes back. Only a restore keeps the IDs,
+and so it needs another bucket (`claims`).
+"""
 
 import re
 
@@ -6,6 +11,8 @@ from kinmul.genotypes import chunks
 
 STAGING = "staging/"
 PROBES = "probes/"  # a few bytes that show whether the store works
+LEDGERS = "ledgers/"  # a marker for each ledger that has put data into the bucket
+DATA = ("cohorts/", STAGING, "tables/")
 
 
 def staging_of(cohort_id: str) -> str:
@@ -24,6 +31,11 @@ def cohort_chunk(cohort_id: str, digest: str) -> str:
 
 def table_tile(job_id: str, digest: str) -> str:
     return f"tables/{job_id}/{digest}"
+
+
+def prefix_of(key: str) -> str:
+    """As a tombstone names it, such as 'tables/ID'."""
+    return "/".join(key.split("/")[:2])
 
 
 def is_staged(key: str) -> bool:

@@ -36,7 +36,7 @@ class UploadGuard:
 
 
 async def problem(config: Config, endpoints: list[str]) -> str:
-    """What is unsafe about the store, or an empty string. The bundled store is safe, and is not probed."""
+    """What is unsafe about the store, or an empty string. The bundled stores are safe, and not probed."""
     if not config.external.store_urls:
         return ""
     trust = ssl.create_default_context(cadata=config.external.store_authority or None)

@@ -12,7 +12,7 @@ def shared(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ledgers]:
 
 
 @pytest.fixture
-def ledgers(shared: Ledgers) -> Ledgers:
-    """Three replicas and three etcd nodes, all in good health."""
+def ledgers(shared: Ledgers) -> Iterator[Ledgers]:
+    """Three replicas and three etcd nodes, all in good health. The test fails unless they can regain it."""
+    yield shared
     shared.revive()
-    return shared

@@ -1,6 +1,8 @@
 """An emptied replica catches up from the others, and never stands in for them."""
 
-from tests.ops.ledgers import Ledgers, until
+from pathlib import Path
+
+from tests.ops.ledgers import Ledgers, configuration, running, until
 
 
 def test_an_emptied_standby_and_a_lagging_one_wait_for_the_primary(ledgers: Ledgers) -> None:
@@ -22,10 +24,12 @@ def test_the_last_copy_refills_the_others_even_with_etcd_emptied_too(ledgers: Le
     assert not ledgers.lost()
 
 
-def test_with_every_copy_emptied_they_refuse_and_say_why(ledgers: Ledgers) -> None:
-    ledgers.kill(*ledgers.replicas)
-    ledgers.empty(*ledgers.replicas)
-    ledgers.start(*ledgers.replicas)
-    for node in ledgers.replicas:
-        assert until("it to exit", ledgers.processes[node].poll) == 1
-        assert "was emptied" in ledgers.said(node)
+def test_with_every_copy_emptied_they_refuse_and_say_why(tmp_path: Path) -> None:
+    with running(configuration(3), tmp_path) as ledgers:  # its own, since they never recover
+        ledgers.await_whole()
+        ledgers.kill(*ledgers.replicas)
+        ledgers.empty(*ledgers.replicas)
+        ledgers.start(*ledgers.replicas)
+        for node in ledgers.replicas:
+            assert until("it to exit", ledgers.processes[node].poll) == 1
+            assert "was emptied" in ledgers.said(node)

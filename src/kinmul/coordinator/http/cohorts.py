@@ -23,7 +23,7 @@ from kinmul.genotypes.chunks import (
 from kinmul.ledger.cohorts import CohortRecord, UploadRecord
 from kinmul.protocol import models
 from kinmul.protocol.tasks import Confirm
-from kinmul.store import keys
+from kinmul.store import claims, keys
 
 MAX_CHUNKS = 1 << 18  # a quarter to half a terabyte, packed
 INDEX_S = 2.0  # for reading an earlier cohort's index; without it the client only sends more
@@ -68,9 +68,11 @@ async def upload_urls(
 ) -> models.Urls:
     """Returns signed URLs to PUT input chunks to. Each accepts only a body of its chunk's exact size.
 
-    The URLs write to a staging area, which no job reads.
+    The URLs write to a staging area, which no job reads. It is deleted when the upload is complete.
     """
     upload = await find_upload(service, user.name, upload_id)
+    if upload.state != "staging":
+        raise Refused("bad-input", f"upload {upload.id} is complete, and takes no more chunks")
     _require_chunks(upload, asked.chunks)
     if asked.sizes and len(asked.sizes) != len(asked.chunks):
         raise Refused(
@@ -85,6 +87,7 @@ async def upload_urls(
             )
         sizes.append((keys.staged(upload.id, index), size))
     await service.upload_guard.require_safe(service.config)
+    await _claim_bucket(service)
     urls = service.store.upload_urls(sizes, models.URL_LIFE_S)
     return models.Urls(urls=urls, authority=service.config.external.store_authority)
 
@@ -209,6 +212,13 @@ def _require_chunks(upload: UploadRecord, numbers: Iterable[int]) -> None:
     chunks = chunk_count(upload.samples, upload.markers)
     if (last := max(numbers, default=0)) >= chunks:
         raise Refused("bad-input", f"the upload has {chunks:,} chunks, so there is no chunk {last:,}")
+
+
+async def _claim_bucket(service: Service) -> None:
+    """All data begins with a signed upload or a restore, so a cluster that is only started claims nothing."""
+    if not service.bucket_claimed.is_set():
+        await claims.claim(service.store, await service.ledger.identity())
+        service.bucket_claimed.set()
 
 
 async def _earlier(service: Service, user: str, first_chunk: str) -> models.EarlierCohort | None:

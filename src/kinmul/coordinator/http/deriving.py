@@ -44,7 +44,8 @@ async def derive_chunks(
     parent = (await read_cohort(service, user.name, upload.parent)).facts
     refuse_too_many_markers(parent)
     requests = await service.aside(_requests, upload, parent, asked)
-    return models.DerivedChunks(digests=await service.runner.deriver.derive(user.name, requests))
+    digests = await service.runner.deriver.derive(user.name, requests, stage=upload.state == "staging")
+    return models.DerivedChunks(digests=digests)
 
 
 def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivation) -> list[Derive]:

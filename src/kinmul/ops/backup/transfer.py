@@ -12,7 +12,7 @@ from kinmul.ledger import Ledger, dump, schema
 from kinmul.ops.backup.archive import Archive, SnapshotManifest, file_digest, new_name
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.draining import drain_archive
-from kinmul.store import keys
+from kinmul.store import claims, keys
 from kinmul.store.client import Store
 
 Progress = Callable[[int, int], None]  # objects done, and in all
@@ -128,9 +128,10 @@ async def restore(
             f"snapshot {name} was made by kinmul {manifest.version}, whose ledger has migrations that "
             f"{__version__} lacks, {unknown}; upgrade kinmul",
         )
-    await _migrate(config)
+    ledger = await _migrate(config)
     await asyncio.to_thread(dump.require_fresh, config)
     store, report = Store(config), TransferReport(name, len(manifest.objects) + len(manifest.lost))
+    await _claim_unused_bucket(config, store, ledger)
 
     async def put(key: str) -> None:
         if data := await asyncio.to_thread(archive.read, key):
@@ -152,10 +153,24 @@ async def restore(
     return report
 
 
-async def _migrate(config: Config) -> None:
+async def _claim_unused_bucket(config: Config, store: Store, ledger: str) -> None:
+    """This ledger's own claim is from an interrupted restore. It is fresh, so it has deleted nothing."""
+    if await claims.is_used_by_another(store, ledger):
+        raise Refused(
+            "bad-input",
+            f"another ledger has used the bucket '{config.bucket}', and a deletion that it began could still "
+            "remove what is restored. Nothing was written. Give the new cluster a new bucket, or its store "
+            "nodes new folders, and restore again",
+        )
+    await claims.claim(store, ledger)
+
+
+async def _migrate(config: Config) -> str:
+    """Returns the ledger's identity."""
     ledger = Ledger(config)
     try:
         await ledger.migrate()
+        return await ledger.identity()
     finally:
         ledger.close()
 

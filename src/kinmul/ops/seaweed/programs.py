@@ -16,37 +16,26 @@ from pathlib import Path
 import tomli_w
 
 from kinmul.config import MIB, Config, Node
-from kinmul.ledger.store_catalog import SCHEMA, Primary
 from kinmul.ops import credentials, ports
 from kinmul.ops.children import Child, Children
-from kinmul.ops.store_disk import Disk
+from kinmul.ops.seaweed.disk import Disk
 
 WEED = Path(sysconfig.get_path("scripts"), "weed")
 OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on the next port
-MASTERS = 3  # the first store nodes run one each
-WRITABLE_VOLUMES = 6  # for each gateway; a volume takes one synchronous write at a time
-# A new leader takes no writes for 15 s, so a busy one must not be deposed lightly.
-_RAFT = ("-raftHashicorp", "-heartbeatInterval=2s", "-electionTimeout=3s")
+WRITABLE_VOLUMES = 6  # a volume takes one synchronous write at a time
 _MEMORY = {"GOMEMLIMIT": "1GiB"}  # a soft limit; without it a process grew to 5 GB under 160 workers
 
 
 def address(node: Node, part: str) -> str:
-    return with_grpc(f"{node.host}:{node.port + OFFSETS[part]}")
-
-
-def with_grpc(server: str) -> str:
-    return f"{server}.{int(server.rpartition(':')[2]) + 1}"
+    port = node.port + OFFSETS[part]
+    return f"{node.host}:{port}.{port + 1}"
 
 
 class Seaweed:
     def __init__(self, config: Config, node: Node, disk: Disk, children: Children) -> None:
         self.running: dict[str, Child] = {}
-        self.nodes = config.nodes_of("store")
-        self.masters = self.nodes[:MASTERS]
-        self.copies = min(2, len(self.nodes))
-        self.leader = self.masters[0]  # the only master that the other parts know; a frozen one blocks them
+        self._master = f"-master={address(node, 'master')}"
         self._config, self._node, self._disk, self._children = config, node, disk, children
-        self._environment = dict(_MEMORY)
         self._run = disk.directory / "run"
         self._identities = os.memfd_create("identities")  # in memory, to be rewritten on a full disk too
         shutil.rmtree(self._run, ignore_errors=True)
@@ -54,6 +43,7 @@ class Seaweed:
         self.credentials = credentials.issue(config, node, self._run, "store")
         self._write_security()
         self._write_master()
+        self._write_filer()
 
     def allow(self, *, writes: bool) -> None:
         """The S3 key is on the workers' machines, so it reaches one bucket's objects and nothing else."""
@@ -70,20 +60,6 @@ class Seaweed:
         if gateway := self.running.get("s3"):
             gateway.process.send_signal(signal.SIGHUP)
 
-    def keep_names_in(self, primary: Primary | None) -> None:
-        """In the ledger's PostgreSQL, or in SQLite. LevelDB silently ends a listing at a damaged block."""
-        store: dict[str, object] = {"sqlite": {"enabled": True, "dbFile": str(self._disk.names)}}
-        if not primary:
-            with contextlib.closing(sqlite3.connect(self._disk.names)) as names:
-                names.execute("PRAGMA journal_mode=WAL")  # one sync for a write, and readers do not wait
-        else:
-            pool = {"connection_max_idle": 8, "connection_max_open": 8, "connection_max_lifetime_seconds": 0}
-            ours = {"enabled": True, "schema": SCHEMA, "createTable": True, "enableUpsert": True}
-            authority = primary.sslrootcert.replace("/proc/self/", f"/proc/{os.getpid()}/")
-            store = {"postgres": primary._asdict() | pool | ours | {"sslrootcert": authority, "password": ""}}
-            self._environment["PGPASSWORD"] = primary.password  # in the file, it could hold no space
-        (self._run / "filer.toml").write_text(tomli_w.dumps(store))
-
     def start(self, part: str) -> None:
         """Stopping is always by SIGKILL: all that was confirmed is on disk, and it exercises recovery."""
         self.stop(part)
@@ -99,7 +75,7 @@ class Seaweed:
             part,
             [*argv, *self._flags(part)],
             cwd=self._run,
-            env=self._environment,
+            env=_MEMORY,
             stop_signal=signal.SIGKILL,
             pass_fds=[self._identities],
         )
@@ -112,7 +88,7 @@ class Seaweed:
 
     def shell(self, *commands: str) -> Child:
         """`weed shell`, which reads its commands from standard input."""
-        shell = [*self._weed("shell"), self._leader_flag(), f"-filer={address(self._node, 'filer')}"]
+        shell = [*self._weed("shell"), self._master, f"-filer={address(self._node, 'filer')}"]
         script = "\n".join(commands)
         argv = ["sh", "-c", f'exec "$@" <<END\n{script}\nEND', "sh", *shell]
         (self._disk.directory / "logs" / "shell.log").unlink(missing_ok=True)
@@ -121,32 +97,24 @@ class Seaweed:
     def _weed(self, command: str) -> list[str]:
         return [str(WEED), "-logtostderr", f"-config_dir={self._run}", command]
 
-    def _leader_flag(self) -> str:
-        return f"-master={address(self.leader, 'master')}"
-
     def _flags(self, part: str) -> list[str]:
-        # Each node is a "data centre": a volume's copies lie in two of them, and a gateway prefers its own.
-        place, leader = f"-dataCenter={self._node.name}", self._leader_flag()
-        peers = ",".join(address(master, "master") for master in self.masters)
+        place = f"-dataCenter={self._node.name}"
         return {
             "master": [
                 f"-mdir={self._disk.master}",
-                *([f"-peers={peers}", *_RAFT] if self.copies > 1 else ["-peers=none"]),
-                f"-defaultReplication={self.copies - 1}00",
+                *("-peers=none", "-defaultReplication=000"),
                 f"-volumeSizeLimitMB={self._disk.volume_bytes // MIB}",
                 "-garbageThreshold=1",  # its own rounds would collide with ours
                 "-telemetry=false",
             ],
             "volume": [
-                *(leader, place, f"-dir={self._disk.volumes}", "-max=100000", "-readMode=local"),
-                "-volume.allowUntrustedRemoteEndpoints",  # or it copies from no private address
+                *(self._master, place, f"-dir={self._disk.volumes}", "-max=100000", "-readMode=local"),
                 "-minFreeSpace=0",  # a full store is closed at its gateways, which says so to the writer
             ],
-            # In one group, each key's writes would go through one filer, and wait for it if it is frozen.
             "filer": [
-                leader,
+                self._master,
                 place,
-                f"-filerGroup={self._node.name}",
+                f"-filerGroup={self._node.name}",  # the volumes of existing stores are named after it
                 "-disableHttp",
                 "-localSocket=filer.sock",
             ],
@@ -174,7 +142,14 @@ class Seaweed:
         master = {
             "maintenance": {"scripts": ""},
             # File IDs made from the clock are not used twice by a master that returns on an old disk.
-            "sequencer": {"type": "snowflake", "sequencer_snowflake_id": self.nodes.index(self._node) + 1},
-            "volume_growth": {f"copy_{self.copies}": WRITABLE_VOLUMES},
+            "sequencer": {"type": "snowflake", "sequencer_snowflake_id": 1},
+            "volume_growth": {"copy_1": WRITABLE_VOLUMES},
         }
         (self._run / "master.toml").write_text(tomli_w.dumps({"master": master}))
+
+    def _write_filer(self) -> None:
+        """The names are kept in SQLite. LevelDB silently ends a listing at a damaged block."""
+        with contextlib.closing(sqlite3.connect(self._disk.names)) as names:
+            names.execute("PRAGMA journal_mode=WAL")  # one sync for a write, and readers do not wait
+        filer = {"sqlite": {"enabled": True, "dbFile": str(self._disk.names)}}
+        (self._run / "filer.toml").write_text(tomli_w.dumps(filer))

@@ -77,7 +77,7 @@ class Disk:
         self.directory = directory
         self.data = directory / "data"
         self.master, self.volumes = self.data / "master", self.data / "volumes"
-        self.names = self.data / "names.sqlite"  # of a single node
+        self.names = self.data / "names.sqlite"
         self.in_use = self.volumes / "in-use"  # absent from a new or emptied folder
         self.volume_bytes = volume_bytes(shutil.disk_usage(directory).total, settings)
         self.ballast = Ballast(directory / "ballast", self.volume_bytes)
@@ -95,6 +95,12 @@ class Disk:
             if not _make_synchronous(path)
         ]
         return _unsynced(self.data, attribute_holds=not refused and _is_inherited(self.volumes))
+
+    def log_bytes(self) -> int:
+        """Of SQLite's log. A restart gives them back, and that must not open a store that was full."""
+        with contextlib.suppress(FileNotFoundError):
+            return min(os.path.getsize(f"{self.names}-wal"), 8 * MIB)  # it is emptied at 4
+        return 0
 
     def names_are_damaged(self) -> bool:
         try:

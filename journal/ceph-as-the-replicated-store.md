@@ -1,0 +1,105 @@
+# Ceph as the replicated store
+
+**Problem.** We had taken [SeaweedFS's own cluster](stock-seaweedfs.md) because it passed the history test. That test strikes one node at a time and waits for `ready`,
+but reads mostly from whichever copy is there. Tried from outside, with repair reported complete between the faults, the stock cluster lost confirmed objects:
+
+| faults in succession | SeaweedFS 4.48, two copies | Ceph 16.2, three copies |
+| --- | --- | --- |
+| an old disk, then another emptied | 61 to 139 of 310 lost, in 4 of 4 runs; also with three copies, in 3 of 5 | none, in 2 runs |
+| a long absence, then another disk emptied | 45 to 100 of 150 lost, in 7 of 8 runs | none |
+| one node killed or paused | a paused one cost up to 33 s, with eight remedies | 576 of 576 passed, in 20 s at worst |
+
+**`fe26d86` is the last commit that has SeaweedFS's cluster mode.**
+
+| option | verdict |
+| --- | --- |
+| keep SeaweedFS's cluster, with a remedy for each loss | Catching up would be our code again, and with all the remedies repair never finished in 3 of 11 runs under load. We did not run the five scenarios on it: it already needed repair code of ours, which rules it out. |
+| offer no replicated store, and ask for the operator's S3 | It is still our first advice. But an institute without one would have a single disk. |
+| Ceph, by `cephadm` or Rook | They need root and containers, and bring a second way to start nodes. |
+| Ceph's daemons, started by `kinmul node` | Chosen. It costs system packages, a third copy and more CPU. |
+
+What is ours: the configuration, the bucket and its quota, [when a node may join](when-a-store-node-may-join.md), and [erasing](erasing-from-ceph.md). The store no longer depends on the ledger.
+
+## On 21 machines
+
+With TLS, three store nodes of two cores and 14 workers, at `e18f2cb`. [The results](../benchmarks/results/ceph-on-machines/README.md) have every run. The network runs through tunnels
+and the machines differ, so only the comparison counts. The two stores took turns, three runs each, and every table was exact.
+
+| seconds: median; 90th percentile; worst | SeaweedFS's cluster, two copies | Ceph, three copies |
+| --- | --- | --- |
+| upload | 2.0 to 2.2; 4.8 to 8.2; 14 | 2.1 to 2.6; 6.9 to 7.9; 22 |
+| done | 0.70 to 0.78; 2.7 to 3.2; 10 | 0.67 to 0.82; 2.8 to 3.7; 12 |
+| archived | 1.2 to 1.3; 3.5 to 4.1; 11 | 1.3 to 1.6; 3.9 to 4.9; 13 |
+
+An earlier series, before the gateways had their cache, took twice as long on Ceph to upload and to archive. One machine was also replaced between the two.
+
+Somebody who had not written the store recorded the clients' calls through nine faults, each once, and checked them against the promises: **none was broken**, in 2,407 jobs and 4,370 reads.
+
+| fault | writes wait, s | `ready` after it has ended, s |
+| --- | --- | --- |
+| a node cut off: the leader; a follower; one way | 8.6; 6.4; 6.3 | 47; 31; 30 |
+| the link between two nodes cut | 6.5, again and again; one read took 31 | 3 |
+| power cut of one node; of all three for 8 s | 6.4; 22 | 6; 15 to 20 |
+| an old disk; an emptied one, with 1.5 GB; a new machine | 6.3; 6.4; 6.5 | 18; 38; 41 |
+
+These runs cost 48.5 core-hours.
+
+## What we got wrong
+
+- **A frozen node cost 19 to 21 s, though Ceph had given it up after 6.** We suspected the gateways' search for a monitor, but single attempts took 6 to 8 s. It was our client:
+  it had timed the pause, took three times that as the delay before a backup request, and so stayed with the frozen gateway. Now 8 to 11.5 s.
+- **One cut link stopped the whole store**, for 112 s in a cut of 80. Two nodes could not reach each other, and the third reached both. The monitors held an election every 2 s, and
+  no OSD had the two reporters that it takes to give one up. Electing by connectivity alone changed nothing. With one reporter as well, the two OSDs are given up in turn, and 239 of 240 writes got through, slowly.
+  The price is that one sick node can have a sound one given up for a second.
+- **We had switched the gateways' cache off**, because a change of the quota then waited 30 s for a frozen gateway. Every request read its user and bucket from the OSDs. Now the gateways cache them for 3 s, and the
+  commands neither cache nor announce changes. Silencing Ceph's logs gained nothing more.
+
+  | CPU-ms of all OSDs + gateways, with TLS | without the cache | with it |
+  | --- | --- | --- |
+  | write 2 MB | 30 + 33 | 23 + 25 |
+  | write 100 kB | 13 + 11 | 6.6 + 4.6 |
+  | read 100 kB | 2.4 + 4.6 | 0.7 + 2.0 |
+  | delete | 16 + 4.5 | 4.1 + 0.9 |
+
+- **The quota forgot a node that was away.** With its small disk out of the count, the store took 720 MiB where 50 fitted, and that node's OSD aborted on its return. The quota now grows only while every object has its three copies.
+- **An interrupted first start never finished**, because the bucket's owner was allowed one bucket, and the gateway counts before it sees that this is the same one.
+
+## The tests that were carried over
+
+An independent review found five of them weaker than before, and four were made as strict again. **One stays weaker:** `test_everything_goes_on_without_any_one_node` gave a request 10 s
+when a follower was struck, and now gives it 25. SeaweedFS went on at once without a killed follower. Ceph holds every request until it has given the node up, which takes 6 s at the least.
+The limit of 45 s for the whole, and of 10 s for each request afterwards, are the same.
+
+Gone with their mechanism are the tests of the lock for repairs, of the comparison of copies, of brief absences, and of a name's commit in the ledger. The last now kills a gateway in the middle of its writes.
+The review also removed the rule for emptied nodes, the rule for old disks and the erasing, one at a time, and tests failed for each.
+
+## Failures on the way to 25 clean runs
+
+| test | failed | cause |
+| --- | --- | --- |
+| a node at another address | 3 of 4 | `ceph mon remove` is answered before it is committed, and the election after the kill undid it. The node now does that itself, and looks whether it held. |
+| unfound objects | 1 of 1 | The test expected a returning OSD to take writes at once. Ceph left it out of one group while it caught up. |
+| the same | 1 of 3, and 4 of 4 by hand | That group was then `incomplete` for good when the two other disks were lost. A returning OSD is no longer left out. |
+| the same | 2 of 3 | In the one that we read, a node with `start-anyway` asked the monitors for its former address, and they had no quorum. |
+| surplus copies | 1 of 1 | The test's `repair_after_s` of 1 made each erasure count as a long absence. |
+| a first start cut short | none, but 81 s of 90 | Each command that was killed left a watch, for which the next one waited. The commands no longer use the cache. |
+| every ledger emptied, and the only store emptied | always | They destroy their nodes by design, which the new check of shared rigs noticed. Each has its own rig now. |
+| erasure, `in a deletion` | 1 of 12 | The test walked a node's folder while the starting node removed `run/`. It now passes over a folder that has gone. |
+| the single store on a filling disk | once, in a run of the whole suite | It took a write after a restart, though it had been full. A restart empties SQLite's log, about 740 kB here, and on a slow machine the last write passes the limit by less. That log now counts as free all along. |
+| a deletion on three disks, one filled by another file | 1 of 7 | The quota set the index's 512 MiB aside on the filesystem too, and so fell to nothing on a small disk. We think that the other runs wrote before the new quota applied. Then 0 of 25; the test still does not wait for that quota. |
+| two history tests and the 2,000 schedules | once each | They ran out of their 400 s beside 14 repeated runs, at a load of 200 on 32 cores, of which the host took a fifth. The schedules start no node. |
+
+**The 25 runs are not complete.** So far, from `e18f2cb` on, with 14 to 18 runs at once:
+
+| tests | runs | failed |
+| --- | --- | --- |
+| `store/test_catching_up.py` | 8 | 0 |
+| `store/test_operating.py` | 8 | 0 |
+| `store/test_successive_faults.py` | 9 | 0 |
+| `store/test_replicated.py` and `api/test_erasure.py` | 12 | 1, the folder above |
+| `store/test_late_requests.py` | 7, and 25 on one SeaweedFS | 0 |
+| Ceph's cases in `store/test_access.py` | 14 | 0 |
+| Ceph's cases in `store/test_room.py` and `store/test_power_cuts.py` | 7 | 1, the quota above |
+
+`.ci/run` took 30 minutes at `b3cba68`, on a host that took a quarter of the CPU. Of 3,658 tests one failed, the single store on a filling disk, which then passed 25 of 25.
+The tests that need the whole machine passed separately.

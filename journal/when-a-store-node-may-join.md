@@ -1,0 +1,52 @@
+# When an emptied or old store node may join
+
+**Problem.** Ceph's monitors decide by majority, and its OSDs trust a peer that was there at the time. Neither allows for a node that has
+forgotten. In trials with stock Ceph, one node was stale, one down and one emptied. The emptied node was formatted at once, made a majority with the
+stale one, and all 30 new objects were lost, in 4 of 4 runs. With the rule "format only once the others serve without it" none were, in 6 runs.
+
+That rule needs an exception for the first start, and so an empty node must tell a new store from one that it has lost.
+
+| how it could tell | verdict |
+| --- | --- |
+| a marker beside the node's folder, as the ledger has | Not enough. A replaced machine has no marker, and that is the usual way to lose a disk. |
+| a command that the operator runs once, as in Ceph's own manual | The same command must start a node every time, also under systemd. |
+| a row in the ledger | The store would wait for the ledger again, and a restored or emptied ledger would call it new. |
+| ask the monitors | They answer only with a quorum, and the dangerous case has none. |
+| ask the other nodes' supervisors | Chosen. A store is new only if all three first nodes answer and none knows of a bucket. The marker is kept as one more witness. |
+
+So each node serves a small report, over mutual TLS. Once that existed, it also replaced Ceph's manager. A manager takes 300 MB, its figures lag
+by seconds, and `ready` must not rest on a figure from before the node went away. The report is read from the daemons' own sockets when it is asked for.
+The price: an idle node's supervisor and OSD use about a tenth of a core, the work grows with the square of the nodes, and `ceph status` shows no placement groups.
+
+## Details that mattered
+
+- **A disk counts as empty until its monitor and its OSD have both taken part.** Otherwise a node that was formatted and then killed would start
+  next time with an empty monitor and no wait.
+- **"The others serve" includes that no placement group still counts on this node's OSD.** For some seconds after a kill they all say `active+clean`.
+- **Two emptied nodes wait for ever**, since the third cannot serve alone. That is right, because nothing shows that the third is up to date. The operator's way
+  out is a file, `start-anyway`, in one of them. In both at once, two empty monitors could form a quorum of their own.
+
+## An old disk is the same trap
+
+The issue asked only for the rule on emptied nodes. But let one node be away, another return on an old disk, and the third go down. The first two are a
+majority in which nobody has the new objects. So a running node counts the seconds, in its folder and in the marker beside it, and a folder with a lower count is old.
+
+Our first idea was to treat an old disk as an empty one. That deadlocks when one node is old, one emptied and the third sound: each of the two waits
+for the other to serve. An old node therefore starts its monitor when the two others have a quorum, or when both answer and one of them is held back too.
+
+At first we kept the epoch of Ceph's map instead of a count, and let an old node start beside any one peer that had seen that epoch. But the epoch was noted up to 2.8 s
+after the first write that it covered, and a review lost 20 of 20 objects in that gap. Our test had waited for the note, and so hid it. The price of the stricter rule: one old disk
+and one node down now wait for that node, even when the third has everything.
+
+That was not enough, and an independent review lost data in two ways. We had guarded the monitors' majority, but the OSDs forget too. With four nodes, the one that
+stayed up had the epoch but not all the objects: 10 of 100 were gone for good. With three, it was enough that the sound node's OSD started slowly: 100 of 100. Each time the old OSD
+and the one that had been away agreed on their history, and the sound disk was overruled when it came. Our own test had passed because the sound OSD won the race.
+So the old node's OSD waits separately, until every placement group has settled its history without it, or, if another node is held back too, until all the rest are up.
+
+**Not covered.** A snapshot of the whole machine rolls the marker back too. A copy that was made in the last second of a node's life is not recognised.
+
+## What `ready` got wrong at first
+
+On separate machines, with one link cut between two store nodes, `ready` stayed for 35 s while no write was possible. Each monitor was in *some* quorum, and the
+groups said `active+clean+laggy`. The node also sat in a hanging command that set the quota, and did not look. `ready` now needs a quorum of all three and no
+laggy group, and the quota is set in the background.

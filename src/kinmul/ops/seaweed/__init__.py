@@ -1,0 +1,1 @@
+"""A store on one machine: stock SeaweedFS, which comes with `pip install`."""

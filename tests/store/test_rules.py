@@ -1,0 +1,79 @@
+"""What the store nodes' reports mean, in cases that are hard to bring about on one machine."""
+
+from msgspec.structs import replace
+
+from kinmul.config import Node
+from kinmul.ops.ceph import rules
+from kinmul.ops.ceph.reports import Group, Report
+
+A, B, C, D = NODES = [Node(name=f"store-{n}", role="store", host=f"host-{n}", port=7300) for n in range(4)]
+
+
+def all_groups(states: str, acting: tuple[int, ...] = (0, 1, 2), epoch: int = 10) -> tuple[Group, ...]:
+    names = [f"{pool}.{n:x}" for pool, count in enumerate(rules.POOLS.values()) for n in range(count)]
+    return tuple(Group(name, frozenset(states.split("+")), epoch, acting, 100) for name in names)
+
+
+def running(groups: tuple[Group, ...] = (), quorum: int = 3) -> Report:
+    return Report(in_use=True, empty=False, quorum=quorum, osd_epoch=10, groups=groups)
+
+
+def test_monitors_that_each_vote_but_in_different_quorums_are_not_clean() -> None:
+    """So it is while two nodes cannot reach each other, and the third reaches both."""
+    whole = {A: running(all_groups("active+clean")), B: running(), C: running()}
+    assert rules.is_clean(C, whole)
+    assert not rules.is_clean(C, {node: replace(report, quorum=2) for node, report in whole.items()})
+
+
+def test_groups_that_wait_for_a_silent_osd_are_not_clean_and_the_doctor_names_the_link() -> None:
+    reports = {A: running(all_groups("active+clean+laggy")), B: running(), C: running()}
+    assert not rules.is_clean(C, reports)
+    assert "cannot reach each other" in "".join(rules.problems(NODES[:3], reports))
+
+
+def test_a_report_from_before_a_node_returned_does_not_make_it_ready() -> None:
+    reports = {A: running(all_groups("active+clean", epoch=9)), B: running(), C: running()}
+    assert not rules.is_clean(C, reports)
+
+
+def test_an_emptied_node_waits_until_ceph_has_stopped_counting_on_it() -> None:
+    def waits(groups: tuple[Group, ...]) -> bool:
+        return bool(rules.wait_when_empty(C, True, [A, B], {A: running(groups, 2), B: running(quorum=2)}))
+
+    degraded = all_groups("active+undersized", (0, 1))
+    assert waits(all_groups("active+clean")) and waits(degraded[1:]) and waits(all_groups("down", (0, 1)))
+    assert not waits(degraded)
+
+
+def test_a_store_is_new_only_if_all_three_say_so() -> None:
+    assert not rules.wait_when_empty(C, False, [A, B], {A: Report(), B: Report()})
+    assert rules.wait_when_empty(C, False, [A, B], {A: Report()})
+    assert rules.wait_when_empty(C, False, [A, B], {A: Report(), B: Report(in_use=True)})
+    assert rules.wait_when_empty(C, True, [A, B], {A: Report(), B: Report()})
+
+
+def test_an_old_monitor_starts_after_the_other_two_unless_one_of_them_cannot() -> None:
+    alone, voting = running(quorum=0), running(quorum=2)
+    assert rules.monitor_waits_when_old([A, B], {A: alone})
+    assert rules.monitor_waits_when_old([A, B], {A: alone, B: alone})
+    assert not rules.monitor_waits_when_old([A, B], {A: voting, B: voting})
+    assert not rules.monitor_waits_when_old([A, B], {A: alone, B: Report(waiting_for="others")})
+
+
+def test_an_old_osd_starts_once_every_group_has_done_without_it_or_nobody_is_left_to_ask() -> None:
+    assert not rules.osd_waits_when_old(C, [A, B], {A: running(all_groups("undersized+peered", (0,)))})
+    assert rules.osd_waits_when_old(C, [A, B], {A: running(all_groups("active+clean"))})
+    down = {A: running(all_groups("down", (0,)))}
+    assert rules.osd_waits_when_old(C, [A, B], down)
+    assert rules.osd_waits_when_old(C, [A, B], down | {B: Report(in_use=True)})
+    assert rules.osd_waits_when_old(C, [A, B], down | {B: running()})
+    assert not rules.osd_waits_when_old(C, [A, B], down | {B: Report(waiting_for="others")})
+
+
+def test_the_node_that_fills_first_decides_the_room() -> None:
+    groups = tuple(
+        replace(group, acting=(0, 1, 2 + n % 2)) for n, group in enumerate(all_groups("active+clean"))
+    )
+    sizes = {A: 900, B: 1000, C: 400, D: 1000}  # C and D each hold half of the objects
+    reports = {node: replace(running(), disk_bytes=1000, capacity_bytes=size) for node, size in sizes.items()}
+    assert rules.room(reports | {A: replace(reports[A], groups=groups)}) == (1000, 800, 32 * 100)
