@@ -11,6 +11,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.waiting import wait_until
+
 SHUTDOWN = 0x8004587D  # EXT4_IOC_SHUTDOWN, and XFS_IOC_GOINGDOWN
 WITHOUT_FLUSHING = 2
 
@@ -31,8 +33,17 @@ class Image:
         os.close(folder)
 
     def remount(self) -> None:
+        """A mount namespace that was made meanwhile has a copy of the mount, which keeps the old filesystem
+        alive, and `mount` would hand that one back. Removing the mount point ends it in every namespace.
+        """
         subprocess.run(["umount", self.point], check=True)
+        self.point.rmdir()
+        self.point.mkdir()
+        wait_until(lambda: not self._loop_devices(), "the old filesystem to let go of its device")
         assert self.mount()
+
+    def _loop_devices(self) -> str:
+        return subprocess.check_output(["losetup", "--associated", self.file], text=True)
 
 
 @contextlib.contextmanager
