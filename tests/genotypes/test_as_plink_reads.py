@@ -121,3 +121,51 @@ def test_what_could_be_divided_in_another_way_is_refused():
     for words in (a + whole, three_sites, ["chr1.npy", "chr2.npy"], ["chr1.npy", "chr2.npy", "chr3.npy"]):
         with pytest.raises(Refused, match="pattern in quotes"):
             divided(words)
+
+
+def begin_with(name, text):
+    Path(name).write_text(text + Path(name).read_text())
+
+
+@pytest.mark.parametrize(
+    "start", ["#FID IID PAT MAT SEX PHENO1\n", "# made by a script today\n", "##a\n#FID IID PAT MAT SEX P\n"]
+)
+def test_comments_and_plink2s_heading_in_a_fam_are_no_samples(start):
+    write(DATA, Path("a.bed"))
+    begin_with("a.fam", start)
+    source = open_source("a.bed")
+    assert source.labels.samples == DATA.samples and np.array_equal(codes(source), DATA.calls)
+
+
+def test_a_fam_whose_heading_begins_with_iid_has_no_families():
+    write(DATA, Path("a.bed"))
+    edit("a.fam", lambda _, row: [*row[1:], "1.7"])
+    begin_with("a.fam", "#IID PAT MAT SEX PHENO1 PHENO2\n")
+    labels = open_source("a.bed").labels
+    assert (labels.families, labels.samples) == (None, DATA.samples)
+
+
+@pytest.mark.parametrize(
+    "heading", ["FID IID PAT MAT SEX PHENO", "V1 V2 V3 V4 V5 V6", "0 1 2 3 4 5", "fam id dad mum sex bmi"]
+)
+def test_any_other_heading_in_a_fam_is_refused(heading):
+    write(DATA.take(columns=slice(3)), Path("a.bed"))  # too few markers for the padding to show
+    begin_with("a.fam", heading + "\n")
+    with pytest.raises(Refused, match=r"a\.fam: line 1 .* looks like headings"):
+        open_source("a.bed")
+
+
+@pytest.mark.parametrize("extra", [1, 2, 3])
+def test_the_padding_of_a_bed_is_not_taken_for_samples(extra):
+    write(DATA, Path("a.bed"))
+    begin_with("a.fam", "".join(f"f stray{number} 0 0 0 0\n" for number in range(extra)))
+    with pytest.raises(Refused, match=f"only 9 of the {9 + extra} samples"):
+        open_source("a.bed")
+
+
+def test_words_for_sex_and_phenotype_and_several_wholly_homozygous_samples_are_sound():
+    data = study(10, 30)
+    data.calls[[2, 9]] = 2
+    write(data, Path("a.bed"))
+    edit("a.fam", lambda number, row: [*row[:4], *(["F", "control"] if number else ["male", "case"])])
+    assert np.array_equal(codes(open_source("a.bed")), data.calls)

@@ -1,6 +1,5 @@
 """PLINK 1: .bed, .bim and .fam. The calls are already two bits each, so they are never widened."""
 
-import sys
 from collections.abc import Generator, Iterator
 from pathlib import Path
 
@@ -9,24 +8,20 @@ from numpy.typing import NDArray
 
 from kinmul.genotypes.chunks import row_bytes
 from kinmul.genotypes.formats.panel import Panel, Slab, bad_file, read_lines, slab_markers
+from kinmul.genotypes.formats.sample_lists import read_samples
 from kinmul.genotypes.labels import Marker
-from kinmul.genotypes.packing import LOW_BITS
+from kinmul.genotypes.packing import LOW_BITS, unpack
 from kinmul.kernel import Packed
 
 MAGIC = b"\x6c\x1b\x01"
+_TELLING_MARKERS = 20  # with fewer, a sample may well have two copies of allele 1 at them all
 
 
 def read(path: Path) -> Panel:
-    families, samples = _read_fam(path.with_suffix(".fam"))
+    families, samples = read_samples(path.with_suffix(".fam"))
     markers = _read_bim(path.with_suffix(".bim"))
     _check(path, len(samples), len(markers))
     return Panel(samples, families, _slabs(path, len(samples), markers))
-
-
-def _read_fam(path: Path) -> tuple[list[str], list[str]]:
-    """Family IDs and sample IDs. Further phenotypes may follow the sixth column."""
-    rows = [fields[:2] for _, fields in _columns(path, range(6, sys.maxsize))]
-    return [row[0] for row in rows], [row[1] for row in rows]
 
 
 def _read_bim(path: Path) -> list[Marker]:
@@ -71,6 +66,7 @@ def _check(path: Path, samples: int, markers: int) -> None:
 def _slabs(path: Path, samples: int, markers: list[Marker]) -> Generator[Slab, None, None]:
     width = row_bytes(samples)
     step = slab_markers(width)
+    bits = np.zeros(width, np.uint8)  # those that are set at any marker
     with path.open("rb") as file:
         file.seek(len(MAGIC))
         for start in range(0, len(markers), step):
@@ -80,10 +76,29 @@ def _slabs(path: Path, samples: int, markers: list[Marker]) -> Generator[Slab, N
                 raise bad_file(path, "was truncated while it was being read")
             if samples % 4 and np.ptp(calls[:, -1] >> 2 * (samples % 4)):
                 raise bad_file(path, f"has calls for more than the {samples:,} samples that its .fam lists")
+            bits |= np.bitwise_or.reduce(calls, axis=0)
             _recode(calls)
             yield Slab(
                 some, calls, {row: "negative_position" for row, each in enumerate(some) if each.position < 0}
             )
+    if len(markers) >= _TELLING_MARKERS:
+        _refuse_padding(path, samples, bits)
+
+
+def _refuse_padding(path: Path, samples: int, bits: Packed) -> None:
+    """Zeros fill up each marker's last byte, so a .fam with up to three lines too many fits the file's size.
+
+    Zeros also stand for two copies of allele 1, so they are believed if an earlier sample has nothing else.
+    """
+    blank = unpack(bits[None], samples)[0] == 0
+    first = int(blank.argmax())
+    if blank[first:].all() and row_bytes(first) == len(bits):
+        raise bad_file(
+            path,
+            f"seems to have calls for only {first:,} of the {samples:,} samples that its .fam lists; remove "
+            "the heading or other stray line from the .fam. If the last sample truly has two copies of "
+            "allele 1 at every marker, convert the files with `plink2 --make-pgen`",
+        )
 
 
 def _recode(calls: Packed) -> None:

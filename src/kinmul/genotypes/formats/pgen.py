@@ -7,7 +7,8 @@ import numpy as np
 import pgenlib
 
 from kinmul.genotypes.formats.calls import from_dosages
-from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file, read_lines
+from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file
+from kinmul.genotypes.formats.sample_lists import read_samples
 from kinmul.genotypes.labels import Marker
 from kinmul.genotypes.packing import pack
 
@@ -15,28 +16,13 @@ _STEP_CALLS = 1 << 18  # few enough to stay in the cache
 
 
 def read(path: Path, hard_calls: bool) -> Panel:
-    families, samples = _read_psam(path.with_suffix(".psam"))
+    families, samples = read_samples(path.with_suffix(".psam"))
     pvar = next((p for p in map(path.with_suffix, (".pvar", ".pvar.zst")) if p.is_file()), None)
     if pvar is None:
         raise bad_file(path.with_suffix(".pvar"), "no such file")
     variants = pgenlib.PvarReader(bytes(pvar))
     reader = pgenlib.PgenReader(bytes(path), raw_sample_ct=len(samples), pvar=variants)
     return Panel(samples, families, _slabs(reader, variants, len(samples), hard_calls))
-
-
-def _read_psam(path: Path) -> tuple[list[str] | None, list[str]]:
-    lines = [line for line in read_lines(path) if not line[1][0].startswith("##")]
-    header = ["FID", "IID"]  # of a file without one, which is laid out as a .fam
-    width = len(lines[0][1]) if lines else 0
-    if lines and lines[0][1][0].startswith("#"):
-        header = [name.removeprefix("#") for name in lines.pop(0)[1]]
-    if not lines or "IID" not in header[: min(2, width)]:
-        raise bad_file(path, "lists no sample IDs")
-    for number, fields in lines:
-        if len(fields) != width:
-            raise bad_file(path, f"line {number:,} has {len(fields)} columns where {width} belong")
-    families = [fields[0] for _, fields in lines] if header[0] == "FID" else None
-    return families, [fields[header.index("IID")] for _, fields in lines]
 
 
 def _slabs(
