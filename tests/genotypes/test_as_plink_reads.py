@@ -1,6 +1,7 @@
 """What PLINK reads and what a shell makes of a pattern, and the names of the formats that are not read."""
 
 import gzip
+import os
 from dataclasses import replace
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from kinmul.errors import Refused
 from kinmul.genotypes.files import is_path
 from kinmul.genotypes.patterns import cohorts_in, in_pattern_order
 from kinmul.genotypes.sources import open_source
+from tests.genotypes.opening import open_inputs
 from tests.genotypes.writers import codes, study, write
 
 DATA = study(9, 30)
@@ -169,3 +171,17 @@ def test_words_for_sex_and_phenotype_and_several_wholly_homozygous_samples_are_s
     write(data, Path("a.bed"))
     edit("a.fam", lambda number, row: [*row[:4], *(["F", "control"] if number else ["male", "case"])])
     assert np.array_equal(codes(open_source("a.bed")), data.calls)
+
+
+@pytest.mark.parametrize("option", ["keep", "extract"])
+@pytest.mark.parametrize("kind", ["pipe", "iterator"])
+def test_both_cohorts_get_the_whole_of_a_list_that_can_be_read_only_once(option, kind):
+    chosen = DATA.take(rows=slice(5)) if option == "keep" else DATA.take(columns=slice(20))
+    names = chosen.samples if option == "keep" else [marker.name for marker in chosen.markers]
+    paths = [write(DATA, Path(name)) for name in ("a.bed", "b.bed")]
+    reader, writer = os.pipe()
+    with open(reader, "rb"):
+        with open(writer, "w") as pipe:
+            pipe.write("\n".join(names))
+        sides = open_inputs(*paths, **{option: f"/dev/fd/{reader}" if kind == "pipe" else iter(names)})
+    assert all(np.array_equal(codes(side), chosen.calls) for side in sides)

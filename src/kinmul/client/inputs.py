@@ -8,6 +8,7 @@ from kinmul.client.cohort import Cohort
 from kinmul.genotypes.alignment import match
 from kinmul.genotypes.frequencies import filter_markers
 from kinmul.genotypes.reading import Reading
+from kinmul.genotypes.selection import read_lists
 from kinmul.genotypes.sources import Genotypes, Source, read_source
 
 Input = Genotypes | Cohort
@@ -16,7 +17,7 @@ Input = Genotypes | Cohort
 def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
     """Filters and matches files and stored cohorts alike. Those that do not match are refused unsent."""
     sides = [a] if b is None or _same(a, b) else [a, b]
-    each = replace(reading, align=reading.align and len(sides) == 2, geno=None, maf=None)
+    each = replace(read_lists(reading), align=reading.align and len(sides) == 2, geno=None, maf=None)
 
     def open_side(side: Input) -> Source:
         return read_source(side._open(reading.missing) if isinstance(side, Cohort) else side, each)

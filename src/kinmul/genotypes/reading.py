@@ -13,14 +13,22 @@ Names = Location | Collection[str]  # a file that lists them, or the names thems
 Missing = Literal["refuse", "pairwise"]
 
 
+@dataclass(frozen=True)
+class NameList:
+    """A list of samples or markers that has been read."""
+
+    lines: list[list[str]]
+    file: str | None  # its name, without folders
+
+
 @dataclass(frozen=True, kw_only=True)
 class Reading:
     """`kinmul.multiply` documents each field."""
 
     missing: Missing = "refuse"
     align: bool = False
-    keep: Names | None = None
-    extract: Names | None = None
+    keep: Names | NameList | None = None
+    extract: Names | NameList | None = None
     maf: float | None = None
     geno: float | None = None
     hard_calls: bool = False

@@ -4,6 +4,7 @@ import os
 from collections import Counter
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +13,7 @@ from kinmul.genotypes import duplicates
 from kinmul.genotypes.files import open_panel
 from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file, read_lines
 from kinmul.genotypes.labels import Marker, SourceLabels, Step, is_autosome
-from kinmul.genotypes.reading import Names, Reading
+from kinmul.genotypes.reading import NameList, Names, Reading
 from kinmul.genotypes.transposing import Transposed
 from kinmul.kernel import Packed
 
@@ -28,6 +29,11 @@ _ON_READING = ("dropped_negative_position", "read_as_hard_calls")
 def unusable(report: dict[str, int]) -> int:
     """How many markers --drop-unusable left out."""
     return sum(report.get(f"dropped_{flaw}", 0) for flaw in _FLAWS)
+
+
+def read_lists(reading: Reading) -> Reading:
+    """Call it before several sources share the options: a pipe or an iterator gives its lines only once."""
+    return replace(reading, keep=_listed(reading.keep), extract=_listed(reading.extract))
 
 
 def read_panels(
@@ -65,9 +71,8 @@ class Selection:
         self.left_out: Counter[str] = Counter()
         self.seen = 0  # markers, whether kept or not
         self._reading = reading
-        self._extract = None
-        if reading.extract is not None:
-            self._extract = {name for line in _lines(reading.extract) for name in line}
+        self._keep, self._names = _listed(reading.keep), _listed(reading.extract)
+        self._extract = {name for line in self._names.lines for name in line} if self._names else None
 
     def choose_samples(
         self, samples: list[str], families: list[str] | None, path: Path | str
@@ -75,9 +80,9 @@ class Selection:
         """As in PLINK, a line is an IID, or an FID and an IID. A file without FIDs goes by the IID alone."""
         if not samples:
             raise bad_file(path, "has no samples")
-        if self._reading.keep is None:
+        if self._keep is None:
             return range(len(samples))
-        wanted = {tuple(line[:2] if families else line[:2][-1:]) for line in _lines(self._reading.keep)}
+        wanted = {tuple(line[:2] if families else line[:2][-1:]) for line in self._keep.lines}
         present = list(zip(families or samples, samples, strict=True))
         rows = [row for row, ids in enumerate(present) if ids in wanted or ids[1:] in wanted]
         if not rows:
@@ -120,8 +125,8 @@ class Selection:
         """What each option left of a source of this size, in the order in which `_reason` applies them."""
         reading = self._reading
         for option, listed, asked, reasons in (
-            ("keep", reading.keep, reading.keep is not None, ["samples_not_kept", "samples_not_found"]),
-            ("extract", reading.extract, reading.extract is not None, ["dropped_not_extracted"]),
+            ("keep", self._keep, reading.keep is not None, ["samples_not_kept", "samples_not_found"]),
+            ("extract", self._names, reading.extract is not None, ["dropped_not_extracted"]),
             ("autosomes", None, reading.autosomes, ["dropped_not_autosomal"]),
             ("drop-unusable", None, False, [f"dropped_{flaw}" for flaw in _FLAWS]),
         ):
@@ -129,8 +134,7 @@ class Selection:
             samples -= counts.get("samples_not_kept", 0)
             markers -= sum(count for reason, count in counts.items() if reason.startswith("dropped"))
             if asked or counts:
-                file = Path(listed).name if isinstance(listed, str | os.PathLike) else None
-                yield Step(option, file, samples, markers, counts)
+                yield Step(option, listed.file if listed else None, samples, markers, counts)
 
     def choose_markers(self, markers: list[Marker], flaws: dict[int, Flaw], path: Path | str) -> list[int]:
         """The places of those to keep among a source's next markers."""
@@ -175,12 +179,17 @@ def _refuse_shared_iids(
         )
 
 
-def _lines(names: Names) -> Iterator[list[str]]:
-    if not isinstance(names, str | os.PathLike):
-        yield from ([name] for name in names)
-        return
+def _listed(names: Names | NameList | None) -> NameList | None:
+    if names is None or isinstance(names, NameList):
+        return names
+    if isinstance(names, str | os.PathLike):
+        return NameList(list(_lines(Path(names))), Path(names).name)
+    return NameList([[name] for name in names], None)
+
+
+def _lines(path: Path) -> Iterator[list[str]]:
     columns = None
-    for _, fields in read_lines(Path(names)):
+    for _, fields in read_lines(path):
         if fields[0] == "#IID":  # a .psam without families, whose second column is not an ID
             columns = 1
         elif not fields[0].startswith("#"):
