@@ -111,7 +111,8 @@ def _relate(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
     if len(fitting) > 1 or (UNKNOWN_ALLELE in a and UNKNOWN_ALLELE in b):
         return "ambiguous"
     # A/AT against AT/A may be one variant swapped, or an insertion against a deletion.
-    if fitting[0] == "swapped" and len(a[0]) != len(a[1]):
+    # Either side may be the one that shows it, since the other may know only one of its alleles.
+    if fitting[0] == "swapped" and any(len(counted) != len(other) for counted, other in (a, b)):
         return "ambiguous"
     return fitting[0]
 
