@@ -89,3 +89,32 @@ def test_na_is_a_missing_call():
 def test_a_chromosome_coordinate_selects_the_autosomes():
     source = open_source(ARRAY.assign_coords(chrom=("variant", ["X"] + ["1"] * 19)), autosomes=True)
     assert np.array_equal(codes(source), DATA.calls[:, 1:])
+
+
+def placed(**coordinates):
+    coordinates = {"pos": [marker.position for marker in DATA.markers], **coordinates}
+    along = {name: ("variant", values) for name, values in coordinates.items()}
+    return xr.DataArray(DATA.calls, along, ("sample", "variant"))
+
+
+CHROMOSOMES = [marker.chromosome for marker in DATA.markers]
+
+
+@pytest.mark.parametrize("more", [{}, {"chrom": CHROMOSOMES}, {"variant_contig": [0] * 20}], ids=list)
+def test_without_alleles_another_name_at_the_same_position_is_another_variant(more, tmp_path):
+    bed, array = write(DATA, tmp_path / "a.bed"), placed(snp=["other", *NAMES[1:]], **more)
+    for side in (*open_inputs(bed, array, align=True), *open_inputs(array, bed, align=True)):
+        assert np.array_equal(codes(side), DATA.calls[:, 1:])
+
+
+def test_positions_alone_may_reorder_the_same_markers_but_align_none(tmp_path):
+    bed, array = write(DATA, tmp_path / "a.bed"), placed(chrom=CHROMOSOMES)
+    assert np.array_equal(codes(open_inputs(bed, array[:, ::-1])[1]), DATA.calls)
+    with pytest.raises(Refused, match="same names"):
+        open_inputs(bed, array[:, 1:], align=True)
+
+
+def test_sgkits_contigs_are_chromosomes_if_they_have_names():
+    numbered = placed(variant_contig=[0] * 19 + [1]).assign_attrs(contigs=["1", "X"])
+    for array in (numbered, placed(variant_contig=["1"] * 19 + ["X"])):
+        assert np.array_equal(codes(open_source(array, autosomes_if_known=True)), DATA.calls[:, :19])

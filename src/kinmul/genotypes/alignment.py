@@ -6,7 +6,14 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 from kinmul.errors import Refused
-from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker, comparable, marker_differences, same_alleles
+from kinmul.genotypes.labels import (
+    UNKNOWN_ALLELE,
+    UNNAMED,
+    Marker,
+    comparable,
+    marker_differences,
+    same_alleles,
+)
 from kinmul.genotypes.reading import Reading
 from kinmul.genotypes.selection import unusable
 from kinmul.genotypes.sources import Source, describe
@@ -53,7 +60,8 @@ def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False)
     return a, replace(b, labels=replace(b.labels, markers=a.labels.markers))
 
 
-def align_markers(a: Sequence[Marker], b: Sequence[Marker]) -> Alignment:
+def align_markers(a: Sequence[Marker], b: Sequence[Marker], *, same_set: bool = False) -> Alignment:
+    """`same_set` is for lists that must match in full. There a position does for a marker without a name."""
     places: defaultdict[tuple[str, int | str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
     for side, markers in enumerate((a, b)):
         for column, marker in enumerate(markers):
@@ -61,7 +69,7 @@ def align_markers(a: Sequence[Marker], b: Sequence[Marker]) -> Alignment:
     shared: list[tuple[int, int, Relation]] = []
     dropped: tuple[Counter[str], Counter[str]] = (Counter(), Counter())
     for left, right in places.values():
-        shared += _pair_off({i: a[i].alleles for i in left}, {j: b[j].alleles for j in right}, dropped)
+        shared += _pair_off({i: a[i] for i in left}, {j: b[j] for j in right}, dropped, same_set)
     shared.sort()
     corrected = Counter(relation for _, _, relation in shared if relation != "same")
     return Alignment(
@@ -74,11 +82,11 @@ def align_markers(a: Sequence[Marker], b: Sequence[Marker]) -> Alignment:
 
 
 def _pair_off(
-    a: dict[int, tuple[str, str]], b: dict[int, tuple[str, str]], dropped: tuple[Counter[str], Counter[str]]
+    a: dict[int, Marker], b: dict[int, Marker], dropped: tuple[Counter[str], Counter[str]], same_set: bool
 ) -> list[tuple[int, int, Relation]]:
     """Pairs the markers at one position that match exactly one of the other cohort. Counts the rest."""
     crowded = max(len(a), len(b)) > _MOST_AT_ONE_POSITION
-    fits = [] if crowded else [(i, j, how) for i in a for j in b if (how := _relate(a[i], b[j]))]
+    fits = [] if crowded else [(i, j, how) for i in a for j in b if (how := _relate(a[i], b[j], same_set))]
     if len(a) == len(b) == len(fits) == 1 and fits[0][2] != "ambiguous":
         return fits
     partners = Counter(i for i, _, _ in fits), Counter(j for _, j, _ in fits)
@@ -96,10 +104,19 @@ def _pair_off(
     return [fit for fit in unique if fit[2] != "ambiguous"]
 
 
-def _relate(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
+def _relate(a: Marker, b: Marker, same_set: bool) -> Relation | None:
+    """Without alleles, only the name tells a variant from another that begins at the same base."""
+    if a.alleles == b.alleles == ("", ""):  # the labels of a DataFrame or DataArray
+        if UNNAMED in (a.name, b.name):
+            return "same" if same_set else "ambiguous"
+        return "same" if a.name == b.name else None
+    if a.name == UNNAMED and not a.position:  # nothing says where it is
+        return "ambiguous"
+    return _relate_alleles(a.alleles, b.alleles)
+
+
+def _relate_alleles(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
     """What was done to A's alleles to give B's, or None if they are another variant's."""
-    if a == b == ("", ""):  # the labels of a DataFrame, which say nothing of alleles
-        return "same"
     readings: dict[Relation, tuple[str, str]] = {"same": b, "swapped": (b[1], b[0])}
     if b[0] in _COMPLEMENT and b[1] in _COMPLEMENT:
         counted, other = _COMPLEMENT[b[0]], _COMPLEMENT[b[1]]
@@ -122,7 +139,7 @@ def _in_order(a: Source, b: Source, left: list[Marker], right: list[Marker]) -> 
     why = marker_differences(left, right) if a.markers == b.markers else "their numbers differ"
     if why is None:
         return b
-    columns = align_markers(left, right).b_columns
+    columns = align_markers(left, right, same_set=a.markers == b.markers).b_columns
     _refuse_other_count(a, b, f"pass --align to use the {len(columns):,} that can be matched")
     by_name = not left[0].counted
     if by_name and len(columns) == a.markers and not marker_differences(left, (right[j] for j in columns)):
@@ -145,6 +162,8 @@ def _refuse_loss(a: Source, b: Source, found: Alignment, reading: Reading) -> No
     Markers that were dropped as unusable count as lost too, so that two losses cannot each stay under half.
     """
     remedy = "check that both are on the same genome build"
+    if not all(side.labels.markers and side.labels.markers[0].counted for side in (a, b)):
+        remedy += ", and that they give their markers the same names, since one has no alleles to go by"
     if not found.a_columns:
         raise Refused(
             "bad-input",

@@ -88,11 +88,20 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     markers = _markers(
         array.shape[1],
         _texts(_coordinate(array, columns, "variant_id", "snp", "sid", columns) or ()),
-        _coordinate(array, columns, "chromosome", "chrom", "contig"),
+        _coordinate(array, columns, "chromosome", "chrom", "contig") or _contigs(array, columns),
         _coordinate(array, columns, "position", "pos", "variant_position"),
     )
     labels = SourceLabels(samples, list(map(str, families)) if families else None, markers)
     return Frame(name, array, labels, _axes(array.dims), transposed)
+
+
+def _contigs(array: "xarray.DataArray", dimension: Hashable) -> list[object] | None:
+    """sgkit's numbers are places in a list of contigs, and without that list they name no chromosome."""
+    contigs, names = _coordinate(array, dimension, "variant_contig"), list(array.attrs.get("contigs", ()))
+    if not contigs or all(isinstance(contig, str) for contig in contigs):
+        return contigs
+    by_number: dict[object, object] = dict(enumerate(names))
+    return [by_number[contig] for contig in contigs] if by_number.keys() >= set(contigs) else None
 
 
 def _coordinate(array: "xarray.DataArray", dimension: Hashable, *names: Hashable) -> list[object] | None:
