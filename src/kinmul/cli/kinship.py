@@ -12,7 +12,7 @@ from kinmul.cli.jobs import show_dry_run
 from kinmul.client.connection import connect
 from kinmul.client.export import check_file
 from kinmul.client.job import Job
-from kinmul.client.kinship import check_unrelated
+from kinmul.client.kinship import check_unrelated, save
 from kinmul.client.pairs import Pairs
 from kinmul.client.requests import Computing, request_kinship
 from kinmul.genotypes.reading import Reading
@@ -88,12 +88,13 @@ def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | Non
     check_file(out)
     follow(job)
     pairs = job.result()
+    lists = {unrelated: pairs.unrelated()} if unrelated else {}
     with bar(f"fetch {out.name}") as progress:
-        count = pairs.save(out, progress)
+        count = save(pairs, out, progress, lists)
     answer = {**job.info.model_dump(), "out": out, "pairs": count}
     told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, exact and checked."
     if unrelated:
-        answer["unrelated"] = kept = pairs.save_unrelated(unrelated)
+        answer["unrelated"] = kept = len(lists[unrelated])
         told += f"\nWrote {unrelated}: {kept:,} of {pairs.shape[0]:,} samples, "
         told += f"with no pair above {pairs.cutoff():g}."
     confirm(told, answer, json)

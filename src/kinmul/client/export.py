@@ -6,7 +6,7 @@ import json
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -69,16 +69,61 @@ def sidecar(path: Path) -> Path:
 
 
 @contextmanager
+def together(*paths: Path, finish: Callable[[], None] = lambda: None) -> Iterator[list[Path]]:
+    """Yields temporary paths to write one result's files to. On success they are synced and renamed.
+
+    The first is the main file. The old one goes before any other file is replaced, and the new one comes
+    last, so whatever interrupts this, a main file never lies beside another result's IDs or provenance.
+    Commands that share the last file take turns at that, and `finish` is called when the turn begins.
+    """
+    with ExitStack() as stack:
+        drafts = []
+        for path in paths:
+            folder = tempfile.TemporaryDirectory(prefix=f"{path.name}.partial-", dir=path.parent)
+            drafts.append(Path(stack.enter_context(folder), f"draft{path.suffix}"))
+        yield drafts
+        with _turn(paths[-1]):
+            finish()
+            list(in_parallel(disks.sync, [each for draft in drafts for each in (*draft.rglob("*"), draft)]))
+            main, draft = paths[0], drafts[0]
+            if (paths[1:] and main.is_file()) or (draft.is_dir() and main.is_dir()):
+                main.rename(draft.with_name("replaced"))
+                disks.sync(main.parent)
+            for draft, path in reversed(list(zip(drafts, paths, strict=True))):
+                draft.replace(path)
+                disks.sync(path.parent)
+
+
+@contextmanager
+def _turn(path: Path) -> Iterator[None]:
+    """Holds a lock file beside the path. Windows and some network filesystems have no such locks."""
+    lock = path.with_name(f"{path.name}.partial-lock")
+    with ExitStack() as stack:
+        with suppress(ImportError, OSError):
+            import fcntl
+
+            while True:
+                file = stack.enter_context(lock.open("ab"))
+                with suppress(OSError):
+                    fcntl.flock(file, fcntl.LOCK_EX)
+                if _is_at(lock, file):  # or else its last holder has removed it
+                    stack.callback(lock.unlink, missing_ok=True)
+                    break
+                stack.close()
+        yield
+
+
+def _is_at(path: Path, file: BinaryIO) -> bool:
+    with suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(file.fileno()), path.stat())
+    return False
+
+
+@contextmanager
 def whole(path: Path) -> Iterator[Path]:
-    """Yields a temporary path to write to. On success, what was written is synced and renamed to `path`."""
-    with tempfile.TemporaryDirectory(prefix=f"{path.name}.partial-", dir=path.parent) as folder:
-        draft = Path(folder, f"draft{path.suffix}")
+    """As `together`, for a result of one file or folder."""
+    with together(path) as (draft,):
         yield draft
-        list(in_parallel(disks.sync, [*draft.rglob("*"), draft]))
-        if draft.is_dir() and path.is_dir():
-            path.rename(Path(folder, "replaced"))
-        draft.replace(path)
-        disks.sync(path.parent)
 
 
 @contextmanager
@@ -128,7 +173,7 @@ def zarr_chunk(table: Table, stored: bytes, transposed: bool) -> bytes:
 
 
 def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
-    with whole(path) as draft, whole(sidecar(path)) as notes:
+    with together(path, sidecar(path)) as (draft, notes):
         needed = table.shape[0] * table.shape[1] * table.dtype.itemsize
         free = shutil.disk_usage(path.parent).free
         if needed > free:

@@ -4,7 +4,7 @@ import json
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from itertools import cycle, groupby, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self
@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.client import facts
-from kinmul.client.export import check_file, open_text, whole
+from kinmul.client.export import check_file, open_text, together
 from kinmul.client.service import ServiceConnection
 from kinmul.client.stored import StoredResult
 from kinmul.client.tiled import TiledMatrix
@@ -220,8 +220,7 @@ def statement(result: StoredResult) -> str:
 def _drafts(result: StoredResult, paths: Sequence[Path], cutoff: float | None) -> Iterator[list[Path]]:
     """Writes the last two of `files`, and yields temporary paths for the others."""
     manifest, samples = result.manifest, result.shape[0]
-    with ExitStack() as stack:
-        *drafts, ids, notes = [stack.enter_context(whole(path)) for path in paths]
+    with together(*paths) as (*drafts, ids, notes):
         yield drafts
         names = manifest.row_samples or [str(row) for row in range(samples)]
         pairs = zip(manifest.row_families or ["0"] * samples, names, strict=True)

@@ -1,13 +1,13 @@
 """Writes a .kin0 file: the columns of `plink2 --make-king-table counts`, and the degree of relationship."""
 
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.client.export import check_file, sidecar, whole, whole_text
+from kinmul.client.export import check_file, open_text, sidecar, together, whole_text
 from kinmul.client.pairs import Pairs, in_order
 from kinmul.client.transfer import Progress
 from kinmul.errors import Refused
@@ -17,11 +17,17 @@ SORTED_PAIRS = 1 << 22  # more than these are written in sorted runs, to bound t
 _LINES = 1 << 16
 
 
-def save(pairs: Pairs, path: Path, progress: Progress | None = None) -> int:
-    """Writes the pairs, and their provenance beside them. Returns how many there are."""
-    check_file(path)
+def save(
+    pairs: Pairs, path: Path, progress: Progress | None = None, lists: Mapping[Path, list[int]] = {}
+) -> int:
+    """Writes the pairs, with their provenance and any `lists` of samples. Returns the number of pairs."""
+    for each in (path, *lists):
+        check_file(each)
     count, (who, rows, columns) = 0, pairs.id_columns()
-    with whole_text(path) as file, whole(sidecar(path)) as notes:
+    with together(path, *lists, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
+        for other, samples in zip(others, lists.values(), strict=True):
+            with open_text(other) as listed:
+                listed.writelines(_sample_lines(pairs, samples))
         file.write(f"#{who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n")
         for run in _sorted_runs(pairs.tiles(progress)):
             count += len(run)
@@ -41,11 +47,15 @@ def check_unrelated(path: Path, *, one_cohort: bool) -> None:
 def save_samples(pairs: Pairs, rows: list[int], path: Path) -> int:
     """Writes the FID and IID of these samples of the first cohort. PLINK takes an FID of 0 for no family."""
     check_file(path)
+    with whole_text(path) as file:
+        file.writelines(_sample_lines(pairs, rows))
+    return len(rows)
+
+
+def _sample_lines(pairs: Pairs, rows: list[int]) -> Iterator[str]:
     ids = pairs.identities()[0]
     families = ids.get("FID1") or ["0"] * pairs.shape[0]
-    with whole_text(path) as file:
-        file.writelines(f"{families[row]}\t{ids['IID1'][row]}\n" for row in rows)
-    return len(rows)
+    return (f"{families[row]}\t{ids['IID1'][row]}\n" for row in rows)
 
 
 def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:

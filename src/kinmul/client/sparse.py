@@ -63,11 +63,11 @@ class SparseTable(StoredResult):
             path: The tab-separated file to write. The provenance goes to the same name with .json added.
             progress: Is called with the number of tiles read, and their total.
         """
-        from kinmul.client.export import check_file, sidecar, whole, whole_text
+        from kinmul.client.export import check_file, open_text, sidecar, together
 
         check_file(path := Path(path))
         entries, (headings, rows, columns) = self.read(progress), self.id_columns()
-        with whole_text(path) as file, whole(sidecar(path)) as notes:
+        with together(path, sidecar(path)) as (draft, notes), open_text(draft) as file:
             file.write(f"#{headings}\tVALUE\n")
             for start in range(0, len(entries), _LINES):
                 some = entries[start : start + _LINES].tolist()

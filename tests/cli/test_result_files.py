@@ -1,0 +1,84 @@
+"""The files of one result belong together, and replace nothing that is not a result."""
+
+import os
+import threading
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+import kinmul
+from kinmul.cli.kinship import download_pairs
+from tests.genotypes.writers import study, write
+from tests.waiting import wait_until
+
+OLD = study(12, 60)
+NEW = replace(study(12, 60, seed=1), samples=[f"t{row}" for row in range(12)])
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with cluster.connect() as connected:
+        yield connected
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write(OLD, Path("old.bed"))
+    write(NEW, Path("new.bed"))
+
+
+def contents(pattern="out*"):
+    return {p.name: p.read_bytes() for p in Path().glob(pattern) if p.is_file() and "partial" not in p.name}
+
+
+def with_unrelated(client, bed):
+    download_pairs(client.kinship(client.upload(bed)), Path("out.kin0"), False, Path("out.keep"))
+
+
+SAVERS = {
+    "out.npy": lambda client, bed: kinmul.multiply(bed, client=client).save("out.npy"),
+    "out.tsv": lambda client, bed: kinmul.multiply(bed, client=client, above=1).save("out.tsv"),
+    "out.kin0": with_unrelated,
+    "out.grm.bin": lambda client, bed: kinmul.grm(bed, client).save("out"),
+    "out.grm.sp": lambda client, bed: kinmul.grm(bed, client, sparse=0.1).save("out"),
+}
+
+
+@pytest.mark.parametrize("main", SAVERS)
+def test_at_every_step_of_a_download_a_result_is_old_or_new_or_lacks_its_main_file(client, main, monkeypatch):
+    SAVERS[main](client, "old.bed")
+    old, steps, real = contents(), [], os.replace
+
+    def watched(source, target):
+        steps.append(contents())
+        real(source, target)
+        steps.append(contents())
+
+    monkeypatch.setattr(os, "replace", watched)
+    SAVERS[main](client, "new.bed")
+    new = contents()
+    assert len(steps) >= 4 and new[main] != old[main] and not list(Path().glob("*partial*"))
+    assert all(step in (old, new) or main not in step for step in steps)
+
+
+def test_two_downloads_to_one_name_take_turns(client, monkeypatch):
+    first, second = (kinmul.multiply(bed, client=client) for bed in ("old.bed", "new.bed"))
+    rival, real = threading.Thread(target=second.save, args=["out.npy"]), os.replace
+
+    def rival_is_done_or_waits():
+        locks = [f":{lock.stat().st_ino} " for lock in Path().glob("*lock")]
+        waiting = [line for line in Path("/proc/locks").read_text().splitlines() if "->" in line]
+        return not rival.is_alive() or any(lock in line for lock in locks for line in waiting)
+
+    def overtaken(source, target):
+        real(source, target)
+        if rival.ident is None:
+            rival.start()
+            wait_until(rival_is_done_or_waits, "the second download to get as far as it can")
+
+    monkeypatch.setattr(os, "replace", overtaken)
+    first.save("out.npy")
+    rival.join()
+    assert kinmul.verify("out.npy", "new.bed").provenance_compared
