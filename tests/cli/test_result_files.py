@@ -1,5 +1,6 @@
 """The files of one result belong together, and replace nothing that is not a result."""
 
+import json
 import os
 import threading
 from dataclasses import replace
@@ -9,6 +10,7 @@ import pytest
 
 import kinmul
 from kinmul.cli.kinship import download_pairs
+from tests.client.support import run
 from tests.genotypes.writers import study, write
 from tests.waiting import wait_until
 
@@ -82,3 +84,23 @@ def test_two_downloads_to_one_name_take_turns(client, monkeypatch):
     first.save("out.npy")
     rival.join()
     assert kinmul.verify("out.npy", "new.bed").provenance_compared
+
+
+@pytest.mark.parametrize("other", ["new.bed", "renamed.bed", "old.bed --method vanraden"])
+def test_another_matrix_in_another_format_is_refused_before_its_job(cluster, client, other):
+    write(replace(OLD, samples=NEW.samples), Path("renamed.bed"))
+    kinmul.grm("old.bed", client).save("out")
+    before, jobs = contents(), len(client.jobs())
+    said = run(cluster.env, "grm", *other.split(), "--sparse", 0.1, "--out", "out", status=1).stderr
+    assert "out.grm.bin is another matrix" in said
+    assert (contents(), len(client.jobs())) == (before, jobs)
+
+
+def test_only_the_same_matrix_is_saved_in_several_formats_and_each_keeps_its_provenance(client):
+    (sparse := kinmul.grm("old.bed", client, sparse=0.1)).save("out")
+    with pytest.raises(kinmul.Refused, match="another prefix"):
+        kinmul.grm("new.bed", client).save("out", format="gemma")
+    for format in ("gcta", "gemma"):
+        kinmul.grm("old.bed", client).save("out", format=format)
+    notes = json.loads(Path("out.grm.json").read_text())
+    assert (notes["cutoff"], notes["other_formats"][".sp"]) == (0.1, sparse.provenance)

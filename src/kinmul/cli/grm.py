@@ -52,9 +52,8 @@ def grm(
     json: options.Json = False,
 ) -> None:
     """Compute the genomic relationship matrix, and write it as GCTA or GEMMA takes it."""
-    if out:
-        matrices.files(out, sparse=sparse is not None, format=format)
-    elif not dry_run:
+    paths = matrices.files(out, sparse=sparse is not None, format=format) if out else []
+    if not (out or dry_run):
         raise typer.BadParameter("give the prefix of the files to write", param_hint="--out")
     reading = Reading(
         missing=missing,
@@ -80,6 +79,13 @@ def grm(
         all_chromosomes=all_chromosomes,
     )
     if out and not dry_run:
+        if (
+            paths[-2].exists() or paths[-1].exists()
+        ):  # so that no job is run for a result that cannot be saved
+            cohort = request.client.cohort(request.submission.a)
+            labels = cohort.labels()
+            ids = matrices.id_lines(cohort.shape[0], labels.samples, labels.families)
+            matrices.check_prefix(paths, cohort.info.digest, method, ids)
         download_matrix(request.submit(), out, format, json)
     else:
         show_dry_run(request.dry_run(), json)

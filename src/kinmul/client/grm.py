@@ -4,7 +4,7 @@ import json
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import cycle, groupby, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self
@@ -30,6 +30,8 @@ Format = Literal["gcta", "gemma"]
 _BLOCK_ENTRIES = 1 << 23  # that are gathered before they are written, so that each write is long
 _BUFFER_BYTES = 2 << 20
 _LINES = 1 << 16
+_OWN_ENDINGS = {".bin", ".sp", ".txt", ".txt.gz"}  # of the files that hold a matrix, after PREFIX.grm
+_MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
 
 
 class RelationshipMatrix(TiledMatrix[np.float64]):
@@ -216,17 +218,57 @@ def statement(result: StoredResult) -> str:
     )
 
 
+def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> dict[str, object]:
+    """All formats share the last two of `files`, so only the same matrix may have several under one prefix.
+
+    Returns the provenance of the formats that will stay, by the endings of their names.
+    """
+    *_, listed, notes = paths
+    others = [
+        ending
+        for ending in _MAIN_ENDINGS
+        if (main := notes.with_suffix(ending)) != paths[0] and main.exists()
+    ]
+    if not others:
+        return {}
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        told = json.loads(notes.read_text())
+        made_of = told["provenance"]["inputs"][0]["digest"], told["method"], listed.read_text("utf-8")
+        if made_of == (digest, method, ids) and _OWN_ENDINGS.issuperset(others):
+            return {
+                ending: told.get("other_formats", {}).get(ending, told["provenance"]) for ending in others
+            }
+    raise Refused(
+        "bad-input",
+        f"{notes.with_suffix(others[0])} is another matrix, and would be left under this one's sample IDs "
+        "and provenance; choose another prefix, or delete it",
+    )
+
+
+def id_lines(count: int, samples: list[str] | None, families: list[str] | None) -> str:
+    """The text of a .grm.id file."""
+    pairs = zip(families or ["0"] * count, samples or map(str, range(count)), strict=True)
+    return "".join(f"{family}\t{name}\n" for family, name in pairs)
+
+
 @contextmanager
 def _drafts(result: StoredResult, paths: Sequence[Path], cutoff: float | None) -> Iterator[list[Path]]:
     """Writes the last two of `files`, and yields temporary paths for the others."""
-    manifest, samples = result.manifest, result.shape[0]
-    with together(*paths) as (*drafts, ids, notes):
-        yield drafts
-        names = manifest.row_samples or [str(row) for row in range(samples)]
-        pairs = zip(manifest.row_families or ["0"] * samples, names, strict=True)
-        ids.write_text("".join(f"{family}\t{name}\n" for family, name in pairs), encoding="utf-8")
+    lines = id_lines(result.shape[0], result.manifest.row_samples, result.manifest.row_families)
+    matrix = result.provenance["inputs"][0]["digest"], method_of(result), lines
+    check_prefix(paths, *matrix)
+
+    def describe() -> None:
+        others = check_prefix(paths, *matrix)  # again, since another command may have finished meanwhile
         told = {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
-        notes.write_text(json.dumps({**told, "provenance": result.provenance}, indent=1))
+        if ".sp" in others:
+            told["cutoff"] = json.loads(paths[-1].read_text()).get("cutoff")
+        more = {"other_formats": others} if others else {}
+        notes.write_text(json.dumps({**told, "provenance": result.provenance, **more}, indent=1))
+        ids.write_text(lines, encoding="utf-8")
+
+    with together(*paths, finish=describe) as (*drafts, ids, notes):
+        yield drafts
 
 
 def _by_column(manifest: models.Manifest) -> list[int]:
