@@ -6,6 +6,7 @@ import threading
 from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import kinmul
@@ -104,3 +105,38 @@ def test_only_the_same_matrix_is_saved_in_several_formats_and_each_keeps_its_pro
         kinmul.grm("old.bed", client).save("out", format=format)
     notes = json.loads(Path("out.grm.json").read_text())
     assert (notes["cutoff"], notes["other_formats"][".sp"]) == (0.1, sparse.provenance)
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        "multiply calls.npy --out calls.npy",
+        "multiply old.bed --out calls.npy",
+        "multiply old.bed --above 1 --out old.fam",
+        "kinship --out old.bed new.bed",
+        "kinship --out out.kin0 --unrelated old.bed new.bed",
+        "kinship old.bed --out renamed",
+        "kinship old.bed --keep list --out out.kin0 --unrelated list",
+        "kinship old.bed --out out.kin0 --unrelated out.kin0.json",
+        "grm old.bed --keep list --out linked",
+    ],
+)
+def test_an_output_replaces_neither_genotypes_nor_an_input(cluster, words):
+    np.save("calls.npy", OLD.calls.astype("<i4"))
+    write(OLD, Path("a.vcf.gz")).rename("renamed")
+    Path("linked.grm.id").write_text("\n".join(OLD.samples))
+    Path("list").symlink_to("linked.grm.id")
+    before = contents("*")
+    assert "name" in (said := run(cluster.env, *words.split(), status=1).stderr) or "not a table" in said
+    assert contents("*") == before
+
+
+def test_python_saves_over_no_genotypes_even_beside_an_earlier_tables_provenance(client):
+    table, pairs = kinmul.multiply("old.bed", client=client), kinmul.kinship("old.bed", client=client)
+    table.save("out.npy")
+    np.save("out.npy", OLD.calls.astype("<i4"))
+    before = contents("*")
+    for save, name in ((table.save, "out.npy"), (pairs.save, "new.bim"), (pairs.save_unrelated, "new.fam")):
+        with pytest.raises(kinmul.Refused, match="not replaced"):
+            save(name)
+    assert contents("*") == before

@@ -10,6 +10,7 @@ from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.jobs import show_dry_run
 from kinmul.client import grm as matrices
 from kinmul.client.connection import connect
+from kinmul.client.export import check_apart
 from kinmul.client.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_grm
@@ -55,6 +56,7 @@ def grm(
     paths = matrices.files(out, sparse=sparse is not None, format=format) if out else []
     if not (out or dry_run):
         raise typer.BadParameter("give the prefix of the files to write", param_hint="--out")
+    check_apart(paths, [files, keep, extract])
     reading = Reading(
         missing=missing,
         keep=keep,

@@ -10,7 +10,7 @@ from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.jobs import show_dry_run
 from kinmul.client.connection import connect
-from kinmul.client.export import check_file
+from kinmul.client.export import check_apart, check_text, sidecar
 from kinmul.client.job import Job
 from kinmul.client.kinship import check_unrelated, save
 from kinmul.client.pairs import Pairs
@@ -53,7 +53,7 @@ def kinship(
 ) -> None:
     """Compute KING-robust kinship and its counts, within A or between A and B."""
     if out:
-        check_file(out)
+        check_text(out)
     elif not dry_run:
         raise typer.BadParameter("give the .kin0 file to write", param_hint="--out")
     a, b = a_and_b(files, align=align)
@@ -61,6 +61,7 @@ def kinship(
         check_unrelated(unrelated, one_cohort=b is None)
         if unrelated == out:
             raise typer.BadParameter("it names the same file as --out", param_hint="--unrelated")
+    check_apart([out, out and sidecar(out), unrelated], [a, b, keep, extract])
     reading = Reading(
         missing=missing,
         align=align,
@@ -85,7 +86,7 @@ def kinship(
 
 
 def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | None = None) -> None:
-    check_file(out)
+    check_text(out)
     follow(job)
     pairs = job.result()
     lists = {unrelated: pairs.unrelated()} if unrelated else {}

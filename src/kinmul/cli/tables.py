@@ -54,10 +54,11 @@ def multiply(
 ) -> None:
     """Compute the exact table A·Bᵀ, or A·Aᵀ: upload, submit, wait and download."""
     if out:
-        (export.check_destination if above is None else export.check_file)(out)
+        (export.check_destination if above is None else export.check_text)(out)
     elif not dry_run:
         raise typer.BadParameter("give the .zarr or .npy file to write", param_hint="--out")
     a, b = a_and_b(files, align=align)
+    export.check_apart([out, out and export.sidecar(out)], [a, b, keep, extract])
     reading = Reading(
         missing=missing,
         align=align,
@@ -89,7 +90,7 @@ def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json 
     elif job.info.reducer == "grm":
         download_matrix(cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, "gcta", json)
     else:
-        (export.check_destination if job.info.reducer == "table" else export.check_file)(out)
+        (export.check_destination if job.info.reducer == "table" else export.check_text)(out)
         _download(cast(Job[Table | SparseTable], job), out, json)
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import overload
 
 from kinmul.client.connection import Client, connect
+from kinmul.client.export import check_apart
 from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.inputs import Input
 from kinmul.client.kinship import check_unrelated
@@ -204,6 +205,9 @@ def kinship(
     """
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
+        check_apart(
+            [Path(unrelated)], [a, *(each for each in (keep, extract) if isinstance(each, str | os.PathLike))]
+        )
     reading = Reading(
         missing=missing or Reading.missing,
         align=align,

@@ -6,7 +6,7 @@ import json
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -19,11 +19,13 @@ from kinmul.client.table import Entries, Table
 from kinmul.client.tiled import Bands
 from kinmul.client.transfer import Progress, in_parallel
 from kinmul.errors import Refused
+from kinmul.genotypes import files
 from kinmul.reducers.storage import compress_tile, expand_tile
 
 ZARR_METADATA = "zarr.json"
 SYNCERS = 8
 GZIP_LEVEL = 1
+_MATRIX_PARTS = (".grm.bin", ".grm.N.bin", ".grm.sp", ".grm.txt", ".grm.txt.gz", ".grm.id", ".grm.json")
 
 
 def save(table: Table, path: Path, progress: Progress | None) -> None:
@@ -36,8 +38,19 @@ def check_destination(path: Path) -> None:
     if path.suffix not in (".npy", ".zarr"):
         raise Refused("bad-input", f"{path}: a table is saved as .npy or as .zarr")
     _check_folder(path)
-    if path.exists() and not (path.is_file() if path.suffix == ".npy" else _is_zarr_table(path)):
+    if path.exists() and not (_is_npy_table(path) if path.suffix == ".npy" else _is_zarr_table(path)):
         raise Refused("bad-input", f"{path} exists and is not a table, so it is not replaced; choose another")
+
+
+def _is_npy_table(path: Path) -> bool:
+    """Whether it is empty, or is what the provenance beside it describes. Any other may hold genotypes."""
+    with suppress(Exception):  # the header is Python source, and its parser raises many things
+        if path.is_file() and path.stat().st_size:
+            inputs = json.loads(sidecar(path).read_text())["provenance"]["inputs"]
+            array = np.lib.format.open_memmap(path, mode="r")
+            return array.dtype == "<i4" and sorted(array.shape) == sorted(side["samples"] for side in inputs)
+        return path.is_file()
+    return False
 
 
 def _is_zarr_table(path: Path) -> bool:
@@ -56,6 +69,34 @@ def check_file(path: Path) -> None:
         raise Refused(
             "bad-input", f"{path} exists and is not an ordinary file, so it is not replaced; choose another"
         )
+    if path.exists() and files.holds_genotypes(path):
+        raise Refused(
+            "bad-input", f"{path} exists and is a genotype file, so it is not replaced; choose another name"
+        )
+
+
+def check_text(path: Path) -> None:
+    """As `check_file`, where the user names the file itself, and so could name a part of another result."""
+    check_file(path)
+    for each in (path, sidecar(path)):
+        of_a_table = each.name.endswith(".npy.json")
+        if each.exists() and (of_a_table or each.name.endswith(_MATRIX_PARTS)):
+            raise Refused("bad-input", f"{each} belongs to another result; choose another name for {path}")
+
+
+def check_apart(outputs: Iterable[Path | None], inputs: Iterable[object]) -> None:
+    """Refuses outputs that are among the command's cohorts and lists, or among each other, by any name."""
+    given = [each for side in inputs for each in (side if isinstance(side, list | tuple) else [side])]
+    names = [os.fspath(each) for each in given if isinstance(each, str | os.PathLike)]
+    found = [path for name in names for path in (Path(name), *files.with_companions(name))]
+    read, written = {os.path.realpath(path) for path in found if os.path.exists(path)}, set[str]()
+    for path in filter(None, outputs):
+        real = os.path.realpath(path)
+        if any(Path(each).is_relative_to(real) for each in read):
+            raise Refused("bad-input", f"{path} is an input of this command; choose another name to write to")
+        if real in written:
+            raise Refused("bad-input", f"{path} would be written twice; give each output a name of its own")
+        written.add(real)
 
 
 def _check_folder(path: Path) -> None:

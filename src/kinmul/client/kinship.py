@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.client.export import check_file, open_text, sidecar, together, whole_text
+from kinmul.client.export import check_text, open_text, sidecar, together, whole_text
 from kinmul.client.pairs import Pairs, in_order
 from kinmul.client.transfer import Progress
 from kinmul.errors import Refused
@@ -22,7 +22,7 @@ def save(
 ) -> int:
     """Writes the pairs, with their provenance and any `lists` of samples. Returns the number of pairs."""
     for each in (path, *lists):
-        check_file(each)
+        check_text(each)
     count, (who, rows, columns) = 0, pairs.id_columns()
     with together(path, *lists, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
         for other, samples in zip(others, lists.values(), strict=True):
@@ -39,14 +39,14 @@ def save(
 
 def check_unrelated(path: Path, *, one_cohort: bool) -> None:
     """Call it before the job, so that no work is wasted."""
-    check_file(path)
+    check_text(path)
     if not one_cohort:
         raise Refused("bad-input", "an unrelated set needs the pairs within one cohort; leave out the second")
 
 
 def save_samples(pairs: Pairs, rows: list[int], path: Path) -> int:
     """Writes the FID and IID of these samples of the first cohort. PLINK takes an FID of 0 for no family."""
-    check_file(path)
+    check_text(path)
     with whole_text(path) as file:
         file.writelines(_sample_lines(pairs, rows))
     return len(rows)

@@ -63,9 +63,9 @@ class SparseTable(StoredResult):
             path: The tab-separated file to write. The provenance goes to the same name with .json added.
             progress: Is called with the number of tiles read, and their total.
         """
-        from kinmul.client.export import check_file, open_text, sidecar, together
+        from kinmul.client.export import check_text, open_text, sidecar, together
 
-        check_file(path := Path(path))
+        check_text(path := Path(path))
         entries, (headings, rows, columns) = self.read(progress), self.id_columns()
         with together(path, sidecar(path)) as (draft, notes), open_text(draft) as file:
             file.write(f"#{headings}\tVALUE\n")

@@ -1,9 +1,12 @@
 """Expands paths, prefixes and patterns into genotype files, and chooses a reader for each."""
 
 import glob
+import gzip
 import os
 import re
+import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from kinmul.errors import Refused
@@ -31,6 +34,10 @@ _OTHER_FORMATS = {
     ".ped": ("PLINK text", "--pedmap PREFIX"),
     ".tped": ("PLINK transposed text", "--tfile PREFIX"),
 }
+# With those above, the endings of the files that a cohort cannot do without.
+_OTHER_COMPANIONS = (".map", ".tfam", ".sample", ".raw", ".traw", ".pgi", ".bgi", ".tbi", ".csi")
+_COMPRESSED = (".gz", ".zst", ".bz2", ".xz", ".zip")
+_BEGINNINGS = (bed.MAGIC[:2], b"##fileformat=VCF", b"BCF\x02", b"\x93NUMPY")
 
 
 def is_path(text: str) -> bool:
@@ -45,6 +52,14 @@ def is_path(text: str) -> bool:
 def matching(text: str) -> list[Path]:
     """The genotype files that this could name."""
     return list(filter(_reader, _expand(text)))
+
+
+def with_companions(text: str) -> list[Path]:
+    """The same, and the names that their lists of samples and markers would have."""
+    found = matching(text)
+    return found + [
+        path.with_suffix(end) for path in found for end, main in _COMPANIONS.items() if main == path.suffix
+    ]
 
 
 def find(locations: Sequence[Location]) -> list[Path]:
@@ -81,6 +96,20 @@ def main_file(name: str) -> str:
     return stem + _COMPANIONS.get(suffix, suffix)
 
 
+def holds_genotypes(path: Path) -> bool:
+    """Whether an existing file is part of a cohort, by its name, its folder or its first bytes."""
+    name = path.stem if path.suffix in _COMPRESSED else path.name
+    if name.lower().endswith((*_READERS, *_COMPANIONS, *_OTHER_FORMATS, *_OTHER_COMPANIONS)):
+        return True
+    if any(os.path.isdir(folder / "call_genotype") for folder in path.resolve().parents):
+        return True
+    for opener in (open, gzip.open):
+        with suppress(OSError, EOFError, zlib.error), opener(path, "rb") as file:
+            if file.read(32).startswith(_BEGINNINGS):
+                return True
+    return False
+
+
 def _other_formats(prefix: str) -> list[Path]:
     return [Path(prefix + suffix) for suffix in _OTHER_FORMATS if os.path.isfile(prefix + suffix)]
 
@@ -90,7 +119,7 @@ def _unsupported(path: Path) -> Refused:
     if known := _OTHER_FORMATS.get(Path(path.name.removesuffix(".gz")).suffix):
         remedy = f"convert it with `plink2 {known[1]} --make-pgen`"
         why = f"is in the {known[0]} format, which kinmul does not read; {remedy}"
-    elif path.suffix in (".gz", ".zst", ".bz2", ".xz", ".zip") and _reader(path.with_suffix("")):
+    elif path.suffix in _COMPRESSED and _reader(path.with_suffix("")):
         why += "; decompress it first"
     return bad_file(path, why)
 
