@@ -49,4 +49,6 @@ for (name in names(manifest$chunks)) {
 table <- table[seq_len(manifest$shape[[1]]), seq_len(manifest$shape[[2]]), drop = FALSE]
 if (manifest$transposed) table <- t(table)
 dimnames(table) <- list(unlist(manifest$row_samples), unlist(manifest$column_samples))
-write.table(table, arguments[3], sep = "\t", quote = FALSE, col.names = NA)
+draft <- paste0(arguments[3], ".partial") # so that an interruption leaves no short table under the real name
+write.table(table, draft, sep = "\t", quote = FALSE, col.names = NA)
+stopifnot(file.rename(draft, arguments[3]))

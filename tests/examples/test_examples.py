@@ -73,3 +73,15 @@ def test_the_snakemake_example_makes_and_verifies_every_table(cluster, data, tmp
     assert len(list(tmp_path.glob("tables/*/*.verified.json"))) == 3
     table = zarr.open(tmp_path / "tables/hull/york.zarr")
     assert np.array_equal(table[:], matrices.product(COHORTS["hull"], COHORTS["york"]))
+
+
+@needs.program("snakemake")
+def test_the_snakemake_example_makes_a_table_again_after_a_sample_swap_is_corrected(cluster, data, tmp_path):
+    data["hull"].unlink()
+    command = ["snakemake", "--cores", "2", "--snakefile", EXAMPLES / "Snakefile"]
+    run(command, tmp_path, cluster.env)
+    fam = data["york"].with_suffix(".fam")
+    first, second, *others = fam.read_text().splitlines(keepends=True)
+    fam.write_text("".join([second, first, *others]))
+    run(command, tmp_path, cluster.env)
+    assert zarr.open(tmp_path / "tables/leeds/york.zarr").attrs["column_samples"][:2] == ["york1", "york0"]
