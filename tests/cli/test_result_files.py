@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import threading
 from dataclasses import replace
 from pathlib import Path
@@ -11,7 +12,7 @@ import pytest
 
 import kinmul
 from kinmul.cli.kinship import download_pairs
-from tests.client.support import run
+from kinmul.cli.main import _application
 from tests.genotypes.writers import study, write
 from tests.waiting import wait_until
 
@@ -30,6 +31,20 @@ def in_a_folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write(OLD, Path("old.bed"))
     write(NEW, Path("new.bed"))
+
+
+@pytest.fixture
+def refusal(cluster, monkeypatch):
+    """What a command is refused with. It runs in this process, since starting another takes seconds."""
+    for name, value in cluster.env.items():
+        monkeypatch.setenv(name, value)
+
+    def refusal(words):
+        with pytest.raises(kinmul.Refused) as caught:
+            _application(words.split()[:1])(words.split(), standalone_mode=False)
+        return str(caught.value)
+
+    return refusal
 
 
 def contents(pattern="out*"):
@@ -88,11 +103,11 @@ def test_two_downloads_to_one_name_take_turns(client, monkeypatch):
 
 
 @pytest.mark.parametrize("other", ["new.bed", "renamed.bed", "old.bed --method vanraden"])
-def test_another_matrix_in_another_format_is_refused_before_its_job(cluster, client, other):
+def test_another_matrix_in_another_format_is_refused_before_its_job(refusal, client, other):
     write(replace(OLD, samples=NEW.samples), Path("renamed.bed"))
     kinmul.grm("old.bed", client).save("out")
     before, jobs = contents(), len(client.jobs())
-    said = run(cluster.env, "grm", *other.split(), "--sparse", 0.1, "--out", "out", status=1).stderr
+    said = refusal(f"grm {other} --sparse 0.1 --out out")
     assert "out.grm.bin is another matrix" in said
     assert (contents(), len(client.jobs())) == (before, jobs)
 
@@ -121,13 +136,13 @@ def test_only_the_same_matrix_is_saved_in_several_formats_and_each_keeps_its_pro
         "grm old.bed --keep list --out linked",
     ],
 )
-def test_an_output_replaces_neither_genotypes_nor_an_input(cluster, words):
+def test_an_output_replaces_neither_genotypes_nor_an_input(refusal, words):
     np.save("calls.npy", OLD.calls.astype("<i4"))
     write(OLD, Path("a.vcf.gz")).rename("renamed")
     Path("linked.grm.id").write_text("\n".join(OLD.samples))
     Path("list").symlink_to("linked.grm.id")
     before = contents("*")
-    assert "name" in (said := run(cluster.env, *words.split(), status=1).stderr) or "not a table" in said
+    assert re.search("not replaced|is an input|written twice", refusal(words))
     assert contents("*") == before
 
 
