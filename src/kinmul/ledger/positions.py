@@ -1,5 +1,6 @@
 """How far each replica's log reaches, asked of PostgreSQL itself."""
 
+import re
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Any
@@ -24,7 +25,9 @@ FROM pg_stat_activity WHERE backend_type = 'startup'
 
 # A WAL segment is named by its timeline, the upper half of its position, and its number within that.
 _PRIMARY = """
-SELECT (SELECT min((('x' || substr(name, 9, 8))::bit(32)::bigint << 32)
+SELECT pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history',
+                    0, 1 << 24, true),
+       (SELECT min((('x' || substr(name, 9, 8))::bit(32)::bigint << 32)
                    + ('x' || substr(name, 17, 8))::bit(32)::bigint
                    * pg_size_bytes(current_setting('wal_segment_size')))
         FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'),
@@ -51,6 +54,7 @@ class ReplicationProgress:
     end: tuple[int, int]  # with its timeline first
     replayed: int  # by one standby; 0 unless it is streaming
     stranded: bool  # the log that this standby needs next is gone
+    diverged: bool = False  # it has replayed log that the primary does not have
 
 
 def standby(config: Config, node: Node) -> Standby | None:
@@ -73,14 +77,32 @@ def progress(config: Config, primary: Node, node: Node) -> ReplicationProgress |
     """How far `node` has followed `primary`; None if that is no primary."""
     try:
         with _connect(config, primary) as connection:
-            [(oldest, timeline, written, acknowledged)] = connection.execute(_PRIMARY, [node.name])
+            [(history, oldest, timeline, written, acknowledged)] = connection.execute(_PRIMARY, [node.name])
     except psycopg.Error:
         return None
     # The primary may still list a connection from before the node lost power, so the node must agree.
     if node == primary or not (own := standby(config, node)):
         return ReplicationProgress(oldest, (timeline, written), 0, stranded=False)
+    if own.position[0] != timeline and own.position[1] > _ends(history or "").get(own.position[0], -1):
+        return ReplicationProgress(oldest, (timeline, written), 0, stranded=False, diverged=True)
     stranded = not acknowledged and own.idle and own.position[1] < oldest
     return ReplicationProgress(oldest, (timeline, written), min(acknowledged, own.position[1]), stranded)
+
+
+def size(config: Config, primary: Node) -> int | None:
+    """The bytes of its databases; None if it is no primary."""
+    try:
+        with _connect(config, primary) as connection:
+            [(total,)] = connection.execute("SELECT sum(pg_database_size(oid)) FROM pg_database")
+    except psycopg.Error:
+        return None
+    return int(total)
+
+
+def _ends(history: str) -> dict[int, int]:
+    """For each ancestor in a timeline's history file, the byte at which the next one branched off."""
+    lines = re.findall(r"^(\d+)\t(\w+)/(\w+)", history, re.MULTILINE)
+    return {int(timeline): int(high, 16) << 32 | int(low, 16) for timeline, high, low in lines}
 
 
 def _connect(config: Config, node: Node, **options: str) -> AbstractContextManager[psycopg.Connection[Any]]:

@@ -11,6 +11,7 @@ from kinmul.ops.postgres import Server
 def run(config: Config, node: Node, directory: Path) -> None:
     server = Server(config, node, directory.resolve())
     server.ready.unlink(missing_ok=True)
+    server.finish_replacing()
     with Children(directory / "logs") as children:
         if len(config.nodes_of("ledger")) == 1:
             _run_alone(server, children)

@@ -20,6 +20,7 @@ from kinmul.ops.children import Child, Children, NodeFailed
 from kinmul.ops.configure import write_private
 
 MAX_CONNECTIONS = 1100  # a pool of 1,000 workers registers at the same moment
+DRAFT = "draft"  # begins the name of a data folder that is still being written, and is never trusted
 
 _SETTINGS = {
     "max_connections": str(MAX_CONNECTIONS),
@@ -75,9 +76,13 @@ class Server:
         return self.directory / "data"
 
     @property
+    def replacement(self) -> Path:
+        """A whole and synced copy from another node, for the moment before it becomes `data`."""
+        return self.directory / "replacement"
+
+    @property
     def has_data(self) -> bool:
-        """A copy from another node writes this file last."""
-        return (self.data / "global" / "pg_control").exists()
+        return self.replacement.exists() or (self.data / "global" / "pg_control").exists()
 
     @property
     def ready(self) -> Path:
@@ -114,7 +119,7 @@ class Server:
 
     def create(self) -> None:
         """Makes the data folder, whole or not at all."""
-        draft = self.directory / "draft"
+        draft = self.directory / DRAFT
         for folder in (draft, self.data):
             shutil.rmtree(folder, ignore_errors=True)
         self._run(
@@ -130,6 +135,30 @@ class Server:
         self._run("postgres", "--single", "-D", draft, *strict, "postgres", stdin=statements)
         draft.rename(self.data)
         disks.sync(self.directory, self.directory.parent)
+
+    def finish_replacing(self) -> None:
+        """Puts a replacement in place, if there is one, and removes drafts. It may be cut short anywhere."""
+        if self.replacement.exists():
+            disks.sync(self.directory)
+            shutil.rmtree(replaced := self.directory / f"{DRAFT}-replaced", ignore_errors=True)
+            with contextlib.suppress(FileNotFoundError):
+                self.data.rename(replaced)
+            self.replacement.rename(self.data)
+            disks.sync(self.directory, self.directory.parent)
+        for draft in self.directory.glob(f"{DRAFT}*"):
+            shutil.rmtree(draft, ignore_errors=True)
+
+    def forget_unfollowed_timelines(self) -> None:
+        """Removes the history files of timelines later than all our log. PostgreSQL must not be running.
+
+        It does not start beside the history of a timeline that it cannot follow, and then could not vote.
+        It fetches these files again when it streams.
+        """
+        log = self.data / "pg_wal"
+        last = max((file.name[:8] for file in log.glob("[0-9A-F]" * 24)), default=None)
+        for file in log.glob("*.history"):
+            if last and file.stem > last:
+                file.unlink(missing_ok=True)
 
     def needs_crash_recovery(self) -> bool:
         """Whether it last ran as a primary and did not shut down. A copy of a running primary needs none."""

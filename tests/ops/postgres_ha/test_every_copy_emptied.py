@@ -4,7 +4,6 @@ import signal
 from collections.abc import Iterator
 from pathlib import Path
 
-import psutil
 import pytest
 
 from kinmul.config import Node
@@ -33,8 +32,8 @@ def stop_and_prolong_its_lease(ledgers: Ledgers, etcd: Etcd, node: Node, disk: s
     until("etcd", lambda: etcd.put(leases.PREFIX + node.name, value) is None)
 
 
-def runs_patroni(ledgers: Ledgers, node: Node) -> bool:
-    return bool(psutil.Process(ledgers.processes[node].pid).children())
+def waits_for_a_copy(ledgers: Ledgers, node: Node) -> int:
+    return ledgers.said(node).count("will copy the primary's")
 
 
 def see_refusal(ledgers: Ledgers, *nodes: Node) -> None:
@@ -51,8 +50,9 @@ def test_those_misled_by_a_dead_nodes_lease_refuse_when_it_returns_empty(
     stop_and_prolong_its_lease(ledgers, etcd, last, "data")
     ledgers.kill(*ledgers.replicas)
     ledgers.empty(*ledgers.replicas)
+    before = {node: waits_for_a_copy(ledgers, node) for node in misled}
     ledgers.start(*misled)
-    until("both to look for its data", lambda: all(runs_patroni(ledgers, node) for node in misled))
+    until("both to look for its data", lambda: all(waits_for_a_copy(ledgers, n) > before[n] for n in misled))
     ledgers.start(last)
     see_refusal(ledgers, last)
     until("its key to end", lambda: etcd.delete_prefix(leases.PREFIX + last.name) is None)

@@ -27,7 +27,7 @@ SHARED_SETTINGS = {
     # The primary's last position includes what no standby confirmed; `promotion` judges the lag.
     "maximum_lag_on_failover": 1 << 62,
     "postgresql": {
-        "use_pg_rewind": True,
+        "use_pg_rewind": False,  # it overwrites the data in place; see `copying`
         "use_slots": False,  # a slot would fill the primary's disk for a standby that is gone
         "parameters": {"max_connections": postgres.MAX_CONNECTIONS, "wal_keep_size": "512MB"},
     },
@@ -84,12 +84,17 @@ def configure(server: Server, credentials: Credentials, etcd: Etcd) -> Path:
     return path
 
 
+def account(server: Server) -> dict[str, str]:
+    """How this node logs in to the others. Also writes the file that it names."""
+    login = {"username": SUPERUSER, "password": server.config.secrets.ledger_password}
+    if tls := server.config.tls:
+        write_private(authority := server.directory / "authority.crt", tls.authority)
+        login |= {"sslmode": "verify-ca", "sslrootcert": str(authority)}
+    return login
+
+
 def _postgresql(server: Server) -> dict[str, object]:
     config, node = server.config, server.node
-    account = {"username": SUPERUSER, "password": config.secrets.ledger_password}
-    if config.tls:
-        write_private(authority := server.directory / "authority.crt", config.tls.authority)
-        account |= {"sslmode": "verify-ca", "sslrootcert": str(authority)}
     names = [f'"{replica.name}"' for replica in config.nodes_of("ledger")]
     script = [sys.executable, "-m", "kinmul.ops.postgres_ha.promotion", str(server.directory), node.name]
     return {
@@ -98,11 +103,12 @@ def _postgresql(server: Server) -> dict[str, object]:
         "data_dir": str(server.data),
         "bin_dir": str(postgres.programs(config)),
         "pgpass": str(server.directory / "pgpass"),
-        "authentication": {"superuser": account, "replication": account},
+        "authentication": dict.fromkeys(("superuser", "replication"), account(server)),
         "pre_promote": shlex.join(script),
-        "remove_data_directory_on_rewind_failure": True,
-        "remove_data_directory_on_diverged_timelines": True,
-        "basebackup": {"checkpoint": "fast"},
+        # The supervisor copies the data. Patroni's own way would write straight into the data folder.
+        "use_pg_rewind": False,  # here too, since a node of an earlier release may write the shared settings
+        "create_replica_methods": ["never"],
+        "never": {"command": "false", "no_params": True, "keep_data": True},
         "parameters": {
             **server.settings(),
             # A majority, with the primary. Patroni's synchronous mode would leave it empty at first.

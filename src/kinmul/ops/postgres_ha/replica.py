@@ -5,16 +5,16 @@ Unless it stopped cleanly, its disk may be an old copy, so it is suspect until i
 
 import contextlib
 import logging
-import shutil
 import signal
 import sys
 
+from kinmul.config import Node
 from kinmul.errors import Unavailable
 from kinmul.ledger import positions
 from kinmul.ops import configure, credentials, history, postgres
 from kinmul.ops.children import Child, Children, NodeFailed, Stopping
 from kinmul.ops.postgres import Server
-from kinmul.ops.postgres_ha import leases, patroni, promotion
+from kinmul.ops.postgres_ha import copying, leases, patroni, promotion
 from kinmul.ops.postgres_ha.etcd import Etcd
 
 log = logging.getLogger(__name__)
@@ -24,6 +24,7 @@ _MAX_EXITS = 5  # of Patroni, without catching up in between; it exits if etcd f
 _POLL_S = 0.5  # the limits below count polls, so that time spent frozen is not held against a node
 _LEADERLESS_POLLS = 20  # an election takes about 5
 _STALLED_POLLS = 60
+_RETRY_POLLS = 20  # between attempts to copy the data from the same primary
 _NO_TARGET = (0, 0)
 
 
@@ -42,11 +43,22 @@ class Replica:
         self._lease = leases.Lease(server, self._etcd)
         self._target = _NO_TARGET  # where the primary's log ended at some moment since we started
         self._replayed = self._stalls = self._exits = self._leaderless = 0
+        self._source: Node | None = None  # the primary whose data is to be copied next
+        self._retry_in: dict[str, int] = {}  # polls until we may copy from that primary
 
     def run(self) -> None:
         try:
             while True:
-                self._run_patroni()
+                self._children.wait_for(
+                    "etcd, and a ledger node that holds data", self._can_start, timeout_s=_START_S
+                )
+                if self._server.has_data:
+                    self._run_patroni()
+                else:
+                    self._await_source()
+                if source := self._source:
+                    copied = copying.copy(self._server, self._children, self._etcd, source)
+                    self._source, self._retry_in = None, {} if copied else {source.name: _RETRY_POLLS}
         except Stopping:
             # Written after PostgreSQL's end, so any disk that has it holds all that this run acknowledged.
             self._children.stop_all()
@@ -55,7 +67,7 @@ class Replica:
 
     def _run_patroni(self) -> None:
         children = self._children
-        children.wait_for("etcd, and a ledger node that holds data", self._can_start, timeout_s=_START_S)
+        history.record(self._server.config, self._server.node, self._server.directory)
         if self._stopped.exists() and self._stopped.read_text() == self._lease.previous_run:
             log.info("this disk is as the last run left it, so it counts at once")
             self._stopped.unlink()
@@ -73,9 +85,18 @@ class Replica:
         log.warning("%s", self._watch(child))
         child.process.kill()
         children.stop_all()
-        if self._stalls > _STALLED_POLLS:
-            self._suspect.touch()
-            (self._server.data / "global" / "pg_control").unlink(missing_ok=True)
+
+    def _await_source(self) -> None:
+        """Returns when there is a primary to copy from, or no node holds data any more."""
+        self._suspect.touch()
+        log.info("this node has no data, and will copy the primary's")
+        while True:
+            with contextlib.suppress(Unavailable):
+                if patroni.leader(self._etcd) == self._name:  # from before the disk was lost
+                    self._etcd.swap({patroni.LEADER_KEY: self._name}, {patroni.LEADER_KEY: None})
+                if self._find_source() or not self._can_copy(leases.disks(self._etcd)):
+                    return
+            self._children.pause(_POLL_S)
 
     def _can_start(self) -> bool:
         """Whether any node holds data. The first creates it, once all say that they have never held any."""
@@ -105,10 +126,8 @@ class Replica:
         disk look further ahead than it is. A standby writes none.
         """
         server, children = self._server, self._children
-        if not server.has_data:
-            shutil.rmtree(server.data, ignore_errors=True)
-            return
         server.clear_stale_lock(children)
+        server.forget_unfollowed_timelines()
         (server.data / "standby.signal").touch()
         if server.needs_crash_recovery():
             replay = server.start(children, "replay", hot_standby="off", primary_conninfo="")
@@ -123,7 +142,7 @@ class Replica:
 
     def _watch(self, child: Child) -> str:
         """Returns the reason when Patroni must be started again."""
-        server, stopping, had_data = self._server, 0, self._server.has_data
+        server, stopping = self._server, 0
         while child.alive:
             self._children.pause(_POLL_S)
             if self._lease.expired.is_set():
@@ -131,23 +150,33 @@ class Replica:
                 if server.has_data and not (server.data / "standby.signal").exists():
                     return "this primary was out of touch, and may have been replaced; standing by"
             if not server.has_data:
-                self._suspect.touch()
-                if had_data:  # Patroni could not rewind it, and is copying it anew
-                    self._target = _NO_TARGET
+                return "the data folder is gone"
+            if not (server.data / "postmaster.pid").exists():
+                server.forget_unfollowed_timelines()
             with contextlib.suppress(Unavailable):
-                if had_data := server.has_data:
-                    history.record(server.config, server.node, server.directory)
-                    self._track_progress()
-                elif not self._can_copy(leases.disks(self._etcd)):
-                    return "there is no ledger node to copy the data from; waiting for one"
-            if self._stalls > _STALLED_POLLS:
-                return "this standby cannot follow the primary; copying its data anew"
+                self._track_progress()
+                if self._stalls > _STALLED_POLLS and self._find_source():
+                    return "this standby cannot follow the primary; copying its data anew"
             if (stopping := stopping + 1 if server.says("stopping") else 0) > _STALLED_POLLS:
                 return "PostgreSQL hangs while shutting down; killing it"
         self._exits += 1
         if self._exits > _MAX_EXITS:
             raise NodeFailed(child.last_words())
         return child.last_words()
+
+    def _find_source(self) -> bool:
+        """Whether a copy of the primary's data can be tried now."""
+        leader = patroni.leader(self._etcd)
+        if not leader or leader == self._name:
+            return False
+        if self._retry_in.get(leader):
+            self._retry_in[leader] -= 1
+        elif size := positions.size(self._server.config, self._nodes[leader]):
+            if copying.has_room(self._server, size):
+                self._source = self._nodes[leader]
+            else:
+                self._retry_in = {leader: _RETRY_POLLS}
+        return self._source is not None
 
     def _track_progress(self) -> None:
         """Counts the polls in which we gain nothing on the primary, and notes when we have caught up."""
@@ -165,8 +194,11 @@ class Replica:
                 self._suspect.unlink(missing_ok=True)
                 server.ready.touch()
             self._target, self._stalls, self._exits = progress.end, 0, 0
-        elif progress.stranded:  # no time is to be lost, since a failover needs us
-            log.warning("our log ends before the primary's begins at byte %d", progress.oldest)
+        elif progress.stranded or progress.diverged:  # no time is to be lost, since a failover needs us
+            if self._stalls <= _STALLED_POLLS and progress.stranded:
+                log.warning("our log ends before the primary's begins at byte %d", progress.oldest)
+            elif self._stalls <= _STALLED_POLLS:
+                log.warning("our log ends in records that the primary does not have")
             self._stalls = _STALLED_POLLS + 1
         else:
             self._stalls = 0 if progress.replayed > self._replayed else self._stalls + 1
