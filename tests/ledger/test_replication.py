@@ -1,15 +1,18 @@
 """Nothing is reported that a failover could take back."""
 
 import asyncio
+import contextlib
 import signal
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
 import pytest
 
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.users import User
 from tests.ledger.desk import TILES, Desk
 from tests.ops import ledgers
 
@@ -69,3 +72,20 @@ async def test_a_commit_that_only_the_primary_holds_is_never_reported(desk: Desk
     server.nodes.kill(primary)
     assert (await answered(calls[2])).id == accepted.id
     assert (await answered(calls[3])).state == "done"
+
+
+async def test_a_deposed_primary_does_not_vouch_for_a_revoked_token(ledger: Ledger, server):
+    nodes, leaver = server.nodes, User("leaver", admin=True)
+    await answered(lambda: ledger.users.add(leaver, "its hash"))
+    assert await answered(lambda: ledger.users.holder_of("its hash")) == leaver  # leaves a connection open
+    primary, *_ = nodes.roles()
+    family = nodes.signal(signal.SIGSTOP, primary)
+    ledgers.until("the revocation", lambda: nodes.ask("UPDATE users SET token_hash = NULL"))
+    for process in family:  # PostgreSQL wakes, while those who would demote it sleep on
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name() == "postgres":
+                process.resume()
+    with contextlib.suppress(Unavailable):
+        assert await ledger.users.holder_of("its hash") is None
+    nodes.kill(primary)
+    assert await answered(lambda: ledger.users.holder_of("its hash")) is None

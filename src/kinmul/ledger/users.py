@@ -92,8 +92,9 @@ class Users:
     async def holder_of(self, token_hash: str) -> User | None:
         """Refuses a token that has expired, and says when it did."""
         values = {"hash": token_hash, **self._defaults}
-        # What the request goes on to read is confirmed. A refusal ends it, and so is confirmed here.
-        rows = await self._database.run(_HOLDER, values, confirm=False)
+        # Confirmed, since a deposed primary still knows a revoked token, and the request's next call may
+        # go to the new primary.
+        rows = await self._database.run(_HOLDER, values)
         if not rows or rows[0]["expired"]:
             rows = await self._database.run(_FIRST_USE, values)
         if rows and rows[0]["expired"]:
