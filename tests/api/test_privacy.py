@@ -39,6 +39,7 @@ def test_what_is_not_yours_looks_like_what_does_not_exist(admin: Caller, ann: Ca
         (cohort, "PATCH", "/cohorts/{}", {"shared": True}),
         (cohort, "DELETE", "/cohorts/{}", {}),
         (upload, "DELETE", "/cohorts/{}", {}),
+        (upload, "DELETE", "/uploads/{}", {}),
         (upload, "POST", "/uploads/{}/urls", {"chunks": [0]}),
         (upload, "POST", "/uploads/{}/complete", {"digests": digests}),
         *((job, "GET", "/jobs/{}" + part, {}) for part in ("", "?wait=1", "/timeline", "/manifest")),

@@ -170,6 +170,29 @@ def test_deleting_a_cohort_deletes_its_unnamed_copies_and_leaves_the_named(user,
     assert np.array_equal(client.submit(named).result(), matrices.product(TALL.calls[:7], TALL.calls[:7]))
 
 
+@pytest.mark.parametrize("parent_goes", [False, True])
+def test_a_slower_run_of_the_same_filter_neither_deletes_nor_returns_the_cohort_that_was_named(
+    user, files, monkeypatch, parent_goes
+):
+    monkeypatch.setattr(deriving, "BATCH", 1)
+    client = user("ann")
+    stored, named = client.upload(files[2]), []
+
+    def overtake(*_):
+        if not named:
+            named.append(stored.filter(keep=TALL.samples[1:]))
+            named[0].rename("qc")
+            if parent_goes:
+                stored.delete()
+
+    if parent_goes:
+        with pytest.raises(kinmul.Refused, match="you have no cohort"):
+            stored.filter(keep=TALL.samples[1:], progress=overtake)
+    else:
+        stored.filter(keep=TALL.samples[1:], progress=overtake).delete()
+    assert client.cohort("qc").id == named[0].id
+
+
 @pytest.mark.parametrize("ending", ["unshare", "delete"])
 def test_a_copy_of_a_colleagues_cohort_lasts_no_longer_than_the_share(user, files, ending):
     ann, bob = user("ann"), user("bob")

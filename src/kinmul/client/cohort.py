@@ -70,7 +70,8 @@ class Cohort:
         If this cohort is another user's, yours cannot be shared, and lasts only while theirs is shared.
 
         Args:
-            name: What to call the new cohort. Without a name, it is deleted when this one is.
+            name: What to call the new cohort. Without a name, it is deleted when this one is, and the same
+                filters return the same cohort again until that is given a name.
             progress: Is called with the number of input chunks made, and their total.
             keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
             extract: The markers to use: a list of names, or a file of them.
@@ -114,7 +115,7 @@ class Cohort:
     def delete(self) -> None:
         """Deletes the genotypes from the service. Jobs that were already accepted still finish.
 
-        Cohorts that were filtered from it go too, except those of your own that have a name.
+        Cohorts that were filtered from it go too, except those of your own that have ever had a name.
         """
         self._service.delete(f"/cohorts/{self.id}")
 

@@ -6,7 +6,6 @@ into a new cohort, which is stored as an upload is.
 
 import uuid
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cache, partial
 
@@ -14,8 +13,8 @@ import numpy as np
 
 from kinmul.client.service import ServiceConnection, validated
 from kinmul.client.transfer import Progress
-from kinmul.client.upload import CONFIRMED_BYTES_S, labels_of
-from kinmul.errors import KinmulError, Refused
+from kinmul.client.upload import CONFIRMED_BYTES_S, abandon, labels_of
+from kinmul.errors import Refused
 from kinmul.genotypes import chunks
 from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels, Step
 from kinmul.genotypes.packing import MISSING
@@ -104,7 +103,7 @@ def derive(
 ) -> models.CohortInfo:
     """Stores what has been chosen as a cohort of this user's.
 
-    An unnamed one is made once, and found again.
+    An unnamed one is made once, and found again until it is given a name.
     """
     _refuse_missing(source)
     completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
@@ -120,13 +119,13 @@ def derive(
         try:
             body = completion.model_copy(update={"digests": _make_chunks(service, source, upload, progress)})
             work_s = 2 + source.samples * chunks.row_bytes(source.markers) / CONFIRMED_BYTES_S
-            return service.call(
-                models.CohortInfo, "POST", f"/uploads/{upload.id}/complete", body, work_s=work_s
-            )
+            path = f"/uploads/{upload.id}/complete"
+            cohort = service.call(models.CohortInfo, "POST", path, body, work_s=work_s)
+            if name or shared or not cohort.revision:  # or else a faster run may have named it since
+                return cohort
         except Refused as refusal:
-            if refusal.reason != "bad-input" or tries == TRIES:
-                with suppress(KinmulError):  # otherwise it would take space and quota until it expires
-                    service.delete(f"/cohorts/{upload.id}")
+            if refusal.reason != "bad-input" or tries >= TRIES:
+                abandon(service, upload)
                 raise
     return upload.cohort
 

@@ -35,6 +35,12 @@ def upload(
         return _Upload(service, source, key).run(completion, progress)
 
 
+def abandon(service: ServiceConnection, upload: models.Upload) -> None:
+    """Frees its space and quota before it expires, unless another request has made a cohort of it."""
+    with suppress(KinmulError):
+        service.call(type(None), "DELETE", f"/uploads/{upload.id}")
+
+
 class _Arrivals:
     """Tells the service of chunks as they arrive, so that it confirms them while the rest are being sent."""
 
@@ -91,10 +97,9 @@ class _Upload:
             self._send_all(upload, progress)
             return self._complete(upload, completion)
         except Refused:
+            abandon(self._service, upload)
             with suppress(KinmulError):  # an earlier request may have completed it meanwhile
                 return self._service.call(models.CohortInfo, "GET", f"/cohorts/{upload.id}")
-            with suppress(KinmulError):  # otherwise it would take space and quota until it expires
-                self._service.delete(f"/cohorts/{upload.id}")
             raise
 
     def _begin_or_resume(self) -> models.Upload:

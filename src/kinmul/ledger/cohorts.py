@@ -121,7 +121,7 @@ def _naming(condition: str, changes: str) -> str:
     return f"""
         {ONE_AT_A_TIME}
         SELECT FROM cohorts WHERE ({_OWN}) OR ({namesake}) ORDER BY id FOR NO KEY UPDATE;
-        UPDATE cohorts SET name = NULL, revision = revision + 1
+        UPDATE cohorts SET name = NULL, lost_name = true, revision = revision + 1
         WHERE {namesake} AND EXISTS (SELECT FROM cohorts WHERE {_OWN} AND {condition});
         WITH changed AS (UPDATE cohorts SET {changes} WHERE {_OWN} AND {condition} RETURNING *),
         used AS (
@@ -154,20 +154,26 @@ DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {_STAGING};
 SELECT {_RECORD} FROM cohorts WHERE {_OWN} AND state = 'ready'
 """
 
-_CHANGED = "name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared), revision = revision + 1"
+# A filter without a name finds its earlier copy by the key, and its caller may delete that as a scratch copy.
+_CHANGED = """name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared), revision = revision + 1,
+    key = CASE WHEN parent IS NULL OR %(name)s IS NULL THEN key END"""
 _CHANGE = f"""
 {_naming("state = 'ready' AND revision = coalesce(%(revision)s, revision)", _CHANGED)},
 received AS ({record_names("subject = %(id)s", "changed")})
 SELECT {_RECORD} FROM changed
 """
 
-# Filtering leaves copies that nobody has named, and whoever deletes a cohort means those too. They are locked
-# in the order of their IDs, as when a job is accepted. `garbage` deletes what other users have derived.
+# Filtering leaves copies that nobody has ever named, and whoever deletes a cohort means those too. Naming and
+# completing take the user's lock as well, so none of them gets a name between being listed and being deleted.
+# They are locked in the order of their IDs, as when a job is accepted. `garbage` deletes what other users
+# have derived.
 _DELETE = f"""
+{ONE_AT_A_TIME}
 WITH RECURSIVE family AS (
-    SELECT id FROM cohorts WHERE {_OWN} AND state IN ('staging', 'ready')
+    SELECT id FROM cohorts WHERE {_OWN} AND (state = 'staging' OR (state = 'ready' AND NOT %(unfinished)s))
     UNION SELECT child.id FROM family JOIN cohorts child ON child.parent = family.id
-    WHERE child.user_name = %(user)s AND child.name IS NULL AND child.state IN ('staging', 'ready')
+    WHERE child.user_name = %(user)s AND child.name IS NULL AND NOT child.lost_name
+        AND child.state IN ('staging', 'ready')
 ), deleted AS (
     UPDATE cohorts SET state = 'deleted', key = NULL WHERE id = ANY (ARRAY(
         SELECT id FROM cohorts WHERE id = ANY (ARRAY(SELECT id FROM family)) AND state IN ('staging', 'ready')
@@ -340,6 +346,7 @@ class Cohorts:
         values = {"user": user, "id": cohort_id, "name": name, "shared": shared, "revision": revision}
         return next(iter(await self._database.read(CohortRecord, _CHANGE, values)), None)
 
-    async def delete(self, user: str, cohort_id: str) -> bool:
+    async def delete(self, user: str, cohort_id: str, *, only_unfinished: bool = False) -> bool:
         """Hides a cohort or an upload at once. Its chunks go when no job or unarchived table needs them."""
-        return bool(await self._database.run(_DELETE, {"user": user, "id": cohort_id}))
+        values = {"user": user, "id": cohort_id, "unfinished": only_unfinished}
+        return bool(await self._database.run(_DELETE, values))

@@ -129,6 +129,13 @@ async def complete_upload(
     return _info(cohort)
 
 
+@router.delete("/uploads/{upload_id}", status_code=204)
+async def abandon_upload(upload_id: Reference, user: Caller, service: Served) -> None:
+    """Deletes an upload only if it is unfinished. Another run with the same key may have completed it."""
+    if not await service.ledger.cohorts.delete(user.name, upload_id, only_unfinished=True):
+        raise not_found("unfinished upload", upload_id)
+
+
 @router.get("/cohorts")
 async def list_cohorts(user: Caller, service: Served) -> list[models.CohortInfo]:
     """Lists your cohorts and those that are shared with you, newest first."""
@@ -171,7 +178,7 @@ async def delete_cohort(reference: Reference, user: Caller, service: Served) -> 
 
     It takes no name, because a repeated request could then delete another cohort that has the name now.
     Tables that were computed from it are archived first, and its genotypes stay until they are. Cohorts that
-    were derived from it go with it, except those of your own that have a name.
+    were derived from it go with it, except those of your own that have ever had a name.
     """
     deadline = time.monotonic() + ARCHIVE_FIRST_S
     while (tables := await service.ledger.archive.depending_on(user.name, reference)) and (
