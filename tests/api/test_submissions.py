@@ -84,6 +84,27 @@ def test_a_key_follows_the_content_and_is_refused_for_anything_else(ann: Caller)
     ann.refused("not-found", "POST", "/jobs", a="panel", key="other")
 
 
+def test_a_key_does_not_answer_for_a_name_that_now_means_an_unfit_cohort(ann: Caller):
+    asked = {"a": "york", "b": ann.upload(B), "key": "k"}
+    ann.upload(A, name="york")
+    ann.ask("POST", "/jobs", **asked)
+    ann.upload(genotypes(3, markers=64), name="york")
+    assert "64 markers" in ann.refused("bad-input", "POST", "/jobs", **asked)
+
+
+def test_a_key_outlasts_one_cohort_only_while_the_other_is_unchanged(ann: Caller):
+    asked = {"a": ann.upload(B), "b": "york", "key": "k"}
+    first = ann.upload(A, name="york")
+    job = ann.ask("POST", "/jobs", **asked)["id"]
+    for cohort in (asked["a"], first):
+        ann.ask("DELETE", f"/cohorts/{cohort}")
+    ann.upload(A, name="york")
+    assert ann.ask("POST", "/jobs", **asked)["id"] == job
+    for calls, labels in (genotypes(3), {}), (A, {"samples": [f"s{n}" for n in range(len(A))]}):
+        ann.upload(calls, name="york", labels=labels)
+        ann.refused("not-found", "POST", "/jobs", **asked)
+
+
 def test_a_stored_table_serves_the_same_content_and_its_transpose(ann: Caller, bob: Caller):
     a, b = ann.upload(A, shared=True), ann.upload(B, shared=True)
     first = ann.finish(a, b, p=2, q=1)

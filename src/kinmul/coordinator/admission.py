@@ -91,7 +91,11 @@ async def submit(service: Service, user: str, asked: models.Submission) -> JobRe
     except Refused:
         # A retry still gets its job, though a cohort was deleted since.
         earlier = await service.ledger.jobs.with_key(user, asked.key)
-        if earlier and earlier.request_hash == _request_hash(asked):
+        if (
+            earlier
+            and earlier.request_hash == _request_hash(asked)
+            and not await _names_other_cohorts(service, user, asked, earlier)
+        ):
             return earlier
         raise
     job = await _admit(service, resolved)
@@ -102,6 +106,16 @@ async def submit(service: Service, user: str, asked: models.Submission) -> JobRe
             "another key",
         )
     return job
+
+
+async def _names_other_cohorts(service: Service, user: str, asked: models.Submission, job: JobRecord) -> bool:
+    """Whether either side now means other contents than the job had. An ambiguous name is refused."""
+    cohorts, references = service.ledger.cohorts, (asked.a, asked.b or asked.a)
+    found = await cohorts.find(user, *references)
+    for reference, used in zip(references, (job.a, job.b), strict=True):
+        if reference in found and not await cohorts.are_alike(found[reference].facts.id, used):
+            return True
+    return False
 
 
 async def dry_run(service: Service, user: str, asked: models.Submission) -> models.DryRun:

@@ -314,6 +314,13 @@ class Cohorts:
         found = {each: [row for row in rows if row["reference"] == each] for each in references}
         return {each: _resolve(user, each, candidates) for each, candidates in found.items() if candidates}
 
+    async def are_alike(self, first: str, second: str) -> bool:
+        """Whether two cohorts have the same calls and labels. Either may be a job's deleted input."""
+        sql = """SELECT 1 FROM cohorts a, cohorts b WHERE a.id = %(first)s AND b.id = %(second)s
+            AND a.facts ->> 'digest' = b.facts ->> 'digest'
+            AND a.label_digests::jsonb = b.label_digests::jsonb"""
+        return bool(await self._database.run(sql, {"first": first, "second": second}))
+
     async def visible(self, user: str) -> list[CohortRecord]:
         """Newest first. If there are too many, others' cohorts are left out before the user's own."""
         newest = f"SELECT {_RECORD} FROM cohorts WHERE state = 'ready' AND {{}} ORDER BY touched_at DESC"
