@@ -27,6 +27,10 @@ _DEADLINES = {
     "keepalives_count": "3",
 }
 
+# An operator's server may have other defaults. Dumps and the driver need dates and numbers in a form that
+# reads back the same anywhere.
+SETTINGS = "SET DateStyle = 'ISO, YMD'; SET IntervalStyle = postgres; SET extra_float_digits = 3"
+
 # A transactional message is a write that touches no table. Its commit follows, in the log, all that was
 # visible before it, and waits until a standby holds it.
 _BARRIER = """
@@ -67,7 +71,9 @@ def _tls_options(config: Config) -> dict[str, str]:
 def with_deadline(conninfo: str, deadline_s: float) -> Iterator[Connection[Any]]:
     """An autocommit connection that is cut at the deadline."""
     with (
-        Connection.connect(conninfo, autocommit=True, connect_timeout=2) as connection,
+        Connection.connect(
+            conninfo, autocommit=True, connect_timeout=2, client_encoding="utf8"
+        ) as connection,
         cut_after(connection, deadline_s),
     ):
         yield connection
@@ -103,6 +109,7 @@ def short_connection(config: Config, deadline_s: float = 4) -> Iterator[Connecti
     """
     try:
         with with_deadline(dsn(config), deadline_s) as connection:
+            connection.execute(SETTINGS)
             yield connection
     except Error as error:
         raise Unavailable(f"the ledger did not answer: {' '.join(str(error).split())}") from None

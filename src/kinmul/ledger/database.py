@@ -33,7 +33,8 @@ _OUTAGES = (
 )
 # Compiling a query costs far more than any of ours takes. And none of ours is to read a whole table, as the
 # planner does when it expects an early match: then finding that no job uses some cohort reads every job.
-SESSION = "SET jit = off; SET enable_seqscan = off; SET idle_in_transaction_session_timeout = '2s'"
+SESSION = f"""{connect.SETTINGS};
+    SET jit = off; SET enable_seqscan = off; SET idle_in_transaction_session_timeout = '2s'"""
 
 # Before a query for one page. PostgreSQL could otherwise expect few matches, and fetch them all to sort them.
 IN_INDEX_ORDER = "SET LOCAL enable_sort = off;"

@@ -1,5 +1,6 @@
 """The ledger's rows as files, one a table, in PostgreSQL's COPY text. Any server version reads them."""
 
+import os
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,12 +19,8 @@ Connection = psycopg.Connection[Any]
 _DEADLINE_S = 1800
 _SCRATCH = "kinmul_restore"  # a schema that exists only inside a restore's transaction
 
-# In the order of their making, which is that of their references. The others describe the running cluster,
-# or are derived.
-_TABLES = """
-SELECT relname FROM pg_class WHERE relnamespace = current_schema()::regnamespace AND relkind = 'r'
-    AND relname NOT IN ('members', 'migrations', 'snapshots', 'store_room', 'totals') ORDER BY oid
-"""
+# These tables describe the running cluster, or are derived.
+_LEFT_OUT = ("members", "migrations", "snapshots", "store_room", "totals")
 
 _COLUMNS = """
 SELECT attname FROM pg_attribute
@@ -83,7 +80,7 @@ def write(config: Config, folder: Path) -> Dump:
     """All of it as of one moment. It holds up nobody."""
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY")
-        files = [folder / f"{table}.rows" for table in _names(connection, _TABLES)]
+        files = [folder / f"{table}.rows" for table in _tables()]
         for path in files:
             statement = _on("COPY {} TO STDOUT", path.stem)
             with path.open("wb") as file, connection.cursor().copy(statement) as rows:
@@ -110,25 +107,61 @@ def load(config: Config, files: Sequence[Path], migrations: Collection[str], his
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
         connection.execute("LOCK users IN EXCLUSIVE MODE")  # every cohort and job refers to a user
         _require_fresh(connection)
-        if set(migrations) == set(schema.scripts()):
-            _copy_in(connection, files)
-        else:
-            _copy_in_and_upgrade(connection, files, migrations)
+        try:
+            if set(migrations) == set(schema.scripts()):
+                _copy_in(connection, files, migrations)
+            else:
+                _copy_in_and_upgrade(connection, files, migrations)
+        except (psycopg.DataError, psycopg.errors.InsufficientPrivilege) as error:
+            raise Refused(
+                "bad-input",
+                f"the database does not take the snapshot's rows: {error.diag.message_primary}. The ledger "
+                "is unchanged. Restore into a database that has the encoding UTF8 and belongs to its user",
+            ) from None
         connection.execute(garbage.SUM_UP_TOTALS)
         connection.execute(_CONTINUE_AUDIT)
         connection.execute("DELETE FROM snapshots")
         inherit = "INSERT INTO snapshots (name, own) VALUES (%s, false)"
         connection.cursor().executemany(inherit, [[name] for name in history])
-        for table in _names(connection, _TABLES):
+        for table in _tables():
             connection.execute(_on("ANALYZE {}", table))
 
 
-def _copy_in(connection: Connection, files: Sequence[Path]) -> None:
-    _empty(connection)
-    for path in files:
-        with path.open("rb") as file, connection.cursor().copy(_on("COPY {} FROM STDIN", path.stem)) as rows:
+def _copy_in(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
+    """Earlier versions listed the files in the catalogue's order, with any tables of the operator's own."""
+    paths, tables = {path.stem: path for path in files}, _tables(migrations)
+    chosen = [paths[table] for table in tables]
+    encoding = sql.Literal(_encoding(connection, chosen))
+    _empty(connection, tables)
+    for path in chosen:
+        statement = _on("COPY {} FROM STDIN", path.stem) + sql.SQL(" (ENCODING {})").format(encoding)
+        with path.open("rb") as file, connection.cursor().copy(statement) as rows:
             while block := file.read(MIB):
                 rows.write(block)
+
+
+def _encoding(connection: Connection, files: Sequence[Path]) -> str:
+    """Earlier versions wrote the rows in their database's encoding, and did not record which that was."""
+    if all(map(_is_utf8, files)):
+        return "UTF8"
+    encoding = os.environ.get("PGCLIENTENCODING") or _names(connection, "SHOW server_encoding")[0]
+    if encoding in ("UTF8", "SQL_ASCII"):
+        raise Refused(
+            "bad-input",
+            "an earlier version wrote this snapshot from a database whose encoding is not UTF8. The ledger "
+            "is unchanged. Restore again with that encoding in the environment, as in PGCLIENTENCODING=LATIN1",
+        )
+    return encoding
+
+
+def _is_utf8(path: Path) -> bool:
+    try:
+        with path.open(encoding="utf-8") as file:
+            while file.read(MIB):
+                pass
+    except UnicodeDecodeError:
+        return False
+    return True
 
 
 def _copy_in_and_upgrade(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
@@ -138,20 +171,25 @@ def _copy_in_and_upgrade(connection: Connection, files: Sequence[Path], migratio
     scripts = schema.scripts()
     for name in sorted(migrations):
         connection.execute(scripts.pop(name).encode())
-    _copy_in(connection, files)
+    _copy_in(connection, files, migrations)
     for script in scripts.values():
         connection.execute(script.encode())
     connection.execute(_on("SET LOCAL search_path = {}", home))
-    _empty(connection)
-    for table in _names(connection, _TABLES):
+    _empty(connection, _tables())
+    for table in _tables():
         columns = sql.SQL(", ").join(map(sql.Identifier, _names(connection, _COLUMNS, table)))
         copy = sql.SQL("INSERT INTO {0} ({1}) OVERRIDING SYSTEM VALUE SELECT {1} FROM {2}")
         connection.execute(copy.format(sql.Identifier(table), columns, sql.Identifier(_SCRATCH, table)))
     connection.execute(_on("DROP SCHEMA {} CASCADE", _SCRATCH))
 
 
-def _empty(connection: Connection) -> None:
-    for table in reversed(_names(connection, _TABLES)):
+def _tables(migrations: Collection[str] = ()) -> list[str]:
+    """What a snapshot holds after these migrations, or after all, in the order in which to load it."""
+    return [table for table in schema.tables(migrations or schema.scripts()) if table not in _LEFT_OUT]
+
+
+def _empty(connection: Connection, tables: Sequence[str]) -> None:
+    for table in reversed(tables):
         connection.execute(_on("DELETE FROM {}", table))
 
 

@@ -1,6 +1,8 @@
 """Versioned migrations: the files in migrations/, each applied once, in the order of their names."""
 
 import contextlib
+import re
+from collections.abc import Iterable
 from importlib.resources import files
 
 from psycopg import sql
@@ -19,6 +21,10 @@ _APPLIED = f"""{_LOCK}
 _CREATED = """SELECT to_char(applied_at AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24MISS.US"Z"') AS at
     FROM migrations ORDER BY name LIMIT 1"""
 
+_TABLE_CHANGE = re.compile(
+    r"^(?:CREATE TABLE (\w+)|DROP TABLE (\w+)|ALTER TABLE (\w+) RENAME TO (\w+))", re.MULTILINE
+)
+
 
 class SchemaTooNew(KinmulError):
     """The ledger was migrated by a later version of kinmul."""
@@ -27,6 +33,23 @@ class SchemaTooNew(KinmulError):
 def scripts() -> dict[str, str]:
     found = (files("kinmul.ledger") / "migrations").iterdir()
     return dict(sorted((file.name, file.read_text()) for file in found if file.name.endswith(".sql")))
+
+
+def tables(migrations: Iterable[str]) -> list[str]:
+    """The tables that these scripts leave, in the order of their making, which is that of their references.
+
+    The catalogue cannot say: `pg_dump` makes them anew in another order, and an operator may add others.
+    """
+    known, names = scripts(), list[str]()
+    for migration in sorted(migrations):
+        for made, dropped, old, new in _TABLE_CHANGE.findall(known[migration]):
+            if made:
+                names.append(made)
+            elif dropped:
+                names.remove(dropped)
+            else:
+                names[names.index(old)] = new
+    return names
 
 
 async def migrate(database: Database) -> None:

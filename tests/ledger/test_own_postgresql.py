@@ -1,0 +1,121 @@
+"""The ledger and its dumps depend neither on the history of an operator's PostgreSQL nor on its defaults."""
+
+import secrets
+import subprocess
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+
+import msgspec
+import pytest
+from psycopg.conninfo import make_conninfo
+
+from kinmul.config import External
+from kinmul.errors import Refused
+from kinmul.ledger import connect, dump, schema
+from kinmul.ops import postgres
+from tests.ledger.desk import Desk, Server
+
+NAME = "Malmö"
+Opener = Callable[..., Awaitable[Desk]]
+
+
+class Database(Server):
+    """A new database on a running server."""
+
+    def __init__(self, server: Server, encoding: str = "UTF8", *settings: str) -> None:
+        name = f"own_{secrets.token_hex(4)}"
+        server.sql(f"CREATE DATABASE {name} TEMPLATE template0 ENCODING '{encoding}'")
+        for setting in settings:
+            server.sql(f"ALTER DATABASE {name} SET {setting}")
+        self.dsn = make_conninfo(connect.dsn(server.config), dbname=name)
+        external = External(ledger_dsn=self.dsn)
+        self.config = msgspec.structs.replace(server.config, nodes=(), external=external)
+
+
+@pytest.fixture
+async def migrated(server: Server) -> AsyncIterator[Opener]:
+    desks: list[Desk] = []
+
+    async def open_desk(database: Database | None = None) -> Desk:
+        desks.append(Desk(database or Database(server)))
+        await desks[-1].ledger.migrate()
+        return desks[-1]
+
+    yield open_desk
+    for desk in desks:
+        desk.close()
+
+
+async def fill(desk: Desk) -> Desk:
+    await desk.furnish()
+    await desk.enrol_holders()
+    await desk.finished(await desk.cohort(name=NAME))
+    return desk
+
+
+def restore(desk: Desk, dumped: dump.Dump, files: list[Path] | None = None) -> None:
+    dump.load(desk.server.config, files or dumped.files, dumped.migrations, [])
+
+
+async def contents(desk: Desk) -> tuple[object, ...]:
+    cohorts = await desk.ledger.cohorts.visible("ann")
+    assert [cohort.name for cohort in cohorts] == [NAME]
+    return cohorts, await desk.ledger.jobs.newest("ann", None, None, 10)
+
+
+def test_the_scripts_name_every_table_after_those_that_it_refers_to(desk: Desk):
+    names = schema.tables(schema.scripts())
+    made = desk.server.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")
+    assert sorted([*names, "migrations"]) == sorted(made)
+    references = (
+        "SELECT ARRAY[conrelid, confrelid]::regclass[]::text[] FROM pg_constraint WHERE contype = 'f'"
+    )
+    assert all(names.index(table) >= names.index(target) for table, target in desk.server.sql(references))
+
+
+async def test_a_database_that_was_moved_with_pg_dump_is_restored(
+    server: Server, migrated: Opener, tmp_path: Path
+):
+    async def moved(desk: Desk) -> Desk:
+        tools, target = postgres.programs(server.config), Database(server)
+        script = subprocess.check_output([tools / "pg_dump", connect.dsn(desk.server.config)])
+        subprocess.check_output([tools / "psql", "-v", "ON_ERROR_STOP=1", target.dsn], input=script)
+        return await migrated(target)
+
+    origin, fresh = await moved(await fill(await migrated())), await moved(await migrated())
+    dumped = dump.write(origin.server.config, tmp_path)
+    restore(fresh, dumped, sorted(dumped.files))  # as an earlier version listed them
+    assert await contents(fresh) == await contents(origin)
+
+
+@pytest.mark.parametrize("kind", [["LATIN1"], ["SQL_ASCII"], ["UTF8", "DateStyle = 'SQL, DMY'"]])
+async def test_a_database_of_another_encoding_or_style_is_restored(
+    server: Server, migrated: Opener, tmp_path: Path, kind: list[str]
+):
+    origin = await fill(await migrated(Database(server, *kind)))
+    dump.begin_snapshot(origin.server.config, "first")
+    restore(fresh := await migrated(), dump.write(origin.server.config, tmp_path))
+    assert await contents(fresh) == await contents(origin)
+
+
+async def test_an_earlier_versions_snapshot_in_latin1_is_restored_once_that_is_known(
+    server: Server, migrated: Opener, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+):
+    origin, fresh, alike = await fill(await migrated()), await migrated(), Database(server, "LATIN1")
+    dumped = dump.write(origin.server.config, tmp_path)
+    for path in dumped.files:
+        path.write_bytes(path.read_text("utf-8").encode("latin-1"))
+    restore(same := await migrated(alike), dumped)
+    with pytest.raises(Refused, match="PGCLIENTENCODING"):
+        restore(fresh, dumped)
+    monkeypatch.setenv("PGCLIENTENCODING", "LATIN1")
+    restore(fresh, dumped)
+    assert await contents(fresh) == await contents(same) == await contents(origin)
+
+
+async def test_the_operators_own_tables_are_neither_dumped_nor_emptied(migrated: Opener, tmp_path: Path):
+    origin, fresh = await fill(await migrated()), await migrated()
+    origin.server.sql("CREATE TABLE phenotypes AS SELECT 1 AS height")
+    fresh.server.sql("CREATE TABLE consents AS SELECT 2 AS form")
+    restore(fresh, dump.write(origin.server.config, tmp_path))
+    assert fresh.server.sql("TABLE consents") == [2] and not list(tmp_path.glob("phenotypes*"))
