@@ -119,3 +119,16 @@ async def test_the_operators_own_tables_are_neither_dumped_nor_emptied(migrated:
     fresh.server.sql("CREATE TABLE consents AS SELECT 2 AS form")
     restore(fresh, dump.write(origin.server.config, tmp_path))
     assert fresh.server.sql("TABLE consents") == [2] and not list(tmp_path.glob("phenotypes*"))
+
+
+async def test_the_time_that_a_snapshot_lay_in_its_folder_expires_nothing(migrated: Opener, tmp_path: Path):
+    origin, fresh = await fill(await migrated()), await migrated()
+    expiring = await origin.finished(through=origin.open(keep_tables_s=3600))
+    upload = await origin.ledger.cohorts.begin("ann", "key", 1, 1, 1)
+    origin.server.sql("""UPDATE jobs SET expires_at = expires_at - interval '1 year';
+        UPDATE cohorts SET touched_at = touched_at - interval '1 year'""")
+    restore(fresh, dump.write(origin.server.config, tmp_path))
+    await fresh.ledger.garbage.collect()
+    assert await fresh.ledger.tables.get("ann", expiring)
+    assert await fresh.ledger.cohorts.touch("ann", upload.id)
+    assert fresh.server.sql("SELECT id FROM jobs WHERE expires_at < now() + interval '1 hour'") == [expiring]

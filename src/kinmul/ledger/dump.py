@@ -42,6 +42,13 @@ SELECT job_id, digest FROM tiles WHERE good = %s AND digest IS NOT NULL AND job_
 # Loading rows does not advance the sequence that numbers them.
 _CONTINUE_AUDIT = "SELECT setval(pg_get_serial_sequence('audit', 'id'), max(id)) FROM audit"
 
+# The time that a snapshot lay in its folder must not count, or the collector would undo the restore.
+_RENEW_PERIODS = """
+UPDATE jobs SET expires_at = greatest(expires_at, clock_timestamp() + make_interval(secs => keep_s))
+WHERE expires_at IS NOT NULL AND NOT deleted;
+UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging'
+"""
+
 _CONTENTS = """
 SELECT (SELECT count(*) - 1 FROM users), (SELECT count(*) FROM cohorts), (SELECT count(*) FROM jobs)
 """
@@ -125,6 +132,7 @@ def load(config: Config, files: Sequence[Path], migrations: Collection[str], his
         connection.cursor().executemany(inherit, [[name] for name in history])
         for table in _tables():
             connection.execute(_on("ANALYZE {}", table))
+        connection.execute(_RENEW_PERIODS)
 
 
 def _copy_in(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
