@@ -1,11 +1,13 @@
 """The ledger and its dumps depend neither on the history of an operator's PostgreSQL nor on its defaults."""
 
+import asyncio
 import secrets
 import subprocess
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import msgspec
+import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
@@ -13,6 +15,7 @@ from kinmul.config import External
 from kinmul.errors import Refused
 from kinmul.ledger import connect, dump, schema
 from kinmul.ops import postgres
+from tests.cluster import wait_until
 from tests.ledger.desk import Desk, Server
 
 NAME = "Malmö"
@@ -132,3 +135,20 @@ async def test_the_time_that_a_snapshot_lay_in_its_folder_expires_nothing(migrat
     assert await fresh.ledger.tables.get("ann", expiring)
     assert await fresh.ledger.cohorts.touch("ann", upload.id)
     assert fresh.server.sql("SELECT id FROM jobs WHERE expires_at < now() + interval '1 hour'") == [expiring]
+
+
+@pytest.mark.parametrize("level", ["repeatable read", "serializable"])
+async def test_a_call_sees_what_was_committed_while_it_waited_for_its_lock(
+    server: Server, migrated: Opener, level: str
+):
+    database = Database(server, "UTF8", f"default_transaction_isolation = '{level}'")
+    ledger = (await migrated(database)).open(quota_bytes=100)
+    waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+    with psycopg.connect(database.dsn) as holder:
+        holder.execute("SELECT FROM users FOR UPDATE")
+        calls = (ledger.cohorts.begin("admin", key, 1, 1, 60) for key in "ab")
+        uploads = asyncio.gather(*calls, return_exceptions=True)
+        await asyncio.to_thread(wait_until, lambda: len(server.sql(waiting)) == 2, "both uploads to wait")
+    assert sorted(type(outcome).__name__ for outcome in await uploads) == ["Refused", "UploadRecord"]
+    with connect.short_connection(database.config) as connection:
+        assert connection.execute("SHOW transaction_isolation").fetchone() == ("read committed",)
