@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from kinmul.ledger import Ledger
+from kinmul.ledger.database import Database
 from tests import health, logs
 from tests.ledger.desk import Desk, Server
 
@@ -35,3 +36,9 @@ async def desk(server: Server) -> AsyncIterator[Desk]:
 @pytest.fixture
 def ledger(desk: Desk) -> Ledger:
     return desk.ledger
+
+
+@pytest.fixture
+def long_deadline(monkeypatch: pytest.MonkeyPatch) -> None:
+    """For a test that holds calls up at a lock, however slow the machine is."""
+    monkeypatch.setitem(Database.run.__kwdefaults__, "deadline_s", 300)

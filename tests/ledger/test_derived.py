@@ -44,6 +44,7 @@ async def test_its_filter_finds_it_again_only_until_it_is_named(desk: Desk, ledg
     assert (await begin(ledger, parent, "filter")).id != child
 
 
+@pytest.mark.usefixtures("long_deadline")
 @pytest.mark.parametrize("how", ["completed", "renamed"])
 async def test_one_that_is_named_while_its_parent_is_deleted_stays(desk: Desk, ledger: Ledger, how: str):
     """The naming is held up at the child's row, and the deletion arrives behind it."""

@@ -137,6 +137,7 @@ async def test_the_time_that_a_snapshot_lay_in_its_folder_expires_nothing(migrat
     assert fresh.server.sql("SELECT id FROM jobs WHERE expires_at < now() + interval '1 hour'") == [expiring]
 
 
+@pytest.mark.usefixtures("long_deadline")
 @pytest.mark.parametrize("level", ["repeatable read", "serializable"])
 async def test_a_call_sees_what_was_committed_while_it_waited_for_its_lock(
     server: Server, migrated: Opener, level: str

@@ -157,7 +157,7 @@ def _encoding(connection: Connection, files: Sequence[Path]) -> str:
         raise Refused(
             "bad-input",
             "an earlier version wrote this snapshot from a database whose encoding is not UTF8. The ledger "
-            "is unchanged. Restore again with that encoding in the environment, as in PGCLIENTENCODING=LATIN1",
+            "is unchanged. Restore again with its name in the environment, as in PGCLIENTENCODING=LATIN1",
         )
     return encoding
 
