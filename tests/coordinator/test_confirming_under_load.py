@@ -65,6 +65,9 @@ class Service:
             raise Missing(key)
         return Chunk(CHUNK, CHUNK)
 
+    async def has(self, _):
+        return True
+
     async def put(self, *_, **__):
         await self.open.wait()
 

@@ -62,6 +62,7 @@ class Confirmer:
         key = keys.cohort_chunk(cohort_id, chunks.digest(index))
         storing = asyncio.create_task(self._store.put(key, index))
         try:
+            await self._forget_absent(cohort_id, requests)
             results = await self.confirm_chunks(user, requests)
             if bad := sorted((number, result.bad) for number, result in results.items() if result.bad):
                 named = "; ".join(f"chunk {number} {why}" for number, why in bad[:5])
@@ -106,6 +107,14 @@ class Confirmer:
             for task in tasks:
                 task.cancel()
         return results
+
+    async def _forget_absent(self, cohort_id: str, requests: Sequence[Confirm]) -> None:
+        """A restore puts another store at the same address, and that has no chunks of unfinished uploads."""
+        if remembered := [each for each in requests if each in self._confirmed]:
+            stored = set(await self._store.keys(keys.chunks_of(cohort_id)))
+            for each in remembered:
+                if keys.cohort_chunk(cohort_id, each.digest) not in stored:
+                    self._confirmed.pop(each, None)
 
     async def _adopt(self, request: Adopt) -> None:
         """Nothing waits for this. If it fails, the first job reads the index from the store."""

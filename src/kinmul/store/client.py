@@ -117,6 +117,18 @@ class Store:
     async def get(self, key: str) -> bytes:
         return await self._call(self._reads, key, partial(self._read, key=key))
 
+    async def has(self, key: str) -> bool:
+        """Whether anything is stored under the key. It reads none of it."""
+
+        async def look(bucket: S3Store, _: Attempt) -> None:
+            await obstore.head_async(bucket, key)
+
+        try:
+            await self._call(self._listings, key, look)
+        except Missing:
+            return False
+        return True
+
     async def get_checked(self, key: str, digest: str, size: int | None = None) -> bytes:
         """Bytes that have this digest, or else `Corrupt`, `Mismatch` or `Missing`.
 

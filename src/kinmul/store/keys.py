@@ -24,9 +24,13 @@ def staged(cohort_id: str, index: int) -> str:
     return f"{staging_of(cohort_id)}{index}"
 
 
+def chunks_of(cohort_id: str) -> str:
+    return f"cohorts/{cohort_id}/"
+
+
 def cohort_chunk(cohort_id: str, digest: str) -> str:
     """A chunk of a cohort, or its index."""
-    return f"cohorts/{cohort_id}/{digest}"
+    return f"{chunks_of(cohort_id)}{digest}"
 
 
 def table_tile(job_id: str, digest: str) -> str:

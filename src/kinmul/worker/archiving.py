@@ -72,7 +72,8 @@ class Copier:
             await asyncio.sleep(0.02)
 
     async def _copy_once(self, key: Key) -> bool:
-        if key[2] and self._stored.get(key):
+        # A restore puts another store at the same address, so what is remembered only spares the copying.
+        if key[2] and self._stored.get(key) and await self._store.has(keys.table_tile(*key[:2])):
             return True
         if key not in self._copying:
             task = self._copying[key] = asyncio.create_task(self._copy(key))

@@ -22,13 +22,23 @@ class BadChunk(Exception):
 
 
 class Confirmations:
-    """A request that is repeated, by any coordinator, joins the first or gets its good answer again."""
+    """A request that is repeated, by any coordinator, joins the first or gets its good answer again.
+
+    That answer holds only while the store has the chunk: a restore puts another store at the same address.
+    """
 
     def __init__(self, equipment: Equipment) -> None:
         self._equipment = equipment
         self._known: Recent[Confirm, asyncio.Task[Confirmed]] = Recent(REMEMBERED)
 
     async def answer(self, request: Confirm) -> Confirmed:
+        if (task := self._known.get(request)) and task.done():
+            try:
+                stored = await self._equipment.store.has(keys.cohort_chunk(request.cohort, request.digest))
+            except Unavailable as error:
+                return Confirmed(unavailable=str(error))
+            if not stored and self._known.get(request) is task:
+                self._known.discard(request)
         if (task := self._known.get(request)) is None:
             task = asyncio.create_task(_confirm(self._equipment, request))
             self._known.put(request, task, 1)
