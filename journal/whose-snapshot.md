@@ -29,4 +29,4 @@ rewritten `cluster.toml` and a coordinator may have migrated the ledger, after w
 
 **Can a rebuilt ledger harm a store that survived?** No. It deletes only prefixes for which it has a tombstone, and it has none
 (`tests/api/test_upkeep.py` holds that). Two live ledgers that descend from one snapshot and share a bucket can harm each other.
-Nothing prevents that yet; the documentation warns of it.
+That is now [prevented](bugs/L5-a-restore-into-a-live-bucket.md).

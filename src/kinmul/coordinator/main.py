@@ -52,6 +52,7 @@ async def serve(config: Config, node: Node, folder: Path) -> None:
                 tasks.create_task(runner.run())
                 for task in (
                     maintenance.relay_endings,
+                    maintenance.claim_bucket,
                     maintenance.collect,
                     maintenance.OrphanScan().scan_for_orphans,
                     maintenance.scrub,

@@ -7,6 +7,7 @@ import asyncio
 import logging
 
 from kinmul.config import MIB
+from kinmul.coordinator import bucket
 from kinmul.coordinator.service import Service
 from kinmul.errors import KinmulError
 from kinmul.ledger import Ledger
@@ -25,6 +26,7 @@ PAGE_REST_S = 0.1
 ORPHAN_SCAN_SHARE = 1 / 4  # of `policy.erase_within_s`; the store needs the rest to clear its disks
 SCRUB_BYTES_PER_S = 4 * MIB  # a third of a terabyte a day, for each coordinator
 SCRUB_IDLE_S = 10.0
+CLAIM_EVERY_S = 3600.0
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +43,13 @@ async def relay_endings(service: Service) -> float:
     return 0.5
 
 
+async def claim_bucket(service: Service) -> float:
+    """Earlier versions left no marker, and a ledger of theirs may never sign another upload."""
+    if (await service.ledger.identity()).has_data:
+        await bucket.claim(service.ledger, service.store)
+    return CLAIM_EVERY_S
+
+
 async def collect(service: Service) -> float:
     await service.ledger.garbage.collect()
     scanned, emptied = await empty_prefixes(service.ledger, service.store)
@@ -53,7 +62,9 @@ async def empty_prefixes(ledger: Ledger, store: Store) -> tuple[int, int]:
 
     It never lists the whole bucket. A prefix that it fails on is due again when its lease has run out.
     """
-    due = iter(await ledger.garbage.take_due(PREFIXES_PER_PASS))
+    if taken := await ledger.garbage.take_due(PREFIXES_PER_PASS):
+        await bucket.require_own(ledger, store)
+    due = iter(taken)
     found: dict[str, bool] = {}
 
     async def scan() -> None:
@@ -90,6 +101,7 @@ class OrphanScan:
         """Whether the round has another page."""
         found = await store.page("", self._after, self._keys_per_page)
         for prefix in await ledger.garbage.emptied_among(list(set(map(prefix_of, found)))):
+            await bucket.require_own(ledger, store)
             log.info("deleting what was written to %s after its deletion", prefix)
             await store.delete_prefix(f"{prefix}/")
         self._after = found[-1] if len(found) == self._keys_per_page else ""

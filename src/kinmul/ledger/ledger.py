@@ -35,7 +35,7 @@ class Ledger:
     async def migrate(self) -> None:
         await schema.migrate(self._requests)
 
-    async def identity(self) -> str:
+    async def identity(self) -> schema.Identity:
         return await schema.identity(self._requests)
 
     def close(self) -> None:

@@ -5,10 +5,11 @@ import re
 from collections.abc import Iterable
 from importlib.resources import files
 
+import msgspec
 from psycopg import sql
-from psycopg.errors import UniqueViolation
+from psycopg.errors import UndefinedTable, UniqueViolation
 
-from kinmul.errors import KinmulError
+from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger.database import Database
 
 MIGRATION_S = 600  # a script may rewrite a long history
@@ -18,8 +19,11 @@ _WHOLE_TABLES = "SET LOCAL enable_seqscan = on;"
 _APPLIED = f"""{_LOCK}
     CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, applied_at timestamptz DEFAULT now());
     SELECT name FROM migrations"""
-_CREATED = """SELECT to_char(applied_at AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24MISS.US"Z"') AS at
-    FROM migrations ORDER BY name LIMIT 1"""
+_IDENTITY = """SELECT to_char(applied_at AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24MISS.US"Z"') AS name,
+        ARRAY(SELECT name FROM snapshots) AS snapshots,
+        EXISTS (SELECT FROM snapshots WHERE NOT own) AS restored,
+        EXISTS (SELECT FROM cohorts WHERE state = 'ready') OR EXISTS (SELECT FROM jobs) AS has_data
+    FROM migrations ORDER BY migrations.name LIMIT 1"""
 
 _TABLE_CHANGE = re.compile(
     r"^(?:CREATE TABLE (\w+)|DROP TABLE (\w+)|ALTER TABLE (\w+) RENAME TO (\w+))", re.MULTILINE
@@ -28,6 +32,13 @@ _TABLE_CHANGE = re.compile(
 
 class SchemaTooNew(KinmulError):
     """The ledger was migrated by a later version of kinmul."""
+
+
+class Identity(msgspec.Struct, frozen=True):
+    name: str  # the microsecond at which the ledger was made. Its standbys share it, and a backup lacks it
+    snapshots: list[str]  # that it wrote or descends from
+    restored: bool
+    has_data: bool
 
 
 def scripts() -> dict[str, str]:
@@ -65,7 +76,9 @@ async def migrate(database: Database) -> None:
                 await database.run(f"{_LOCK} {_WHOLE_TABLES} {record}\n{script}", deadline_s=MIGRATION_S)
 
 
-async def identity(database: Database) -> str:
-    """The microsecond at which this ledger was made. Its standbys share it, and a backup does not copy it."""
-    [row] = await database.run(_CREATED)
-    return str(row["at"])
+async def identity(database: Database) -> Identity:
+    try:
+        [found] = await database.read(Identity, _IDENTITY)
+    except UndefinedTable:
+        raise Unavailable("the ledger has no tables yet; start a coordinator") from None
+    return found

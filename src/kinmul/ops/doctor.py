@@ -1,5 +1,7 @@
 """`kinmul doctor`: what is wrong with a cluster, as seen from this machine. It changes nothing."""
 
+import asyncio
+import contextlib
 import datetime
 import email.utils
 import ipaddress
@@ -19,9 +21,10 @@ from cryptography import x509
 
 from kinmul import __version__
 from kinmul.config import GIB, Config, Node
+from kinmul.coordinator import bucket
 from kinmul.engine.messages import driver_nodes
 from kinmul.errors import KinmulError
-from kinmul.ledger import connect, members, positions
+from kinmul.ledger import Ledger, connect, members, positions
 from kinmul.ledger import durability as ledger_durability
 from kinmul.ops import layout, ports
 from kinmul.ops.admin import admin_client
@@ -29,6 +32,8 @@ from kinmul.ops.ceph import reports, rules
 from kinmul.ops.postgres_ha import promotion
 from kinmul.ops.ray_node import Drivers, self_certified
 from kinmul.store import durability as store_durability
+from kinmul.store.claims import ForeignBucket
+from kinmul.store.client import Store
 
 CLOCK_SKEW_S = 30
 OPEN_FILES = 4096
@@ -46,6 +51,7 @@ def examine(config: Config, path: Path, directory: Path | None) -> dict[str, lis
         "ledger": lambda: ledger_durability.problems(config),
         "failover": lambda: _failover(config),
         "store": lambda: store_durability.problems(config),
+        "bucket": lambda: _bucket(config),
         "copies": lambda: _copies(config),
         "head": lambda: _head(config),
         "coordinators": lambda: _coordinators(config),
@@ -109,6 +115,18 @@ def _failover(config: Config) -> Iterator[str]:
         f"the ledger's primary cannot be replaced now, because {reason}; keep the primary running until "
         "this clears, or if it is lost, start it again, on an empty disk if need be"
     )
+
+
+def _bucket(config: Config) -> list[str]:
+    async def check() -> None:
+        with contextlib.closing(Ledger(config)) as ledger:
+            await bucket.require_own(ledger, Store(config, deadline_s=store_durability.ROUND_TRIP_S))
+
+    try:
+        asyncio.run(check())
+    except ForeignBucket as error:
+        return [str(error)]
+    return []
 
 
 def _copies(config: Config) -> Iterator[str]:

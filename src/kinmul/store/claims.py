@@ -1,23 +1,57 @@
-"""Which ledgers have used a bucket. Each leaves a marker there before any data, so before any DELETE.
+"""Which ledgers own a bucket. Each leaves a marker there before any data, so before any DELETE.
 
 A restore writes the keys that the snapshot's cohorts and tables had. The ledger that used the bucket before
-may have given those to a DELETE that is still under way, and only that ledger knew.
+may have given those to a DELETE that is still under way, and only that ledger knew. And from then on two
+ledgers know the same IDs, so neither may ever collect in the other's bucket.
+
+Markers are only ever added, each under a key of its own, so a late PUT changes nothing.
 """
 
-from kinmul.errors import Corrupt
+from collections.abc import Collection
+
+from kinmul.errors import Corrupt, Unavailable
 from kinmul.store.client import Store
-from kinmul.store.keys import DATA, LEDGERS
+from kinmul.store.keys import DATA, LEDGERS, RESTORES
+
+
+class ForeignBucket(Unavailable):
+    """The bucket is that of another ledger, which knows some of the same cohorts and tables."""
 
 
 async def claim(store: Store, ledger: str) -> None:
-    """It reads first, since a full store refuses every write."""
-    try:
-        await store.get(LEDGERS + ledger)
-    except Corrupt:
-        await store.put(LEDGERS + ledger, b"?")
+    await _mark(store, LEDGERS + ledger)
+
+
+async def note_restore(store: Store, snapshot: str) -> None:
+    await _mark(store, RESTORES + snapshot)
 
 
 async def is_used_by_another(store: Store, ledger: str) -> bool:
     if markers := await store.keys(LEDGERS):
         return markers != [LEDGERS + ledger]
     return any([await store.page(prefix, "", 1) for prefix in DATA])  # earlier versions left no marker
+
+
+async def require_own(store: Store, ledger: str, snapshots: Collection[str], *, restored: bool) -> None:
+    """Raises `ForeignBucket` if only others have claimed it, and a restore may have given them the same IDs.
+
+    `snapshots` are those that the ledger wrote or descends from. It writes nothing, so a full store passes.
+    """
+    markers = await store.keys(LEDGERS)
+    if not markers or LEDGERS + ledger in markers:
+        return
+    if restored or {RESTORES + name for name in snapshots}.intersection(await store.keys(RESTORES)):
+        why = "this ledger was restored into another bucket" if restored else "that one is a restored copy"
+        raise ForeignBucket(
+            f"the bucket belongs to another ledger ({markers[0]}), and {why}. Each could delete the other's "
+            "cohorts and tables, so this one deletes nothing there and takes no uploads. Configure the "
+            "bucket and the ledger that belong together, or restore a backup into a new pair"
+        )
+
+
+async def _mark(store: Store, key: str) -> None:
+    """It reads first, since a full store refuses every write."""
+    try:
+        await store.get(key)
+    except Corrupt:
+        await store.put(key, b"?")

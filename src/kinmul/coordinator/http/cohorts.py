@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from fastapi import APIRouter, Request, Response
 
-from kinmul.coordinator import labels
+from kinmul.coordinator import bucket, labels
 from kinmul.coordinator.http import completion
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
 from kinmul.errors import KinmulError, Refused
@@ -23,7 +23,7 @@ from kinmul.genotypes.chunks import (
 from kinmul.ledger.cohorts import CohortRecord, UploadRecord
 from kinmul.protocol import models
 from kinmul.protocol.tasks import Confirm
-from kinmul.store import claims, keys
+from kinmul.store import keys
 
 MAX_CHUNKS = 1 << 18  # a quarter to half a terabyte, packed
 INDEX_S = 2.0  # for reading an earlier cohort's index; without it the client only sends more
@@ -224,7 +224,7 @@ def _require_chunks(upload: UploadRecord, numbers: Iterable[int]) -> None:
 async def _claim_bucket(service: Service) -> None:
     """All data begins with a signed upload or a restore, so a cluster that is only started claims nothing."""
     if not service.bucket_claimed.is_set():
-        await claims.claim(service.store, await service.ledger.identity())
+        await bucket.claim(service.ledger, service.store)
         service.bucket_claimed.set()
 
 

@@ -132,6 +132,7 @@ async def restore(
     await asyncio.to_thread(dump.require_fresh, config)
     store, report = Store(config), TransferReport(name, len(manifest.objects) + len(manifest.lost))
     await _claim_unused_bucket(config, store, ledger)
+    await claims.note_restore(store, (manifest.history or [name])[-1])  # its folder may have been renamed
 
     async def put(key: str) -> None:
         if data := await asyncio.to_thread(archive.read, key):
@@ -155,14 +156,16 @@ async def restore(
 
 async def _claim_unused_bucket(config: Config, store: Store, ledger: str) -> None:
     """This ledger's own claim is from an interrupted restore. It is fresh, so it has deleted nothing."""
-    if await claims.is_used_by_another(store, ledger):
-        raise Refused(
-            "bad-input",
-            f"another ledger has used the bucket '{config.bucket}', and a deletion that it began could still "
-            "remove what is restored. Nothing was written. Give the new cluster a new bucket, or its store "
-            "nodes new folders, and restore again",
-        )
-    await claims.claim(store, ledger)
+    if not await claims.is_used_by_another(store, ledger):
+        await claims.claim(store, ledger)
+        if not await claims.is_used_by_another(store, ledger):  # another may have come at the same moment
+            return
+    raise Refused(
+        "bad-input",
+        f"another ledger has used the bucket '{config.bucket}', and a deletion that it began could still "
+        "remove what is restored. Nothing was restored. Give the new cluster a new bucket, or its store "
+        "nodes new folders, and restore again",
+    )
 
 
 async def _migrate(config: Config) -> str:
@@ -170,7 +173,7 @@ async def _migrate(config: Config) -> str:
     ledger = Ledger(config)
     try:
         await ledger.migrate()
-        return await ledger.identity()
+        return (await ledger.identity()).name
     finally:
         ledger.close()
 

@@ -1,0 +1,177 @@
+"""A ledger and its restored copy know the same IDs, so neither deletes anything in the other's bucket."""
+
+import asyncio
+import secrets
+from collections.abc import AsyncIterator, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from kinmul.config import Config
+from kinmul.coordinator import bucket, maintenance
+from kinmul.errors import Refused, Unavailable
+from kinmul.genotypes import chunks
+from kinmul.ledger.cohorts import PackedLabels
+from kinmul.ops import doctor
+from kinmul.ops.backup import transfer
+from kinmul.ops.backup.archive import Archive
+from kinmul.planning.plan import CohortFacts
+from kinmul.store import claims, keys
+from kinmul.store.client import Store
+from tests.ledger.conftest import server  # noqa: F401 (a fixture)
+from tests.ledger.desk import Desk, Server
+from tests.ledger.test_own_postgresql import Database
+from tests.store.rig import Stores
+
+CHUNK = bytes(80)
+
+
+@dataclass
+class Site:
+    """A ledger and a bucket, without a coordinator, so that the test decides when the collector runs."""
+
+    desk: Desk
+    bucket_of: Config
+
+    @property
+    def config(self) -> Config:
+        return msgspec.structs.replace(self.bucket_of, external=self.desk.server.config.external)
+
+    @property
+    def store(self) -> Store:
+        return Store(self.config)
+
+    async def upload(self) -> str:
+        cohorts, digest = self.desk.ledger.cohorts, chunks.digest(CHUNK)
+        upload = await cohorts.begin("admin", secrets.token_hex(4), 8, 40, 80)
+        index = chunks.write_index(8, 40, [digest])
+        for data in CHUNK, index:
+            await self.store.put(keys.cohort_chunk(upload.id, chunks.digest(data)), data)
+        facts = CohortFacts(
+            id=upload.id, digest=chunks.digest(index), samples=8, markers=40, max_square_norm=0
+        )
+        await cohorts.complete("admin", facts, PackedLabels({}, b"", b""), None, False)
+        return upload.id
+
+    async def start(self) -> None:
+        await maintenance.claim_bucket(SimpleNamespace(ledger=self.desk.ledger, store=self.store))
+
+    async def delete(self, cohort: str) -> None:
+        assert await self.desk.ledger.cohorts.delete("admin", cohort)
+        await self.desk.ledger.garbage.collect()
+        await maintenance.empty_prefixes(self.desk.ledger, self.store)
+
+    async def objects(self, cohort: str) -> int:
+        return len(await self.store.keys(keys.chunks_of(cohort)))
+
+    async def back_up(self, folder: Path) -> Archive:
+        with (archive := Archive(folder)).locked(writing=True):
+            report = await transfer.back_up(self.config, archive, verify=False, progress=lambda *_: None)
+        assert not report.lost
+        return archive
+
+    async def restore(self, archive: Archive, progress: transfer.Progress = lambda *_: None) -> None:
+        await transfer.restore(self.config, archive, None, despite_damage=False, progress=progress)
+
+    async def findings(self) -> str:
+        return " ".join(await asyncio.to_thread(doctor._bucket, self.config))
+
+
+@pytest.fixture(scope="module")
+def buckets(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Config]]:
+    with (
+        Stores.of(tmp_path_factory.mktemp("one"), 1) as one,
+        Stores.of(tmp_path_factory.mktemp("two"), 1) as two,
+    ):
+        yield [one.config, two.config]
+
+
+@pytest.fixture
+async def sites(server: Server, buckets: list[Config]) -> AsyncIterator[list[Site]]:  # noqa: F811
+    """Two new ledgers, each with an empty bucket."""
+    made = [Site(Desk(Database(server)), config) for config in buckets]
+    for site in made:
+        await site.desk.ledger.migrate()
+        for prefix in (*keys.DATA, keys.LEDGERS, keys.RESTORES):
+            await site.store.delete_prefix(prefix)
+    yield made
+    for site in made:
+        site.desk.close()
+
+
+@pytest.mark.parametrize("intruder", ["original", "copy"])
+async def test_neither_collects_nor_uploads_in_the_others_bucket(
+    sites: list[Site], tmp_path: Path, intruder: str
+):
+    original, copy = sites
+    cohort = await original.upload()
+    await original.start()
+    await copy.restore(await original.back_up(tmp_path))
+    guest, host = sites if intruder == "original" else reversed(sites)
+    astray = Site(guest.desk, host.bucket_of)
+
+    with pytest.raises(claims.ForeignBucket):
+        await astray.delete(cohort)
+    guest.desk.server.sql("UPDATE tombstones SET scans = 1")
+    with pytest.raises(claims.ForeignBucket):
+        await maintenance.OrphanScan().sweep_page(guest.desk.ledger, host.store)
+    with pytest.raises(claims.ForeignBucket):
+        await bucket.claim(guest.desk.ledger, host.store)
+    assert await host.objects(cohort) == 2 and "belongs to another ledger" in await astray.findings()
+
+    await maintenance.OrphanScan().sweep_page(guest.desk.ledger, guest.store)
+    await host.delete(cohort)
+    assert [(await site.objects(cohort), await site.findings()) for site in sites] == [(0, "")] * 2
+
+
+@pytest.mark.parametrize("bucket_was", ["never claimed", "another's", "restored from another's snapshot"])
+async def test_a_ledger_that_shares_no_id_with_another_raises_no_alarm(
+    server: Server,  # noqa: F811
+    sites: list[Site],
+    tmp_path: Path,
+    bucket_was: str,
+):
+    earlier, copy = sites
+    kept = await earlier.upload()
+    if bucket_was != "never claimed":
+        await earlier.start()
+    if restored := bucket_was.startswith("restored"):
+        await copy.restore(await earlier.back_up(tmp_path / "earlier"))
+    sites.append(new := Site(Desk(Database(server)), (copy if restored else earlier).bucket_of))
+    await new.desk.ledger.migrate()
+    await new.back_up(tmp_path / "new")
+    await new.delete(cohort := await new.upload())
+    assert (await new.objects(cohort), await new.objects(kept), await new.findings()) == (0, 2, "")
+
+
+async def test_an_interrupted_restore_can_be_repeated(sites: list[Site], tmp_path: Path):
+    def interrupt(*_: int) -> None:
+        raise Unavailable("interrupted")
+
+    original, copy = sites
+    cohort = await original.upload()
+    archive = await original.back_up(tmp_path)
+    with pytest.raises(Unavailable, match="interrupted"):
+        await copy.restore(archive, interrupt)
+    await copy.start()
+    await copy.restore(archive)
+    assert await copy.objects(cohort) == 2 and await copy.desk.ledger.cohorts.find("admin", cohort)
+
+
+async def test_a_restore_gives_way_to_a_ledger_that_claims_the_bucket_at_the_same_moment(
+    sites: list[Site], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+):
+    original, copy = sites
+    cohort, claim = await original.upload(), claims.claim
+
+    async def both_claim(store: Store, ledger: str) -> None:
+        await claim(store, "rival")
+        await claim(store, ledger)
+
+    monkeypatch.setattr(claims, "claim", both_claim)
+    with pytest.raises(Refused, match="new bucket"):
+        await copy.restore(await original.back_up(tmp_path))
+    assert await copy.objects(cohort) == 0
