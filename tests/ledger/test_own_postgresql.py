@@ -23,14 +23,17 @@ Opener = Callable[..., Awaitable[Desk]]
 
 
 class Database(Server):
-    """A new database on a running server."""
+    """An empty schema on a running server. Only another encoding gets a database, which takes far longer."""
 
-    def __init__(self, server: Server, encoding: str = "UTF8", *settings: str) -> None:
-        name = f"own_{secrets.token_hex(4)}"
-        server.sql(f"CREATE DATABASE {name} TEMPLATE template0 ENCODING '{encoding}'")
-        for setting in settings:
-            server.sql(f"ALTER DATABASE {name} SET {setting}")
-        self.dsn = make_conninfo(connect.dsn(server.config), dbname=name)
+    def __init__(self, server: Server, encoding: str = "UTF8", *defaults: str) -> None:
+        self.name = name = f"own_{secrets.token_hex(4)}"
+        if encoding == "UTF8":
+            server.sql(f"CREATE SCHEMA {name}")
+            options = (each.replace(" ", "\\ ") for each in (f"search_path={name}", *defaults))
+            self.dsn = make_conninfo(connect.dsn(server.config), options="-c " + " -c ".join(options))
+        else:
+            server.sql(f"CREATE DATABASE {name} TEMPLATE template0 ENCODING '{encoding}'")
+            self.dsn = make_conninfo(connect.dsn(server.config), dbname=name)
         external = External(ledger_dsn=self.dsn)
         self.config = msgspec.structs.replace(server.config, nodes=(), external=external)
 
@@ -70,9 +73,8 @@ def test_the_scripts_name_every_table_after_those_that_it_refers_to(desk: Desk):
     names = schema.tables(schema.scripts())
     made = desk.server.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")
     assert sorted([*names, "migrations"]) == sorted(made)
-    references = (
-        "SELECT ARRAY[conrelid, confrelid]::regclass[]::text[] FROM pg_constraint WHERE contype = 'f'"
-    )
+    references = """SELECT ARRAY[conrelid, confrelid]::regclass[]::text[] FROM pg_constraint
+        WHERE contype = 'f' AND connamespace = 'public'::regnamespace"""
     assert all(names.index(table) >= names.index(target) for table, target in desk.server.sql(references))
 
 
@@ -80,10 +82,11 @@ async def test_a_database_that_was_moved_with_pg_dump_is_restored(
     server: Server, migrated: Opener, tmp_path: Path
 ):
     async def moved(desk: Desk) -> Desk:
-        tools, target = postgres.programs(server.config), Database(server)
-        script = subprocess.check_output([tools / "pg_dump", connect.dsn(desk.server.config)])
-        subprocess.check_output([tools / "psql", "-v", "ON_ERROR_STOP=1", target.dsn], input=script)
-        return await migrated(target)
+        tools, database = postgres.programs(server.config), desk.server
+        script = subprocess.check_output([tools / "pg_dump", "--schema", database.name, database.dsn])
+        server.sql(f"DROP SCHEMA {database.name} CASCADE")
+        subprocess.check_output([tools / "psql", "-v", "ON_ERROR_STOP=1", database.dsn], input=script)
+        return await migrated(database)
 
     origin, fresh = await moved(await fill(await migrated())), await moved(await migrated())
     dumped = dump.write(origin.server.config, tmp_path)
@@ -91,7 +94,7 @@ async def test_a_database_that_was_moved_with_pg_dump_is_restored(
     assert await contents(fresh) == await contents(origin)
 
 
-@pytest.mark.parametrize("kind", [["LATIN1"], ["SQL_ASCII"], ["UTF8", "DateStyle = 'SQL, DMY'"]])
+@pytest.mark.parametrize("kind", [["LATIN1"], ["SQL_ASCII"], ["UTF8", "DateStyle=SQL,DMY"]])
 async def test_a_database_of_another_encoding_or_style_is_restored(
     server: Server, migrated: Opener, tmp_path: Path, kind: list[str]
 ):
@@ -142,7 +145,7 @@ async def test_the_time_that_a_snapshot_lay_in_its_folder_expires_nothing(migrat
 async def test_a_call_sees_what_was_committed_while_it_waited_for_its_lock(
     server: Server, migrated: Opener, level: str
 ):
-    database = Database(server, "UTF8", f"default_transaction_isolation = '{level}'")
+    database = Database(server, "UTF8", f"default_transaction_isolation={level}")
     ledger = (await migrated(database)).open(quota_bytes=100)
     waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
     with psycopg.connect(database.dsn) as holder:

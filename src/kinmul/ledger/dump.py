@@ -138,7 +138,7 @@ def load(config: Config, files: Sequence[Path], migrations: Collection[str], his
 def _copy_in(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
     """Earlier versions listed the files in the catalogue's order, with any tables of the operator's own."""
     paths, tables = {path.stem: path for path in files}, _tables(migrations)
-    chosen = [paths[table] for table in tables]
+    chosen = [paths[table] for table in tables if table in paths]
     encoding = sql.Literal(_encoding(connection, chosen))
     _empty(connection, tables)
     for path in chosen:
