@@ -10,4 +10,4 @@ Status: fixed. Found by the review.
 
 **Cost.** A restore needs a new bucket. A pass of the collector that has something to delete takes one more query and one more listing. The bucket gains a one-byte marker for each ledger and each restored snapshot. Two cases are not recognised: a restored ledger that is moved by hand onto a bucket which only an earlier version has ever run on, and a ledger that was copied with `pg_dump`, which is the same ledger to the bucket.
 
-**Test.** `tests/backup/test_claims.py` covers both collectors, `doctor`, the cases that must raise no alarm, and a restore that is interrupted and repeated. `tests/store/test_late_requests.py` has the refusal. `tests/backup/test_from_fe26d86.py` restores a backup that fe26d86 made from its replicated store into Ceph.
+**Test.** `tests/backup/test_claims.py` covers both collectors, `doctor`, the cases that must raise no alarm, and a restore that is interrupted and repeated. `tests/store/test_late_requests.py` has the refusal. `tests/backup/test_from_fe26d86.py` restores a backup that fe26d86 made into the replicated store.
