@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from kinmul.coordinator import deriving
+from kinmul.coordinator.selecting import Selector
 from kinmul.errors import Unavailable
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import numbers
@@ -21,6 +22,7 @@ class Workers:
 
     def __init__(self, **answers):
         self.answers, self.quarantined, self.staged, self.live_count = answers, set(), None, len(answers)
+        self.machines = {name[0] for name in answers}
         self.sessions = {
             name: SimpleNamespace(
                 member=SimpleNamespace(name=name, actor=name, machine=name[0], protocol=PROTOCOL),
@@ -77,6 +79,17 @@ async def test_one_machines_word_is_never_enough_while_the_pool_has_another(answ
         with pytest.raises(Unavailable, match=why):
             await workers.derive()
     assert not workers.quarantined
+
+
+async def test_one_machines_word_is_not_enough_once_the_other_has_left(monkeypatch):
+    monkeypatch.setattr(deriving, "DEADLINE_S", 0.02)
+    monkeypatch.setattr(deriving, "SLOWEST_BYTES_S", 1000)
+    monkeypatch.setattr(deriving, "LATE_S", 0.01)
+    workers = Workers(a1=b"bad", a2=b"bad")
+    workers.machines.add("b")
+    with pytest.raises(Unavailable, match="only 1 answered"):
+        await workers.derive()
+    assert Selector(workers, workers)._two_sides(()) == (["a1"], [])
 
 
 @pytest.mark.parametrize(("samples", "requests"), [(500, 1), (10_000, 8), (100_000, 49)])

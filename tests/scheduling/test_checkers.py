@@ -134,6 +134,15 @@ def test_a_pool_whose_second_machine_is_down_is_not_a_pool_of_one_machine() -> N
     assert not tile.committed and "to check" in (tile.job.waiting_for or "")
 
 
+def test_a_machine_that_has_left_counts_until_it_is_forgotten_even_if_it_had_a_slot() -> None:
+    w0, w1, w2, w3 = pool(4, per_machine=3)
+    tile = OneStripe([w3, w0, w1, w2], q=2, placed=2)
+    tile.tell(WorkerDown("w3", for_good=True), PoolSeen([w0, w1, w2], {"m0", "m1"}))
+    assert not tile.run().committed
+    tile.tell(PoolSeen([w0, w1, w2], {"m0"}))
+    assert tile.run().committed == ["right"]
+
+
 def test_a_job_goes_on_once_the_dead_second_machine_is_forgotten() -> None:
     w0, w1, w2, w3 = pool(4, per_machine=3)
     tile = OneStripe([w0, w1, w2, replace(w3, live=False)], q=2, placed=2).run()

@@ -160,6 +160,6 @@ def release(name: Name, json: options.Json = False) -> None:
 
 @workers.command()
 def forget(name: Name, json: options.Json = False) -> None:
-    """Remove a worker that will not come back from the list."""
+    """Forget a worker that will not come back, or all the workers of a machine."""
     connect().forget_worker(name)
     confirm(f"Forgot {name}.", {"name": name, "forgotten": True}, json)

@@ -28,7 +28,7 @@ from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import numbers
 from kinmul.protocol.members import Member
 from kinmul.protocol.numbers import Numbers
-from kinmul.protocol.tasks import PROTOCOL, CountCalls, Derive
+from kinmul.protocol.tasks import CountCalls, Derive
 
 T = TypeVar("T")
 Answers = dict[bytes, list[Member]]  # who has given each
@@ -163,11 +163,9 @@ class Deriver:
     def _places(self) -> Callable[[Member], str]:
         """Gives a worker's failure domain. Two answers count as two only if their domains differ.
 
-        The domain is the machine, unless the pool has only one, counting those that are down.
+        The domain is the machine, unless the pool has only one, counting those that are down or have left.
         """
-        members = (each.member for each in self._pool.sessions.values())
-        machines = {each.machine for each in members if each.protocol == PROTOCOL}
-        return attrgetter("machine" if len(machines) > 1 else "name")
+        return attrgetter("name" if len(self._pool.machines) == 1 else "machine")
 
     async def _quarantine(self, outvoted: Iterable[Member]) -> None:
         for member in outvoted:
@@ -199,6 +197,8 @@ def _timeout_s(cohort: CohortFacts, rows: Numbers) -> float:
 
 def _lack(answers: Answers) -> str:
     if len(answers) < 2:
-        return f"only {len(answers)} answered in {DEADLINE_S:.0f} s"
+        return (
+            f"only {len(answers)} answered in {DEADLINE_S:.0f} s; `kinmul doctor` names those that are away"
+        )
     sides = " against ".join(", ".join(each.name for each in members) for members in answers.values())
     return f"the workers differ ({sides}), with no other machine to settle it; tell the operator"

@@ -113,7 +113,9 @@ class OwnedJob:
             workers = self._pool.views(
                 self._pool.shortlist(panel_of(claim.plan), claim.plan.slots), claim.rank
             )
-            self._job = JobScheduler(claim.job_id, claim.epoch, claim.plan, claim.done, workers, now)
+            self._job = JobScheduler(
+                claim.job_id, claim.epoch, claim.plan, claim.done, workers, now, machines=self._pool.machines
+            )
             self._earlier_s = claim.running_s + now - self._began
             forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds
             self._outlook = Outlook(
@@ -190,7 +192,7 @@ class OwnedJob:
         return self._job
 
     def _survey(self) -> PoolSeen:
-        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank))
+        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank), self._pool.machines)
 
     def _outranked(self, job: JobScheduler) -> Outranked:
         sessions = (self._pool.sessions.get(slot.name) for slot in job.state.slots)

@@ -98,6 +98,8 @@ class WorkerSession:
 class Pool:
     def __init__(self, name: str, engine: Engine, link_bytes_s: float) -> None:
         self.sessions: dict[str, WorkerSession] = {}
+        # All that the pool has had and that were not forgotten. Only if there is one may it check itself.
+        self.machines: frozenset[str] = frozenset()
         self.homes = Homes(())
         self.lag_s = 0.0  # how far behind this coordinator's event loop has lately been
         self._addresses = b""  # those of `homes`, encoded
@@ -181,8 +183,10 @@ class Pool:
             if session.member.protocol == PROTOCOL
         ]
 
-    def set_members(self, members: Iterable[Member]) -> None:
+    def set_members(self, members: Iterable[Member], remembered: Iterable[str] = ()) -> None:
+        """`remembered` are machines that count though none of these workers may be on them."""
         listed = {member.name: member for member in members}
+        self.machines = frozenset({*remembered, *(member.machine for member in listed.values())})
         now, recorded = time.monotonic(), {name for name in listed if listed[name].quarantined is not None}
         self._banned = {name: at for name, at in self._banned.items() if at > now and name not in recorded}
         for name in self.sessions.keys() - listed.keys():

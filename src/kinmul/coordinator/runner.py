@@ -47,6 +47,7 @@ class Runner:
         self._ledger = ledger
         self._engine = engine
         self._recorded: dict[str, Member] | None = None  # the ledger's workers, as last read
+        self._machines: set[str] = set()  # likewise, with those whose workers have all left
         self._registered: set[str] = set()  # actors that this coordinator has told the ledger of
         self._pool = Pool(name, engine, config.worker.link_bytes_s)
         stores = len(config.nodes_of("store")) / len(config.nodes_of("coordinator"))
@@ -138,12 +139,14 @@ class Runner:
         self._registered = actors
         if gone := [each.actor for each in self._engine.departed(recorded.values()) if not each.quarantined]:
             await ledger.remove(gone)
-        self._recorded = {member.name: member for member in await ledger.all()}
+        listed, self._machines = await ledger.all(), await ledger.machines()
+        self._recorded = {member.name: member for member in listed}
         self._update_pool()
 
     def _update_pool(self) -> None:
         if self._engine.ready and self._recorded is not None:
-            self._pool.set_members(self.with_running(self._recorded.values()))
+            running = {member.machine for member in self._engine.members.values()}  # even if just forgotten
+            self._pool.set_members(self.with_running(self._recorded.values()), self._machines | running)
             self._knows_members = True
 
     async def _tick(self) -> None:

@@ -78,7 +78,7 @@ class Selector:
         On a pool of one machine, each worker stands for a machine.
         """
         sessions = self._pool.sessions
-        one_machine = len({session.member.machine for session in sessions.values()}) == 1
+        one_machine = len(self._pool.machines) == 1
         live = [name for name, session in sessions.items() if session.live]
         turn = 2 * next(self._turns) % max(1, len(live))
         # Nobody else has a tile that is not archived, so a holder is asked even if it has just been silent.

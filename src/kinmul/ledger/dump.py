@@ -20,7 +20,7 @@ _DEADLINE_S = 1800
 _SCRATCH = "kinmul_restore"  # a schema that exists only inside a restore's transaction
 
 # These tables describe the running cluster, or are derived.
-_LEFT_OUT = ("members", "migrations", "snapshots", "store_room", "totals")
+_LEFT_OUT = ("machines", "members", "migrations", "snapshots", "store_room", "totals")
 
 _COLUMNS = """
 SELECT attname FROM pg_attribute

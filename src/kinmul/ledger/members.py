@@ -1,6 +1,10 @@
-"""The workers that have joined the pool. Whether one is alive is for each coordinator to find out."""
+"""The workers that have joined the pool. Whether one is alive is for each coordinator to find out.
 
-from collections.abc import Sequence
+A worker that stops cleanly leaves the list, but its machine is remembered until an administrator forgets it.
+Otherwise the last machine would take itself for the whole pool, and check its own work.
+"""
+
+from collections.abc import Collection, Sequence
 
 import msgspec
 from psycopg.rows import dict_row
@@ -8,7 +12,7 @@ from psycopg.rows import dict_row
 from kinmul.config import Config
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import once
+from kinmul.ledger.idempotency import FRESH, IS_FRESH, once
 from kinmul.protocol.members import Member
 
 _ALL = "SELECT * FROM members ORDER BY name"
@@ -18,7 +22,20 @@ INSERT INTO members ({", ".join(_TOLD)})
 SELECT {", ".join(_TOLD)} FROM json_populate_recordset(NULL::members, %(members)s::json) ORDER BY name
 ON CONFLICT (name) DO UPDATE
 SET {", ".join(f"{name} = excluded.{name}" for name in _TOLD)}, registered_at = now(),
-    draining = members.draining AND members.node_start = excluded.node_start
+    draining = members.draining AND members.node_start = excluded.node_start;
+INSERT INTO machines
+SELECT name, machine FROM json_populate_recordset(NULL::members, %(members)s::json) ORDER BY name
+ON CONFLICT (worker) DO UPDATE SET machine = excluded.machine
+"""
+_MACHINES = "SELECT DISTINCT machine FROM machines"
+_LEFT = f"{_MACHINES} EXCEPT SELECT machine FROM members ORDER BY machine"
+_NAMED = """SELECT worker FROM machines WHERE %(name)s IN (worker, machine)
+    UNION SELECT name FROM members WHERE name = %(name)s"""
+_FORGET = f"""
+WITH {FRESH}, named AS (SELECT worker FROM ({_NAMED}) AS found WHERE {IS_FRESH}),
+    unlisted AS (DELETE FROM members WHERE name IN (SELECT worker FROM named) RETURNING 1)
+DELETE FROM machines WHERE worker IN (SELECT worker FROM named)
+    AND (SELECT count(*) FROM unlisted) >= 0  -- so that the tables are locked in the order of a registration
 """
 
 
@@ -28,6 +45,10 @@ class Members:
 
     async def all(self) -> list[Member]:
         return msgspec.convert(await self._database.run(_ALL, confirm=False), list[Member])
+
+    async def machines(self) -> set[str]:
+        """All that the pool has had, except those whose workers an administrator has forgotten."""
+        return {row["machine"] for row in await self._database.run(_MACHINES, confirm=False)}
 
     async def register(self, members: Sequence[Member]) -> None:
         """Restarting a worker's node ends its draining, but never its quarantine."""
@@ -51,7 +72,12 @@ class Members:
         return await self._change("UPDATE members SET draining = true", name, key)
 
     async def forget(self, name: str, key: str | None = None) -> bool:
-        return await self._change("DELETE FROM members", name, key)
+        """A worker, also one that has left, or all the workers of a machine. False if there is none."""
+        values = {"name": name, "key": key}
+        if not await self._database.run(_NAMED, values):
+            return False
+        await self._database.run(_FORGET, values)
+        return True
 
     async def _change(self, change: str, name: str, key: str | None) -> bool:
         """False if there is no such worker. Nothing changes if `key` was used before."""
@@ -66,3 +92,16 @@ def registered(config: Config) -> list[Member]:
     """For a process that is not a coordinator."""
     with short_connection(config) as connection:
         return msgspec.convert(connection.cursor(row_factory=dict_row).execute(_ALL).fetchall(), list[Member])
+
+
+def machines_that_left(config: Config) -> list[str]:
+    """Those that are remembered, but have no worker on the list."""
+    with short_connection(config) as connection:
+        return [machine for (machine,) in connection.execute(_LEFT)]
+
+
+def forget_machines(config: Config, machines: Collection[str]) -> None:
+    """Only those of their workers that have left."""
+    statement = "DELETE FROM machines WHERE machine = ANY(%s) AND worker NOT IN (SELECT name FROM members)"
+    with short_connection(config) as connection:
+        connection.execute(statement, [list(machines)])

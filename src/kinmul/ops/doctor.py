@@ -161,6 +161,11 @@ def _workers(config: Config) -> Iterator[str]:
     pool = members.registered(config)
     if len(pool) < 2:
         yield f"{len(pool)} workers have registered and a job needs 2; run `kinmul node worker`"
+    if len({one.machine for one in pool}) == 1 and (left := members.machines_that_left(config)):
+        yield (
+            f"only one machine has workers, so jobs wait for a second to check them; bring back one of "
+            f"{_some(left)}, or run `kinmul workers forget MACHINE` for each that is gone for good"
+        )
     for version, count in Counter(one.version for one in pool if one.version != __version__).items():
         yield f"{count} workers run kinmul {version} and this machine {__version__}; upgrade the older"
     for one in pool:

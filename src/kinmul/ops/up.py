@@ -11,8 +11,9 @@ from pathlib import Path
 
 import httpx
 
-from kinmul.config import Config, Node, Role
+from kinmul.config import Config, Node, Role, load
 from kinmul.errors import Unavailable
+from kinmul.ledger import members
 from kinmul.ledger.archive import unarchived_tiles
 from kinmul.ops import configure, draining, layout, ray_node
 from kinmul.ops.admin import admin_client
@@ -33,6 +34,7 @@ _ARCHIVE_STALLED_S = 10
 
 def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
     """Blocks until SIGINT or SIGTERM. It never restarts a node."""
+    removed = _removed_machines(config, directory / CONFIGURATION)
     configure.save_with_pool(config, directory / CONFIGURATION)
     if config.tls:
         (directory / _AUTHORITY).write_text(config.tls.authority)
@@ -41,6 +43,8 @@ def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
         try:
             began = time.monotonic()
             cluster.start()
+            if removed:
+                members.forget_machines(config, removed)
             configure.write_private(directory / DESCRIPTION, json.dumps(cluster.describe(), indent=1))
             say(_welcome(config, directory, time.monotonic() - began))
             try:
@@ -50,6 +54,12 @@ def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
         finally:
             (directory / DESCRIPTION).unlink(missing_ok=True)
             cluster.stop()
+
+
+def _removed_machines(config: Config, saved: Path) -> set[str]:
+    """The worker nodes that the operator has taken away since the last start. Each stood for a machine."""
+    before = load(saved).nodes_of("worker") if saved.exists() else ()
+    return {node.name for node in before} - {node.name for node in config.nodes_of("worker")}
 
 
 def _drain_archive(config: Config, say: Callable[[str], None]) -> None:

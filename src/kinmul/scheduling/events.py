@@ -1,6 +1,6 @@
 """What a job's scheduler is told, and what it answers."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from kinmul.planning.pool import WorkerView
@@ -13,6 +13,7 @@ class PoolSeen:
     """The pool as it is now, or a sample of a large one, with the workers that do not answer."""
 
     workers: Sequence[WorkerView]
+    machines: Collection[str] = ()  # of the whole pool, with those that have left and were not forgotten
 
 
 @dataclass(frozen=True, slots=True)

@@ -51,9 +51,17 @@ ROUND_TRIP_S = 0.06  # from a report to the next assignment, when the driver is 
 
 class JobScheduler:
     def __init__(
-        self, job_id: str, epoch: int, plan: Plan, done: Collection[int], pool: list[WorkerView], now: float
+        self,
+        job_id: str,
+        epoch: int,
+        plan: Plan,
+        done: Collection[int],
+        pool: list[WorkerView],
+        now: float,
+        *,
+        machines: Collection[str] = (),
     ) -> None:
-        """`pool` must have a live worker."""
+        """`pool` must have a live worker. `machines` are as in `PoolSeen`."""
         self.id, self.epoch, self.plan = job_id, epoch, plan
         self.state = state = JobState(plan, done, now)
         self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
@@ -74,7 +82,7 @@ class JobScheduler:
         self._tiles = Tiles(state)
         self._judging = Judging(state, self._tiles)
         self._groups.form(pool)
-        self._see(pool)
+        self._see(pool, machines)
 
     def handle(self, events: Iterable[Event], now: float) -> Instructions:
         state = self.state
@@ -87,8 +95,8 @@ class JobScheduler:
                     self._task_ended(slot, outcome)
                 case TimePassed(lag_s):
                     self._time_passed(lag_s)
-                case PoolSeen(workers):
-                    self._see(workers)
+                case PoolSeen(workers, machines):
+                    self._see(workers, machines)
                 case Outranked(ahead_s):
                     self._lateness.allow_for(ahead_s)
                 case WorkerDown(name, for_good):
@@ -162,9 +170,11 @@ class JobScheduler:
             return f"workers: a stripe takes {self.plan.needed}; the {up} that answer share its points"
         return self._trouble
 
-    def _see(self, pool: Iterable[WorkerView]) -> None:
+    def _see(self, pool: Iterable[WorkerView], remembered: Collection[str]) -> None:
         state, pool = self.state, list(pool)
-        machines = {worker.machine for worker in pool} | {slot.machine for slot in state.slots}
+        # A slot keeps its place for ever, but its machine stops counting when an administrator forgets it.
+        slots = (slot for slot in state.slots if slot.up or not remembered)
+        machines = {*remembered, *(worker.machine for worker in pool), *(slot.machine for slot in slots)}
         was_one, state.machines = state.on_one_machine, machines
         if was_one != state.on_one_machine:  # who counts as independent has changed
             for tile in (tile for stripe in state.stripes.values() for tile in stripe.tiles.values()):

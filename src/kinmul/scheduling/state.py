@@ -194,7 +194,7 @@ class JobState:
         self.stripes = {stripe.index: stripe for stripe in _unfinished(plan, done)}
         self.tiles_left = sum(len(stripe.tiles) for stripe in self.stripes.values())
         self.spare_slowness = 1.0  # how many times as long a grid's spare takes for a product
-        self.machines: set[str] = set()  # of the whole pool, answering or not
+        self.machines: set[str] = set()  # of the whole pool, answering or not, and those that have left
         self.reserve: list[WorkerView] = []  # the pool's live workers that have no slot
         self.unsettled: dict[Stripe, None] = {}  # those that may lack a task, in order
         self.underfilled: dict[Slot, None] = {}  # those that may have room for a product

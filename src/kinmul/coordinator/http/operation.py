@@ -90,7 +90,7 @@ async def drain_worker(name: Reference, user: Caller, service: Served, key: mode
 async def forget_worker(
     name: Reference, user: Caller, service: Served, key: models.Key | None = None
 ) -> None:
-    """Takes a worker off the list. One that is still running will register again."""
+    """Forgets a worker, also one that has left, or a machine's. One that still runs will register again."""
     require_admin(user)
     _record(user, "forgot", name, await service.ledger.members.forget(name, key))
 

@@ -1,0 +1,43 @@
+"""The last machine of a pool checks its own work only once an administrator has given up the others."""
+
+import pytest
+
+from kinmul.errors import Refused
+from kinmul.ledger import members
+from kinmul.ops import doctor
+from tests import matrices
+from tests.cluster import running, wait_until
+
+A = matrices.cohort(50, 200, 1)
+
+
+def test_a_machine_that_stops_cleanly_counts_until_it_is_forgotten():
+    with running(workers=4, worker_nodes=2) as cluster, cluster.connect() as client:
+        cohort, (staying, leaving) = client.upload(A), cluster.workers
+        leaving.stop()
+        wait_until(lambda: set(cluster.states()) == set(staying.workers), "its workers to leave the list")
+        job = client.submit(cohort)
+
+        def waits():
+            report = job.report()
+            assert report["state"] != "done", "one machine has checked its own work"
+            return "another machine" in (report["waiting_for"] or "")
+
+        wait_until(waits, "the job to wait for a second machine")
+        assert any(leaving.name in each for each in doctor._workers(cluster.config))
+        client.forget_worker(leaving.workers[0])
+        assert members.machines_that_left(cluster.config) == [leaving.name]
+        client.forget_worker(leaving.name)
+        assert (job.result(100)[:] == matrices.product(A, A)).all()
+        with pytest.raises(Refused):
+            client.forget_worker(leaving.name)
+
+        leaving.restart()
+        cluster.wait_for_state("live")
+        leaving.stop()
+        wait_until(lambda: members.machines_that_left(cluster.config), "it to leave again")
+        cluster.stop()
+        cluster.start("--workers", "2", "--worker-nodes", "1")  # which gives it up too
+        with cluster.connect() as again:
+            job = again.submit(again.cohort(cohort.id), reuse=False)
+            assert (job.result(100)[:] == matrices.product(A, A)).all()
