@@ -32,6 +32,7 @@ from kinmul.planning.pool import VNNI, WorkerView
 from kinmul.protocol import tasks
 from kinmul.protocol.members import Member
 from kinmul.protocol.tiles import Copied, Copy
+from kinmul.protocol.vouchers import voucher
 from kinmul.worker.turns import Gate
 
 RATE = 1e12  # multiply-adds a second
@@ -45,10 +46,13 @@ Key = tuple[str, int, int]  # a job, its epoch and one of its tasks
 
 
 class StandIn:
-    """A worker with one thread. `made` is shared by all, and says which tasks have ended."""
+    """A worker with one thread. `made` is shared by all, and says which tasks have ended.
 
-    def __init__(self, made: dict[Key, asyncio.Event]) -> None:
-        self._made, self._thread = made, Gate(1)
+    `keys` is shared too, and has the key with which each of those tasks would have vouched for its tile.
+    """
+
+    def __init__(self, made: dict[Key, asyncio.Event], keys: dict[Key, bytes]) -> None:
+        self._made, self._keys, self._thread = made, keys, Gate(1)
         self._plans: dict[str, Plan] = {}
         self._running: dict[str, dict[Key, asyncio.Task[None]]] = defaultdict(dict)  # by coordinator
         self._loads: dict[str, list[tasks.Load]] = {}  # by coordinator
@@ -86,6 +90,7 @@ class StandIn:
 
     async def _run(self, caller: str, job: tasks.JobAssignment, task: tasks.Task) -> None:
         used: tuple[int, ...] = ()
+        vouched = ""
         if isinstance(task, tasks.Multiply):
             async with self._thread.turn(job.rank + task.priority / 1000):
                 await asyncio.sleep(_product_s(self._plans[job.job]))
@@ -95,9 +100,20 @@ class StandIn:
                 await self._made[job.job, job.epoch, source.task].wait()
             await asyncio.sleep(CHECK_S)
             used = tuple(source.task for source in sources)
+        if isinstance(task, tasks.Check):
+            vouched = voucher(self._keys[job.job, job.epoch, task.source.task], task.tile, DIGEST, 1, DIGEST)
         self._made[key := (job.job, job.epoch, task.id)].set()
+        self._keys[key] = job.key
         self._outcomes[key] = tasks.Outcome(
-            job.job, job.epoch, task.id, "done", digest=DIGEST, entries_hash=DIGEST, size=1, used=used
+            job.job,
+            job.epoch,
+            task.id,
+            "done",
+            digest=DIGEST,
+            entries_hash=DIGEST,
+            size=1,
+            used=used,
+            voucher=vouched,
         )
         asyncio.get_running_loop().call_later(job.report_delay_s, self._report, caller, key)
 
@@ -110,8 +126,9 @@ class StandInDriver:
     def __init__(self, workers: int) -> None:
         self.counts: Counter[str] = Counter()
         made: dict[Key, asyncio.Event] = defaultdict(asyncio.Event)
+        keys: dict[Key, bytes] = {}
         self._members = [_member(number) for number in range(workers)]
-        self._workers = {member.actor: StandIn(made) for member in self._members}
+        self._workers = {member.actor: StandIn(made, keys) for member in self._members}
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
         await (socket := web.WebSocketResponse()).prepare(request)

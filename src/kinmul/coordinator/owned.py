@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import logging
+import secrets
 import time
 from collections.abc import Callable
 from typing import Concatenate, ParamSpec, TypeVar
@@ -17,7 +18,8 @@ from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.ownership import Claim, Fenced, JobProgress
 from kinmul.planning import costs
-from kinmul.protocol.tasks import Address, JobAssignment, JobSpec, Load, Outcome
+from kinmul.protocol import vouchers
+from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, JobSpec, Load, Outcome
 from kinmul.protocol.tiles import Release, VerifiedTile
 from kinmul.scheduling.events import (
     Event,
@@ -90,6 +92,7 @@ class OwnedJob:
         self._early_tick: asyncio.TimerHandle | None = None
         self._began = self._survey_at = self._next_scan_at = time.monotonic()
         self._over = False
+        self._secret = secrets.token_bytes(32)  # from which the workers' keys are made
 
     async def run(self) -> None:
         """Returns when the job's end is in the ledger, or when it is no longer ours. Any error is a bug."""
@@ -159,6 +162,7 @@ class OwnedJob:
             job.report_delay_s(name),
             spec if needed else None,
             self._absent if tasks else (),
+            vouchers.key_for(self._secret, name),
         )
         return assignment, version if needed else None
 
@@ -242,7 +246,7 @@ class OwnedJob:
         # Points move before lost work is repeated, or the first substitute would be given all of it.
         if any(isinstance(event, WorkerDown) for event in events):
             events.append(self._survey())
-        instructions = job.handle(events, time.monotonic())
+        instructions = job.handle([self._screened(event) for event in events], time.monotonic())
         self.remaining_s = job.remaining_s
         self._verified += instructions.commit
         self._accused += instructions.quarantine
@@ -259,6 +263,26 @@ class OwnedJob:
         # Workers that have tiles to decode or check get their assignments first.
         for name in sorted(instructions.send, key=lambda name: not job.state.by_name[name].tile_tasks):
             self._pool.send(name)
+
+    def _screened(self, event: Event) -> Event:
+        """A passed check counts only if the tile's maker has vouched for all that it says of that tile.
+
+        Either of the two may be at fault. So the tile is made again, and it counts as a spoiled reply, for
+        which the maker is blamed only once checkers on two machines have brought one.
+        """
+        if not (isinstance(event, TaskEnded) and (said := event.outcome).status == "done"):
+            return event
+        run = self._scheduler.state.by_name[event.name].tile_tasks.get(said.task)
+        if not (run and isinstance(run.task, Check)):
+            return event
+        maker, tile = run.needs[0], run.task.tile
+        key = vouchers.key_for(self._secret, maker.slot.name)
+        if said.voucher == vouchers.voucher(key, tile, said.digest, said.size, said.entries_hash):
+            return event
+        names = event.name, maker.slot.name
+        log.warning("%s and %s name tile %d differently", *names, tile, extra={"job": self.claim.job_id})
+        fault = Fault(maker.task.id, "spoiled", f"vouched for other bytes than it sent for tile {tile}")
+        return TaskEnded(event.name, msgspec.structs.replace(said, status="short", faults=(fault,)))
 
     def _abandon(self, tasks: list[tuple[str, int]]) -> None:
         for name, own in itertools.groupby(sorted(tasks), key=lambda each: each[0]):

@@ -30,10 +30,11 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     data: memoryview
     digest: str = ""  # of the tile that its maker has synced, if it is one
     cpu_s: float = 0  # that it took
+    voucher: str = ""  # its maker's word for that tile, which only the job's owner can test
 
 
-def seal(tag: Tag, data: Bytes, digest: str = "", cpu_s: float = 0) -> Piece:
-    return Piece(tag, xxhash.xxh3_64_intdigest(data), memoryview(data), digest, cpu_s)
+def seal(tag: Tag, data: Bytes, digest: str = "", cpu_s: float = 0, voucher: str = "") -> Piece:
+    return Piece(tag, xxhash.xxh3_64_intdigest(data), memoryview(data), digest, cpu_s, voucher)
 
 
 def flaw(wanted: Tag, answer: Sequence[Piece], size: int | None) -> str | None:

@@ -11,7 +11,7 @@ import msgspec
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
-PROTOCOL = 10  # raised whenever nodes of two versions could misunderstand each other
+PROTOCOL = 11  # raised whenever nodes of two versions could misunderstand each other
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 
@@ -100,6 +100,7 @@ class Outcome(Message, frozen=True):
     used: tuple[int, ...] = ()  # the tasks whose replies were decoded
     faults: tuple[Fault, ...] = ()
     detail: str = ""
+    voucher: str = ""  # that came with a checked tile
 
 
 class Address(Message, frozen=True):
@@ -125,6 +126,7 @@ class JobAssignment(Message, frozen=True):
     report_delay_s: float = 0  # for which it may gather outcomes before it reports them
     spec: bytes | None = None
     absent: tuple[int, ...] = ()  # the slots of workers that are down, which are not asked for inputs
+    key: bytes = b""  # with which this worker vouches for the tiles that it makes
 
 
 class Assignment(Message, frozen=True):

@@ -77,6 +77,7 @@ class JobContext:
         self.equipment = equipment
         self.roster: tuple[Address, ...] = spec.roster
         self.rank = 0.0
+        self.key = b""  # for vouchers
         # Checks that come together often want one sketch, which only the first should make.
         self.sketching: dict[SketchKey, asyncio.Lock] = defaultdict(asyncio.Lock)
         # Each piece that tasks are waiting for is fetched once: the fetch, and how many tasks want it.

@@ -37,7 +37,7 @@ PROBE_S = 5.0  # after which a probe is sent anew, since a broken link may have 
 MAX_PIECES = 4096  # asked for at once; the tasks that a worker has in hand bound them
 _PIECES = "Kinmul-Pieces"  # the tag, checksum and size of each piece in the body. A sound worker sends one
 
-_decode_pieces = msgspec.json.Decoder(list[tuple[Tag, int, int, str, float]]).decode
+_decode_pieces = msgspec.json.Decoder(list[tuple[Tag, int, int, str, float, str]]).decode
 
 
 def endpoint(peer: Address) -> str:
@@ -188,16 +188,18 @@ def routes(
 
 
 def _pack(pieces: list[Piece]) -> http.Reply:
-    described = msgspec.json.encode([(p.tag, p.checksum, len(p.data), p.digest, p.cpu_s) for p in pieces])
+    described = msgspec.json.encode(
+        [(p.tag, p.checksum, len(p.data), p.digest, p.cpu_s, p.voucher) for p in pieces]
+    )
     body = pieces[0].data if len(pieces) == 1 else b"".join(piece.data for piece in pieces)
     return http.Reply(HTTPStatus.OK, body, {_PIECES: described.decode()})
 
 
 def _unpack(reply: http.Reply) -> list[Piece]:
     pieces, rest = [], memoryview(reply.body)
-    for tag, checksum, size, digest, cpu_s in _decode_pieces(
+    for tag, checksum, size, digest, cpu_s, voucher in _decode_pieces(
         reply.headers.get(_PIECES, "").encode(errors="replace")
     ):
-        pieces.append(Piece(tag, checksum, rest[:size], digest, cpu_s))
+        pieces.append(Piece(tag, checksum, rest[:size], digest, cpu_s, voucher))
         rest = rest[size:]
     return pieces

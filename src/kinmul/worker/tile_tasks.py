@@ -16,6 +16,7 @@ from kinmul.planning import costs
 from kinmul.planning.plan import Plan
 from kinmul.protocol.replies import Piece, Tag, seal
 from kinmul.protocol.tasks import DECODED, Check, Decode, Fault, Status
+from kinmul.protocol.vouchers import voucher
 from kinmul.reducers import storage
 from kinmul.worker import reducing, sketching
 from kinmul.worker.context import JobContext
@@ -38,12 +39,14 @@ class Ending(TypedDict, total=False):
     used: tuple[int, ...]
     faults: tuple[Fault, ...]
     detail: str
+    voucher: str
 
 
 class Finished(NamedTuple):
     packed: bytes  # for its checkers
     stored: bytes  # what the reducer makes of them; empty for a reply that the table does not store
     digest: str
+    voucher: str = ""
 
     @property
     def size(self) -> int:
@@ -59,8 +62,9 @@ async def finish(context: JobContext, tile: int | None, products: Products, effo
 
     def store() -> Finished:
         name = digest(stored := storage.compress(reduced))
+        vouched = voucher(context.key, tile, name, len(stored), digest(reduced.data.cast("B")))
         stored = equipment.drill.stored(stored)
-        return Finished(pack(plan, products, stored), stored, name)
+        return Finished(pack(plan, products, stored), stored, name, vouched)
 
     return await equipment.tile_threads.run(effort, store)
 
@@ -72,7 +76,7 @@ async def offer(context: JobContext, tag: Tag, finished: Finished, effort: Effor
         await context.equipment.tiles.put(
             context.job, finished.digest, finished.stored, writer, checked=False
         )
-    return seal(tag, finished.packed, finished.digest, effort.cpu_s)
+    return seal(tag, finished.packed, finished.digest, effort.cpu_s, finished.voucher)
 
 
 async def decode(context: JobContext, task: Decode, effort: Effort) -> Ending:
@@ -133,7 +137,12 @@ async def verify(context: JobContext, task: Check, effort: Effort) -> Ending:
         stored = stored_part(context.plan, piece)
         await equipment.tiles.put(context.job, piece.digest, stored, (context.epoch, task.id))
     return Ending(
-        status="done", source_cpu_s=piece.cpu_s, digest=piece.digest, entries_hash=entries, size=len(stored)
+        status="done",
+        source_cpu_s=piece.cpu_s,
+        digest=piece.digest,
+        entries_hash=entries,
+        size=len(stored),
+        voucher=piece.voucher,
     )
 
 
