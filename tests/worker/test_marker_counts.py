@@ -1,6 +1,7 @@
 """The counts that a relationship matrix's terms are made from, which backups leave out, and their memory."""
 
 import tracemalloc
+from contextlib import nullcontext
 from dataclasses import replace
 
 import msgspec
@@ -10,9 +11,10 @@ import pytest
 from kinmul.errors import Corrupt, KinmulError
 from kinmul.genotypes import chunks
 from kinmul.planning import memory
-from kinmul.protocol import numbers
+from kinmul.protocol import count_sums, numbers
 from kinmul.protocol.tasks import CountCalls, Multiply
-from kinmul.worker import deriving, multiplying, service
+from kinmul.reducers.terms import pack_counts
+from kinmul.worker import deriving, marker_counts, multiplying, service
 from kinmul.worker.fetching import Fetcher
 from kinmul.worker.turns import Effort
 from tests.check.jobs import JOBS, Rig
@@ -41,6 +43,44 @@ async def test_counts_other_than_the_plans_are_never_used(rig):
     rounding = msgspec.structs.replace(rig.plan.rounding, counts=chunks.digest(b"other counts"))
     rig.context.plan = msgspec.structs.replace(rig.plan, rounding=rounding)
     with pytest.raises(KinmulError, match="counts other genotypes"):
+        await rig.make_tiles()
+
+
+async def added_up(rig, parts):
+    """The counts and the checksum that a coordinator makes of the workers' answers for these samples."""
+    counter = deriving.Derivations(rig.equipment)
+    answers = [await counter.count_with_checksum(CountCalls(rig.plan.a, numbers.compress(p))) for p in parts]
+    counts = sum(np.frombuffer(each[: -count_sums.BYTES], "<i4").reshape(-1, 4) for each in answers)
+    return counts, count_sums.total(int.from_bytes(each[-count_sums.BYTES :]) for each in answers)
+
+
+@pytest.mark.parametrize("centred", [False, True], ids=["terms", "centred"])
+@pytest.mark.parametrize("fault", [None, "bit", "bit in an old plan", "swap", "part twice", "sample twice"])
+async def test_counts_that_a_coordinator_has_spoilt_are_never_used(rig, fault, centred):
+    first, second = np.split(np.arange(rig.plan.a.samples), 2)
+    wrong = {"part twice": first, "sample twice": np.r_[first[-1], second[1:]]}
+    counts, checksum = await added_up(rig, [first, wrong.get(fault, second)])
+    if fault == "swap":  # every marker's counts still add up to the number of samples
+        counts[5, :2] += 1, -1
+    elif fault in ("bit", "bit in an old plan"):
+        counts[0, 2] ^= 1 << 12
+    digest = chunks.digest(packed := pack_counts(counts))
+    await rig.equipment.inputs.keep(digest, packed)
+    rig.context.plan = msgspec.structs.replace(
+        rig.plan,
+        rounding=None if centred else msgspec.structs.replace(rig.plan.rounding, counts=digest),
+        centred_by=digest if centred else None,
+        counts_checksum=None if fault == "bit in an old plan" else checksum,
+    )
+    with pytest.raises(KinmulError, match="weights do not follow") if fault else nullcontext():
+        assert await marker_counts.fetch(rig.context, Effort(0)) == packed
+
+
+@pytest.mark.parametrize("flipped", [{"fraction_bits": 23 ^ 16}, {"mean_bits": 28 ^ 8}], ids=str)
+async def test_a_plan_that_rounds_too_coarsely_makes_no_tile(rig, flipped):
+    rounding = msgspec.structs.replace(rig.plan.rounding, **flipped)
+    rig.context.plan = msgspec.structs.replace(rig.plan, rounding=rounding)
+    with pytest.raises(KinmulError, match="weights do not follow"):
         await rig.make_tiles()
 
 

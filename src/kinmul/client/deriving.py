@@ -14,14 +14,14 @@ import numpy as np
 from kinmul.client.service import ServiceConnection, validated
 from kinmul.client.transfer import Progress
 from kinmul.client.upload import CONFIRMED_BYTES_S, abandon, labels_of
-from kinmul.errors import Refused
+from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes import chunks
 from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels, Step
 from kinmul.genotypes.packing import MISSING
 from kinmul.genotypes.reading import Missing
 from kinmul.genotypes.sources import Source, refuse_missing
 from kinmul.kernel import Packed
-from kinmul.protocol import models, numbers
+from kinmul.protocol import count_sums, models, numbers
 from kinmul.protocol.numbers import Numbers
 
 BATCH = 64  # chunks in one request. It is all that is done again if a coordinator fails
@@ -88,9 +88,16 @@ def count_calls(
 ) -> Numbers:
     """(markers, 4), as workers have counted them over these samples, or over all."""
     asked = models.CountRequest(rows=None if rows is None else numbers.to_text(rows))
-    work_s = _work_s(cohort, np.arange(cohort.samples) if rows is None else rows)
+    rows = np.arange(cohort.samples) if rows is None else rows
+    work_s = _work_s(cohort, rows)
     answer = service.call(models.Counts, "POST", f"/cohorts/{cohort.id}/counts", asked, work_s=work_s)
-    return numbers.from_text(answer.counts, 4 * cohort.markers).reshape(4, -1).T
+    counts = numbers.from_text(answer.counts, 4 * cohort.markers).reshape(4, -1).T
+    if f"{count_sums.checksum(cohort.digest, counts, rows):016x}" != answer.checksum:
+        raise Corrupt(
+            f"the counts of cohort {cohort.id} are not what the workers counted; try again, and tell the "
+            "operator, since a coordinator's memory may be faulty"
+        )
+    return counts
 
 
 def derive(

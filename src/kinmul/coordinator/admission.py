@@ -7,12 +7,13 @@ from bisect import bisect
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 
 import kinmul
 from kinmul.coordinator import labels
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
-from kinmul.errors import Refused
+from kinmul.errors import Refused, Unavailable
 from kinmul.genotypes.chunks import compress, digest
 from kinmul.ledger.cohorts import CohortRecord
 from kinmul.ledger.jobs import JobRecord, JobRequest, StoredTable, Work, key_spent, too_many
@@ -20,7 +21,7 @@ from kinmul.planning.census import Census
 from kinmul.planning.costs import Forecast, predict, tile_count
 from kinmul.planning.plan import CohortFacts, Plan, Request
 from kinmul.planning.planner import plan_for
-from kinmul.protocol import models
+from kinmul.protocol import count_sums, models
 from kinmul.reducers import terms
 from kinmul.reducers.centring import Centring
 from kinmul.reducers.kinds import BY_KIND, AnyReducer
@@ -181,9 +182,15 @@ async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Requ
     request = resolved.request(service.config.policy.split_both)
     if not request.reducer.has_terms:
         return request, b""
-    counts = await service.runner.deriver.count(resolved.user, request.a)
+    cohort, checksums = request.a, list[int]()
+    counts = await service.runner.deriver.count(resolved.user, cohort, checksums=checksums)
+    request = msgspec.structs.replace(request, counts_checksum=count_sums.total(checksums))
 
     def round_terms() -> tuple[Request, bytes]:
+        # The workers test this too. Here it lets the client submit again, where there the job would fail.
+        if count_sums.checksum(cohort.digest, counts, np.arange(cohort.samples)) != request.counts_checksum:
+            log.error("the counts of cohort %s were spoilt in this machine; test its memory", cohort.id)
+            raise Unavailable(f"a coordinator has added up the counts of cohort {cohort.id} wrongly")
         packed = terms.pack_counts(counts)
         if request.reducer.centres(has_missing=request.a.missing > 0):
             Centring.of(counts)  # which refuses a cohort that cannot be centred

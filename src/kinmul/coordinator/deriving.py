@@ -25,7 +25,7 @@ from kinmul.genotypes import chunks
 from kinmul.ledger.members import Members
 from kinmul.net.policy import Attempt, Policy, TryAgain
 from kinmul.planning.plan import CohortFacts
-from kinmul.protocol import numbers
+from kinmul.protocol import count_sums, numbers
 from kinmul.protocol.members import Member
 from kinmul.protocol.numbers import Numbers
 from kinmul.protocol.tasks import CountCalls, Derive
@@ -56,8 +56,19 @@ class Deriver:
             lambda: asyncio.Semaphore(REQUESTS_PER_USER)
         )
 
-    async def count(self, user: str, cohort: CohortFacts, rows: Numbers | None = None) -> Numbers:
-        """(markers, 4): how many of these samples, or of all, have 0, 1 or 2 copies, or no call."""
+    async def count(
+        self,
+        user: str,
+        cohort: CohortFacts,
+        rows: Numbers | None = None,
+        *,
+        checksums: list[int] | None = None,
+    ) -> Numbers:
+        """(markers, 4): how many of these samples, or of all, have 0, 1 or 2 copies, or no call.
+
+        The sum is only this machine's word. So the workers' checksums of its parts are appended to
+        `checksums`, and their total must go along to whoever uses it.
+        """
         refuse_too_many_markers(cohort)
         rows = np.arange(cohort.samples) if rows is None else rows
         step = _counted_rows(len(rows), cohort.markers, self._pool.live_count)
@@ -65,7 +76,9 @@ class Deriver:
         async def count_some(some: Numbers) -> None:
             request = CountCalls(cohort, numbers.compress(some))
             answer = await self._agreed("count", lambda _: request, _timeout_s(cohort, some))
-            total[:] += np.frombuffer(answer, "<i4").reshape(total.shape)
+            total[:] += np.frombuffer(answer, "<i4", total.size).reshape(total.shape)
+            if checksums is not None:
+                checksums.append(int.from_bytes(answer[-count_sums.BYTES :]))
 
         async with self._user_turns[user]:
             total = np.zeros((cohort.markers, 4), np.int64)

@@ -65,6 +65,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     reducer: AnyReducer = TableReducer()
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
+    counts_checksum: int | None = None  # in either case: what the workers' checksums of those add up to
     scheme: Scheme = "polynomial"
     p: int | None = None
     q: int | None = None
@@ -101,6 +102,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     pinned: bool = False  # the researcher named the code
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
+    counts_checksum: int | None = None  # as in `Request`. Plans of commit fe26d86 and earlier have none
 
     def __post_init__(self) -> None:
         if self.scheme == "uncoded" and self.stripe_bands != (1, 1):  # as commit 3f03ce4 planned it

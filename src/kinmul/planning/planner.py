@@ -179,6 +179,7 @@ def _codes(request: Request, capacity: Capacity) -> Iterator[Plan]:
         reducer=request.reducer,
         rounding=request.rounding,
         centred_by=request.centred_by,
+        counts_checksum=request.counts_checksum,
         scheme=request.scheme,
         basis="grid",
         p=1,

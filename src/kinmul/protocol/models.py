@@ -270,6 +270,7 @@ class CountRequest(RequestBody):
 
 class Counts(ResponseBody):
     counts: NumberList  # every marker's calls of 0 copies, then those of 1, of 2, and the missing ones
+    checksum: str  # the workers', in hexadecimal; `protocol/count_sums.py` defines it
 
 
 class Derivation(RequestBody):

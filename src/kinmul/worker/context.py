@@ -88,6 +88,7 @@ class JobContext:
         self.totals: dict[tuple[str, range], NDArray[np.int64]] = {}  # by cohort and band
         self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
         self.counting = asyncio.Lock()  # so that lost counts of the markers are made again only once
+        self.weights_tested = False
         self._sides: list[Input] = []
 
     async def sides(self) -> list[Input]:

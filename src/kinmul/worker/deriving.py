@@ -17,7 +17,7 @@ from kinmul.genotypes import chunks
 from kinmul.genotypes.packing import count_by_marker, take_markers
 from kinmul.kernel import Packed
 from kinmul.planning.plan import CohortFacts
-from kinmul.protocol import numbers
+from kinmul.protocol import count_sums, numbers
 from kinmul.protocol.tasks import CountCalls, Derive
 from kinmul.store import keys
 from kinmul.worker.context import Equipment
@@ -33,6 +33,15 @@ class Derivations:
         self._equipment = equipment
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._threads = Threads(AT_ONCE, niceness=10)
+
+    async def count_with_checksum(self, request: CountCalls) -> bytes:
+        """The counts, and then their checksum."""
+        counts, cohort = await self.count(request), request.cohort
+        rows = numbers.expand(request.rows, cohort.samples)
+        found = await asyncio.to_thread(
+            count_sums.checksum, cohort.digest, np.frombuffer(counts, "<i4"), rows
+        )
+        return counts + found.to_bytes(count_sums.BYTES)
 
     async def count(self, request: CountCalls) -> bytes:
         """How often each code occurs at each marker, as little-endian int32."""

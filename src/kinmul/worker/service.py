@@ -164,7 +164,9 @@ class Worker:
             request = msgspec.msgpack.decode(payload, type=Confirm)
             return msgspec.msgpack.encode(await self._confirmations.answer(request))
         if method == "count":
-            return await self._derivations.count(msgspec.msgpack.decode(payload, type=CountCalls))
+            return await self._derivations.count_with_checksum(
+                msgspec.msgpack.decode(payload, type=CountCalls)
+            )
         if method == "derive":
             return await self._derivations.derive(msgspec.msgpack.decode(payload, type=Derive))
         if method == "archive":

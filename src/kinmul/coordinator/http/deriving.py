@@ -10,7 +10,7 @@ from kinmul.errors import Refused
 from kinmul.genotypes.chunks import chunk_count, chunk_rows
 from kinmul.ledger.cohorts import UploadRecord
 from kinmul.planning.plan import CohortFacts
-from kinmul.protocol import models, numbers
+from kinmul.protocol import count_sums, models, numbers
 from kinmul.protocol.numbers import Numbers
 from kinmul.protocol.tasks import Derive
 
@@ -26,8 +26,10 @@ async def count_calls(
     """Counts each marker's calls of 0, 1 and 2 copies, and its missing calls. Two machines must agree."""
     cohort = (await read_cohort(service, user.name, reference)).facts
     rows = None if asked.rows is None else await service.aside(_rows, asked.rows, cohort)
-    counts = await service.runner.deriver.count(user.name, cohort, rows)
-    return models.Counts(counts=await service.aside(numbers.to_text, counts.T))
+    checksums: list[int] = []
+    counts = await service.runner.deriver.count(user.name, cohort, rows, checksums=checksums)
+    text = await service.aside(numbers.to_text, counts.T)
+    return models.Counts(counts=text, checksum=f"{count_sums.total(checksums):016x}")
 
 
 @router.post("/uploads/{upload_id}/derive")

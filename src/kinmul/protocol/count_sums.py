@@ -1,0 +1,38 @@
+"""A checksum of the counts of each marker's genotypes, which survives their being added up.
+
+Two machines agree on the counts of each part of a cohort, and on their checksum, but one coordinator adds the
+parts. The checksum is linear, so those of the parts add up to that of the whole. Whoever uses the total
+can therefore tell whether it is the sum of what the workers said, over each of the right samples once.
+
+Every count and every sample has a pseudo-random odd weight, and the sum is taken modulo 2⁶⁴. One wrong count
+always changes it. Counts are under 2³², so several cancel with probability at most 2⁻³⁰.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+BYTES = 8
+_SLAB = 1 << 16  # numbers that are weighed at a time, so that their weights take little memory
+
+
+def checksum(cohort: str, counts: NDArray[np.integer], rows: NDArray[np.int64]) -> int:
+    """Of `counts`, which is (markers, 4), over these samples of the cohort with this digest."""
+    first = int(rows.min())
+    samples = _weighed(f"samples of {cohort}", np.bincount(rows - first), first)
+    return total([samples, _weighed(f"counts of {cohort}", counts.ravel(), 0)])
+
+
+def total(checksums: Iterable[int]) -> int:
+    return sum(checksums) % (1 << 8 * BYTES)
+
+
+def _weighed(seed: str, values: NDArray[np.integer], first: int) -> int:
+    stream, found = blake3(seed.encode()), 0
+    for at in range(0, len(values), _SLAB):
+        some = values[at : at + _SLAB].astype(np.uint64)
+        weights = np.frombuffer(stream.digest(BYTES * len(some), seek=BYTES * (first + at)), "<u8")
+        found += int(some @ (weights | np.uint64(1)))
+    return found
