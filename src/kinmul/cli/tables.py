@@ -24,7 +24,7 @@ from kinmul.genotypes.reading import Reading
 _OUT = typer.Option("--out", "-o", help="The .zarr or .npy to write. The labels of a .npy go to FILE.json.")
 _ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
 _MIN = typer.Option(
-    "--min", help="The least value that belongs in a list of pairs, if it has no provenance to say so."
+    "--min", help="The least value that belongs in a list or a .grm.sp. By default its provenance says."
 )
 
 

@@ -44,13 +44,30 @@ def notes_of(path: Path) -> dict[str, Any]:
         raise Corrupt(f"{notes} is damaged: {error}") from None
 
 
-def compare(path: Path, notes: dict[str, Any], source: Source, progress: Progress | None) -> None:
+def ids_of(path: Path, samples: int) -> tuple[list[str], list[str]] | None:
+    """The sample IDs and family IDs in the .grm.id beside a matrix, if there is one."""
+    if not (listed := _beside(path, ".id")).exists():
+        return None
+    rows = [line.split("\t") for line in listed.read_text("utf-8", "replace").splitlines()]
+    rows = rows[1:] if rows and rows[0][0] in ("#FID", "#IID") else rows
+    if len(rows) != samples:
+        raise Refused(
+            "bad-input", f"{listed} has {len(rows):,} sample IDs, and the input {samples:,} samples"
+        )
+    return [row[-1] for row in rows], ["\t".join(row[:-1]) or "0" for row in rows]
+
+
+def compare(
+    path: Path, notes: dict[str, Any], source: Source, asked: float | None, progress: Progress | None
+) -> None:
     """Raises `Corrupt` at the first wrong entry. A matrix without notes is taken to be GCTA's default."""
     if not path.is_file():
         raise Refused("bad-input", f"there is no file {path}")
-    _compare_ids(_beside(path, ".id"), source)
+    asked = notes.get("cutoff") if asked is None else asked
+    if path.suffix == ".sp" and asked is None:
+        raise Refused("bad-input", f"nothing says which entries belong in {path}; give its cutoff as --min")
     try:
-        read, cutoff = _open(path, source.samples, notes.get("cutoff"))
+        read, cutoff = _open(path, source.samples), -np.inf if asked is None else asked
     except (OSError, EOFError, ValueError, zlib.error) as error:
         raise Corrupt(f"{path} is not a relationship matrix of {source.samples:,} samples: {error}") from None
     parts = in_parallel(
@@ -108,18 +125,8 @@ def _problem(
     return ""
 
 
-def _compare_ids(path: Path, source: Source) -> None:
-    if path.exists() and (samples := source.labels.samples):
-        lines = path.read_text(encoding="utf-8").splitlines()
-        if [line.split("\t")[-1] for line in lines if not line.startswith("#")] != list(samples):
-            raise Refused("bad-input", f"the sample IDs in {path} are not those of {source.name}")
-
-
-def _open(path: Path, samples: int, cutoff: float | None) -> tuple[Reader, float]:
-    """With the cutoff, which for a sparse file without notes is its smallest entry off the diagonal."""
-    if path.suffix == ".sp":
-        return _open_sparse(path, samples, cutoff)
-    return (_open_triangles if path.suffix == ".bin" else _open_square)(path, samples), -np.inf
+def _open(path: Path, samples: int) -> Reader:
+    return {".sp": _open_sparse, ".bin": _open_triangles}.get(path.suffix, _open_square)(path, samples)
 
 
 def _open_triangles(path: Path, samples: int) -> Reader:
@@ -144,7 +151,7 @@ def _open_square(path: Path, samples: int) -> Reader:
     return lambda rows, columns: _Block(square[rows.start : rows.stop, columns.start : columns.stop])
 
 
-def _open_sparse(path: Path, samples: int, cutoff: float | None) -> tuple[Reader, float]:
+def _open_sparse(path: Path, samples: int) -> Reader:
     row, column, value = np.loadtxt(path, "i8,i8,f8", ndmin=1, unpack=True)
     if np.any((column < 0) | (column > row) | (row >= samples)) or np.any(
         np.diff(row * samples + column) <= 0
@@ -159,4 +166,4 @@ def _open_sparse(path: Path, samples: int, cutoff: float | None) -> tuple[Reader
         entries[at], listed[at] = value[some], True
         return _Block(entries, listed)
 
-    return read, float(value[row != column].min(initial=np.inf)) if cutoff is None else cutoff
+    return read

@@ -89,7 +89,8 @@ def verify(
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray.
         b: The second cohort. Without it, the table must be A·Aᵀ.
         progress: Is called with the number of the table's blocks that are checked, and their total.
-        min: For a list, the least kinship or entry that belongs in it. By default its provenance says.
+        min: For a list or a sparse matrix, the least kinship or entry that belongs in it. By default its
+            provenance says.
         missing: "pairwise" counts over the markers called in both samples. Otherwise any missing call
             is refused.
         align: Matches the two cohorts' markers by position and alleles, or by name if one has no alleles.
@@ -123,7 +124,7 @@ def verify(
         if b is not None:
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
         source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_matrix(Path(path), source, progress)
+        return _verify_matrix(Path(path), source, min, progress)
     if (listed := listed_in(Path(path))) == "entries":
         return _verify_list(Path(path), *_own_files(a, b, reading), min, progress, verify_entries)
     if listed == "kinship":
@@ -165,14 +166,16 @@ def _verify_list(
     return Verified((a.samples, b.samples), (a_digest, b_digest), compared, None, pairs)
 
 
-def _verify_matrix(path: Path, source: Source, progress: Progress | None) -> Verified:
+def _verify_matrix(path: Path, source: Source, cutoff: float | None, progress: Progress | None) -> Verified:
     notes, digest = grm_verification.notes_of(path), _digest(source)
     try:
-        if notes:
-            _compare_digests(notes["provenance"]["inputs"][0]["digest"], source, digest)
+        if recorded := notes and notes["provenance"]["inputs"][0]:
+            _compare_digests(recorded["digest"], source, digest)
     except (LookupError, TypeError) as error:
         raise Corrupt(f"the provenance of {path} is damaged ({error!r})") from None
-    grm_verification.compare(path, notes, source, progress)
+    if ids := grm_verification.ids_of(path, source.samples):
+        _compare_ids(f"the IDs beside {path}", *ids, source, recorded)
+    grm_verification.compare(path, notes, source, cutoff, progress)
     shape = source.samples, source.samples
     return Verified(shape, (digest, digest), bool(notes), None, tolerance=grm_verification.TOLERANCE)
 
@@ -219,13 +222,31 @@ def _sketch(source: Source) -> tuple[_Sketch, str]:
 
 def _compare(attributes: dict[str, Any], side: int, source: Source, digest: str) -> None:
     try:
-        recorded = attributes["provenance"]["inputs"][side]["digest"]
-        samples = attributes[("row_samples", "column_samples")[side]]
+        recorded = attributes["provenance"]["inputs"][side]
+        axis, hashed = ("row", "column")[side], recorded["digest"]
+        samples, families = attributes[f"{axis}_samples"], attributes.get(f"{axis}_families")
     except (LookupError, TypeError) as error:
         raise Corrupt(f"the table's provenance is damaged: it lacks {error}") from None
-    _compare_digests(recorded, source, digest)
-    if samples and source.labels.samples and samples != source.labels.samples:
-        raise Refused("bad-input", f"the table's sample IDs are not those of {source.name}")
+    _compare_digests(hashed, source, digest)
+    _compare_ids("the table's labels", samples, families, source, recorded)
+
+
+def _compare_ids(
+    where: str,
+    samples: list[str] | None,
+    families: list[str] | None,
+    source: Source,
+    recorded: dict[str, Any],
+) -> None:
+    """A result may lack IDs or families only if it was made from other files, such as a VCF of this .bed."""
+    converted = bool(recorded) and recorded.get("sources") != list(source.files)
+    no_family = ["0"] * source.samples  # as PLINK writes it
+    for what, saved, own, absent in (
+        ("sample", samples, source.labels.samples, None),
+        ("family", families or no_family, source.labels.families, no_family),
+    ):
+        if own and saved != own and not (converted and saved == absent):
+            raise Refused("bad-input", f"{where} are wrong: the {what} IDs are not those of {source.name}")
 
 
 def _compare_digests(recorded: object, source: Source, digest: str) -> None:
