@@ -88,7 +88,12 @@ def check_apart(outputs: Iterable[Path | None], inputs: Iterable[object]) -> Non
     """Refuses outputs that are among the command's cohorts and lists, or among each other, by any name."""
     given = [each for side in inputs for each in (side if isinstance(side, list | tuple) else [side])]
     names = [os.fspath(each) for each in given if isinstance(each, str | os.PathLike)]
-    found = [path for name in names for path in (Path(name), *files.with_companions(name))]
+    cohorts = [path for name in names for path in files.matching(name)]
+    found = [
+        *map(Path, names),
+        *cohorts,
+        *(part for c in cohorts if c.is_file() for part in files.parts_of(c)),
+    ]
     read, written = {os.path.realpath(path) for path in found if os.path.exists(path)}, set[str]()
     for path in filter(None, outputs):
         real = os.path.realpath(path)

@@ -28,9 +28,9 @@ class Counts(NamedTuple):
 
     def kinship(self) -> NDArray[np.float64]:
         one_het = self.first_het + self.second_het - 2 * self.both_het
-        with np.errstate(divide="ignore", invalid="ignore"):
-            ratio = (4 * self.opposite + one_het) / (4 * np.minimum(self.first_het, self.second_het))
-        return np.asarray(0.5 - ratio, np.float64)
+        fewer_het = np.minimum(self.first_het, self.second_het)
+        with np.errstate(divide="ignore", invalid="ignore"):  # rounded once, so a tie with the minimum is one
+            return np.asarray((2 * fewer_het - 4 * self.opposite - one_het) / (4 * fewer_het), np.float64)
 
     def degree(self) -> NDArray[np.str_]:
         fewer_het = np.minimum(self.first_het, self.second_het)

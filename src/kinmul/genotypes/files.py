@@ -54,12 +54,12 @@ def matching(text: str) -> list[Path]:
     return list(filter(_reader, _expand(text)))
 
 
-def with_companions(text: str) -> list[Path]:
-    """The same, and the names that their lists of samples and markers would have."""
-    found = matching(text)
-    return found + [
-        path.with_suffix(end) for path in found for end, main in _COMPANIONS.items() if main == path.suffix
-    ]
+def parts_of(path: Path) -> list[Path]:
+    """Everything on disk that the reader of this file or Zarr folder may look at."""
+    if path.is_dir():
+        return [Path(folder, name) for folder, _, names in os.walk(path) for name in names]
+    endings = [ending for ending, main in _COMPANIONS.items() if main == path.suffix]
+    return [path, *map(path.with_suffix, endings + [".pvar.zst"] * (".pvar" in endings))]
 
 
 def find(locations: Sequence[Location]) -> list[Path]:

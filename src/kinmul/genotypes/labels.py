@@ -99,6 +99,8 @@ def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
 
 def _normalised(chromosome: str) -> str:
     bare = chromosome.upper().removeprefix("CHR")
+    if len(bare) == 2:  # `plink2 --output-chr 0M` writes 01, 0X and 0M
+        bare = bare.removeprefix("0")
     return _CHROMOSOMES.get(bare, bare)
 
 

@@ -19,6 +19,7 @@ class NameList:
 
     lines: list[list[str]]
     file: str | None  # its name, without folders
+    texts: list[str]  # a file's same lines as they were written, for IDs that have spaces
 
 
 @dataclass(frozen=True, kw_only=True)

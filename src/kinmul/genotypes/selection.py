@@ -11,7 +11,7 @@ import numpy as np
 
 from kinmul.genotypes import duplicates
 from kinmul.genotypes.files import open_panel
-from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file, read_lines
+from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file, read_text
 from kinmul.genotypes.labels import Marker, SourceLabels, Step, is_autosome
 from kinmul.genotypes.reading import NameList, Names, Reading
 from kinmul.genotypes.transposing import Transposed
@@ -82,7 +82,8 @@ class Selection:
             raise bad_file(path, "has no samples")
         if self._keep is None:
             return range(len(samples))
-        wanted = {tuple(line[:2] if families else line[:2][-1:]) for line in self._keep.lines}
+        lines = _sample_lines(self._keep, samples, families)
+        wanted = {tuple(line[:2] if families else line[:2][-1:]) for line in lines}
         present = list(zip(families or samples, samples, strict=True))
         rows = [row for row, ids in enumerate(present) if ids in wanted or ids[1:] in wanted]
         if not rows:
@@ -154,6 +155,10 @@ class Selection:
         if flaw == "negative_position":
             return flaw
         if self._extract is not None and marker.name not in self._extract:
+            cut_at_spaces = " " in marker.name and self._names and self._names.file
+            if cut_at_spaces and self._extract.issuperset(marker.name.split()):
+                remedy = "rename it, or pass a list in Python"
+                raise bad_file(path, f"{marker.name!r} has a space, at which --extract cuts names; {remedy}")
             return "not_extracted"
         autosomes = self._reading.autosomes or self._reading.autosomes_if_known
         if autosomes and not is_autosome(marker.chromosome):
@@ -183,14 +188,37 @@ def _listed(names: Names | NameList | None) -> NameList | None:
     if names is None or isinstance(names, NameList):
         return names
     if isinstance(names, str | os.PathLike):
-        return NameList(list(_lines(Path(names))), Path(names).name)
-    return NameList([[name] for name in names], None)
+        read = list(_lines(Path(names)))
+        return NameList([fields for fields, _ in read], Path(names).name, [text for _, text in read])
+    return NameList([[name] for name in names], None, [])
 
 
-def _lines(path: Path) -> Iterator[list[str]]:
+def _lines(path: Path) -> Iterator[tuple[list[str], str]]:
     columns = None
-    for _, fields in read_lines(path):
-        if fields[0] == "#IID":  # a .psam without families, whose second column is not an ID
+    for _, text in read_text(path):
+        if (fields := text.split())[
+            0
+        ] == "#IID":  # a .psam without families, whose second column is not an ID
             columns = 1
         elif not fields[0].startswith("#"):
-            yield fields[:columns]
+            yield fields[:columns], "\t".join(text.split("\t")[:columns])
+
+
+def _sample_lines(listed: NameList, samples: list[str], families: list[str] | None) -> list[list[str]]:
+    """VCF and DataFrames allow spaces in IDs. If the cohort has any, only tabs surely divide a line."""
+    if not listed.texts or all(each.split() == [each] for each in (*samples, *(families or ()))):
+        return listed.lines
+    known, lines = set(samples), []
+    for fields, text in zip(listed.lines, listed.texts, strict=True):
+        by_tabs = text.split("\t")[:2]
+        cut, whole = fields[:2][-1], by_tabs[-1]
+        spaced_iid = len(by_tabs) == 1 and len(fields) > 2 and text.split(None, 1)[1] in known
+        if cut != whole.strip() and cut in known and (spaced_iid or (whole in known) != (len(by_tabs) == 2)):
+            raise bad_file(
+                listed.file or "",
+                f"the line {text!r} could mean {cut!r} or {whole!r}; write FID (0 for none), a tab and IID",
+            )
+        if spaced_iid and whole not in known:
+            by_tabs = text.split(None, 1)
+        lines.append(by_tabs if by_tabs[-1] in known else fields)
+    return lines

@@ -14,7 +14,8 @@ from kinmul.errors import Refused
 from kinmul.genotypes import duplicates, files
 from kinmul.genotypes.chunks import MAX_MARKERS, chunk_rows
 from kinmul.genotypes.formats import frames, npy
-from kinmul.genotypes.formats.arrays import ArrayRows, Matrix
+from kinmul.genotypes.formats.arrays import ArrayRows, Matrix, in_memory
+from kinmul.genotypes.formats.panel import Versions
 from kinmul.genotypes.frequencies import filter_markers
 from kinmul.genotypes.labels import SourceLabels, Step
 from kinmul.genotypes.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
@@ -174,9 +175,11 @@ def describe(report: dict[str, int]) -> str:
 def _read_files(paths: list[Path], reading: Reading) -> Source:
     name = str(paths[0]) + (f" with {len(paths) - 1} more files" if paths[1:] else "")
     arrays = paths[0].suffix == ".npy"
+    versions = Versions([each for path in paths for each in files.parts_of(path)])
     rows, labels, steps = (
         (npy.read(paths, name), SourceLabels(), []) if arrays else read_panels(paths, name, reading)
     )
+    versions.refuse_change()
     source = Source(
         name=name,
         samples=rows.samples,
@@ -234,7 +237,7 @@ def _select(source: Source, reading: Reading) -> Source:
 
 def _as_array(rows: object) -> Matrix:
     try:
-        return cast(Matrix, rows) if hasattr(rows, "shape") else np.asarray(rows)
+        return cast(Matrix, rows) if hasattr(rows, "shape") else in_memory(rows)
     except (ValueError, TypeError) as error:
         raise Refused(
             "bad-input", f"a cohort is a path or a matrix of samples by markers: {error}"

@@ -105,11 +105,12 @@ def coefficients(pairs: NDArray[np.void]) -> NDArray[np.float64]:
 
 def six_digits(pairs: NDArray[np.void]) -> NDArray[np.float64]:
     """The kinship as plink2 prints it: within 5e-9 of a tie in the last digit, it takes the even one."""
-    value = coefficients(pairs)
+    distance, fewer_het = 4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"])
     with np.errstate(divide="ignore", invalid="ignore"):
+        value = 0.5 - distance / (4 * fewer_het)  # rounded twice as in plink2, since that can decide a tie
         scale = 10.0 ** (5 - np.floor(np.log10(np.abs(value))))
         rounded = np.rint(np.round(value * scale, 8)) / scale
-    return np.where(np.isfinite(rounded), rounded, value)
+    return np.asarray(np.where(np.isfinite(rounded), rounded, value), np.float64)
 
 
 def degrees(pairs: NDArray[np.void]) -> list[str]:
@@ -144,8 +145,9 @@ def _ibs1(pairs: NDArray[np.void]) -> NDArray[np.int32]:
 
 
 def _coefficient(distance: NDArray[np.integer], fewer_het: NDArray[np.integer]) -> NDArray[np.float64]:
+    """One division of exact integers, so that a kinship of exactly 0.1 is the float that `0.1` is."""
     with np.errstate(divide="ignore", invalid="ignore"):
-        return np.asarray(0.5 - distance / (4 * fewer_het), np.float64)
+        return np.asarray((2 * fewer_het - distance) / (4 * fewer_het), np.float64)
 
 
 def _terms(

@@ -102,8 +102,10 @@ async function kin0(manifest, options) {
   const [first, second] = ["row", "column"].map((side) => identities(manifest, side, withFamilies));
   const line = ({ row, column, nsnp, hethet, ibs0, het1, het2 }) => {
     const fewerHet = Math.min(het1, het2);
-    const kinship = 0.5 - (4 * ibs0 + het1 + het2 - 2 * hethet) / (4 * fewerHet);
-    const found = [nsnp, hethet, ibs0, sixDigits(kinship), degree(kinship, ibs0, fewerHet)];
+    const distance = 4 * ibs0 + het1 + het2 - 2 * hethet;
+    const kinship = (2 * fewerHet - distance) / (4 * fewerHet);
+    const asPlink2 = 0.5 - distance / (4 * fewerHet);
+    const found = [nsnp, hethet, ibs0, sixDigits(asPlink2), degree(kinship, ibs0, fewerHet)];
     return `${[first[row], second[column], ...found].join("\t")}\n`;
   };
   const who = withFamilies ? "FID1\tIID1\tFID2\tIID2" : "IID1\tIID2";

@@ -1,7 +1,7 @@
 """Arrays, and anything else with a shape and row slices: samples by markers."""
 
 import threading
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +23,15 @@ class Matrix(Protocol):
     def shape(self) -> tuple[int, ...]: ...
 
     def __getitem__(self, rows: slice, /) -> object: ...
+
+
+def in_memory(rows: Any) -> NDArray[Any]:
+    """As `np.asarray`, which drops the mask of a Dask array, also inside a DataArray, or of listed rows."""
+    if hasattr(rows, "__dask_graph__") and rows.__dask_graph__() is not None:
+        rows = (rows.data if hasattr(rows, "dims") and hasattr(rows, "shape") else rows).compute()
+    if isinstance(rows, list | tuple) and any(map(np.ma.isMaskedArray, rows)):
+        return np.ma.stack(rows)
+    return rows if isinstance(rows, np.ma.MaskedArray) else np.asarray(rows)
 
 
 class ArrayRows:
@@ -47,8 +56,7 @@ class ArrayRows:
 
     def _fetch(self, lo: int, hi: int) -> NDArray[np.number]:
         with self._turn:
-            part = self._array[lo:hi]
-            rows = part if isinstance(part, np.ma.MaskedArray) else np.asarray(part)
+            rows = in_memory(self._array[lo:hi])
         if rows.dtype.kind not in "biuf":
             raise Refused("bad-input", f"{self._name} holds {rows.dtype}; genotypes are the numbers 0, 1, 2")
         if rows.shape != (hi - lo, self.markers):

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from kinmul.genotypes.chunks import row_bytes
 from kinmul.genotypes.formats.arrays import ArrayRows
-from kinmul.genotypes.formats.panel import bad_file, slab_markers
+from kinmul.genotypes.formats.panel import Versions, bad_file, slab_markers
 from kinmul.genotypes.transposing import Transposed
 from kinmul.kernel import Packed
 
@@ -30,10 +30,14 @@ class _NpyRows:
 
     def __init__(self, paths: Sequence[Path], shape: tuple[int, int], *, transposed: bool = False) -> None:
         self._paths, self.shape, self._transposed = paths, shape, transposed
+        self._versions = Versions(paths)
 
     def __getitem__(self, rows: slice) -> NDArray[np.number]:
         parts = [(_map(path).T if self._transposed else _map(path))[rows] for path in self._paths]
-        return parts[0] if len(parts) == 1 else np.hstack(parts)
+        self._versions.refuse_change()
+        copied = np.hstack(parts)  # a map would show what is written to the file later
+        self._versions.refuse_change()
+        return copied
 
 
 def _slabs(path: Path) -> Iterator[Packed]:

@@ -1,6 +1,6 @@
 """The types and helpers that all readers of marker-by-marker files share."""
 
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
@@ -43,6 +43,26 @@ class Panel:
     slabs: Generator[Slab, None, None]
 
 
+class Versions:
+    """Remembers which version each of some files is, so that no cohort is a mixture of two."""
+
+    def __init__(self, paths: Iterable[Path]) -> None:
+        self._seen = {path: self._version(path) for path in paths}
+
+    def refuse_change(self) -> None:
+        for path, version in self._seen.items():
+            if self._version(path) != version:
+                raise bad_file(path, "changed while it was being read; try again once nothing writes to it")
+
+    @staticmethod
+    def _version(path: Path) -> tuple[int, int, int] | None:
+        try:
+            status = path.stat()
+        except OSError:
+            return None
+        return status.st_ino, status.st_size, status.st_mtime_ns
+
+
 def slab_markers(bytes_a_marker: int) -> int:
     return 4 * min(4096, max(1, SLAB_BYTES // (4 * bytes_a_marker)))
 
@@ -53,11 +73,16 @@ def bad_file(path: Path | str, why: str) -> Refused:
 
 def read_lines(path: Path) -> Iterator[tuple[int, list[str]]]:
     """The number and the fields of each line of a text file that is not blank."""
+    return ((number, line.split()) for number, line in read_text(path))
+
+
+def read_text(path: Path) -> Iterator[tuple[int, str]]:
+    """The same lines, not yet cut into fields."""
     try:
         with path.open(encoding="utf-8-sig") as file:
             for number, line in enumerate(file, start=1):
-                if fields := line.split():
-                    yield number, fields
+                if line.strip():
+                    yield number, line.rstrip("\n")
     except OSError as error:
         raise bad_file(path, f"cannot be read ({error.strerror})") from error
     except UnicodeDecodeError as error:
