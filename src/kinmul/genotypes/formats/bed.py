@@ -19,7 +19,10 @@ _TELLING_MARKERS = 20  # with fewer, a sample may well have two copies of allele
 
 def read(path: Path) -> Panel:
     families, samples = read_samples(path.with_suffix(".fam"))
-    markers = _read_bim(path.with_suffix(".bim"))
+    return labelled(path, samples, families, _read_bim(path.with_suffix(".bim")))
+
+
+def labelled(path: Path, samples: list[str], families: list[str] | None, markers: list[Marker]) -> Panel:
     _check(path, len(samples), len(markers))
     return Panel(samples, families, _slabs(path, len(samples), markers))
 

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     import xarray
 
 _SAMPLE_AXIS = re.compile(r"(sample|individual|ind|subject|person|people|iid)s?([_ ]?(id|name)s?)?", re.I)
+_FAMILY_LEVEL = re.compile(r"(fid|fam|family|families|pedigree)([_ ]?(id|name)s?)?", re.I)
 _MARKER_AXIS = re.compile(r"(marker|variant|snp|site|locus|loci|rsid|sid)s?([_ ]?(id|name)s?)?", re.I)
 _MARKER_NAME = re.compile(r"(rs|snp|marker|variant)_?\d+(_\w+)?|(chr)?(\d\d?|X|Y|MT?):\d+([:_].*)?", re.I)
 _PEDIGREE_COLUMNS = {"FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"}  # of PLINK's .raw files
@@ -50,12 +51,15 @@ class _FrameRows:
         self._frame, self._transposed = frame, transposed
         self.shape: tuple[int, ...] = frame.shape[::-1] if transposed else frame.shape
         kinds = set(frame.dtypes)
-        self._nullable = all(k.kind in "biuf" for k in kinds) and not all(
-            isinstance(k, np.dtype) for k in kinds
-        )
+        values = [kind.categories.dtype if kind.name == "category" else kind for kind in kinds]
+        numeric = all(kind.kind in "biuf" for kind in values)
+        self._nullable = numeric and not all(isinstance(kind, np.dtype) for kind in kinds)
+        self._categorical = numeric and any(kind.name == "category" for kind in kinds)
 
     def __getitem__(self, rows: slice) -> NDArray[np.generic]:
         part = self._frame.iloc[:, rows] if self._transposed else self._frame.iloc[rows]
+        if self._categorical:  # pandas would cast a missing category to the other columns' integers
+            part = part.astype(float)
         values = np.asarray(part.to_numpy(float, na_value=np.nan) if self._nullable else part)
         return values.T if self._transposed else values
 
@@ -71,9 +75,19 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
         )
     samples, families = _texts(rows), None
     if rows.nlevels == 2:
-        families, samples = ([str(ids[level]) for ids in rows] for level in (0, 1))
+        families, samples = ([str(ids[level]) for ids in rows] for level in _family_and_sample(rows.names))
     labels = SourceLabels(samples, families, _markers(len(columns), names, None, None))
     return Frame(name, _FrameRows(frame, transposed), labels, _axes([rows.name, columns.name]), transposed)
+
+
+def _family_and_sample(levels: Sequence[Hashable]) -> tuple[int, int]:
+    """Which level of an index is which. The family comes first, unless their names say otherwise."""
+    first, second = (str(level).removeprefix("#") for level in levels)
+    if _FAMILY_LEVEL.fullmatch(second) or (
+        _SAMPLE_AXIS.fullmatch(first) and not _SAMPLE_AXIS.fullmatch(second)
+    ):
+        return 1, 0
+    return 0, 1
 
 
 def _data_array(array: "xarray.DataArray") -> Frame:
@@ -130,8 +144,9 @@ def _markers(
     columns = zip(
         names or [UNNAMED] * count, chromosomes or [""] * count, positions or [0] * count, strict=True
     )
-    return [
-        Marker(name, str(chromosome), int(str(position)), "", "") for name, chromosome, position in columns
+    return [  # beside a NaN, pandas turns chromosome 23 into 23.0
+        Marker(name, str(chromosome).removesuffix(".0"), int(str(position)), "", "")
+        for name, chromosome, position in columns
     ]
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pgenlib
 
+from kinmul.genotypes.formats import bed
 from kinmul.genotypes.formats.calls import from_dosages
 from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file
 from kinmul.genotypes.formats.sample_lists import read_samples
@@ -21,6 +22,13 @@ def read(path: Path, hard_calls: bool) -> Panel:
     if pvar is None:
         raise bad_file(path.with_suffix(".pvar"), "no such file")
     variants = pgenlib.PvarReader(bytes(pvar))
+    with path.open("rb") as file:
+        is_bed = file.read(len(bed.MAGIC)) == bed.MAGIC
+    if is_bed:  # which does not record its number of samples, and pgenlib would take any that fits
+        markers = [_marker(variants, number) for number in range(variants.get_variant_ct())]
+        if several := [marker for marker in markers if "," in marker.counted]:
+            raise bad_file(path, f"is a .bed file, which cannot hold the alleles of {several[0]}")
+        return bed.labelled(path, samples, families, markers)
     reader = pgenlib.PgenReader(bytes(path), raw_sample_ct=len(samples), pvar=variants)
     return Panel(samples, families, _slabs(reader, variants, len(samples), hard_calls))
 

@@ -19,7 +19,7 @@ def read_samples(path: Path) -> tuple[list[str] | None, list[str]]:
         raise bad_file(path, "lists no sample IDs" if start else "is empty")
     if heading and "IID" not in heading[:2]:
         raise bad_file(path, "lists no sample IDs: IID must be the first or second of its headings")
-    least = _FAM_COLUMNS if path.suffix == ".fam" else 2
+    least = _FAM_COLUMNS - (path.suffix == ".psam")  # without a heading, fewer could mean anything
     width = len(heading) if heading else max(least, len(lines[0][1]))
     for number, fields in lines:
         if fields[0].startswith("#"):

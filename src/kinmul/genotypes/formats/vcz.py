@@ -1,5 +1,6 @@
 """VCF Zarr, as bio2zarr and sgkit write it."""
 
+import math
 from collections.abc import Generator
 from pathlib import Path
 from typing import Any
@@ -18,13 +19,14 @@ _SLAB_BYTES = 64 << 20  # generous, since a chunk that is taller than a slab is 
 _FETCH_CALLS = 1 << 23
 _NEEDED = ("call_genotype", "sample_id", "contig_id", "variant_contig", "variant_position", "variant_allele")
 _DOSAGES = ("call_DS", "call_dosage")
+_MASK = "call_genotype_mask"
 
 
 def read(path: Path, hard_calls: bool) -> Panel:
     group = zarr.open_group(path.absolute(), mode="r")
     dosages = () if hard_calls else _DOSAGES
     arrays: dict[str, Any] = {
-        name: group[name] for name in (*_NEEDED, *dosages, "variant_id") if name in group
+        name: group[name] for name in (*_NEEDED, *dosages, "variant_id", _MASK) if name in group
     }
     _check(path, arrays)
     return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays))
@@ -39,14 +41,35 @@ def _check(path: Path, arrays: dict[str, Any]) -> None:
         if array.shape[: len(start)] != start:
             size = f"{markers:,} markers and {samples:,} samples"
             raise bad_file(path, f"{name} has the shape {array.shape}, but there are {size}")
-        # Zarr leaves out chunks of zeros, and reads lost ones as zeros. Only the first contig's number makes
-        # such chunks in the ordinary course.
-        if name != "variant_contig" and (lost := array.nchunks - array.nchunks_initialized):
+        # Zarr leaves out chunks of zeros, and reads lost ones as zeros. Only the mask and the first contig's
+        # number make such chunks in the ordinary course.
+        chunks = _chunks(array)
+        lost = 0 if name == _MASK else chunks - array.nchunks_initialized
+        if lost and not (name == "variant_contig" and _first_contig_is_in_order(arrays)):
             raise bad_file(
                 path,
-                f"{name} lacks {lost:,} of its {array.nchunks:,} chunks; copy it again, or if they truly "
+                f"{name} lacks {lost:,} of its {chunks:,} chunks; copy it again, or if they truly "
                 "hold only zeros, write it with zarr's write_empty_chunks",
             )
+    if _MASK in arrays and arrays[_MASK].shape != arrays["call_genotype"].shape:
+        raise bad_file(path, f"{_MASK} does not have the shape of call_genotype")
+
+
+def _chunks(array: Any) -> int:
+    """Zarr counts all the chunks of a shard as stored, even those that overhang the array."""
+    sides = zip(array.shape, array.shards or array.chunks, array.chunks, strict=True)
+    return math.prod(-(-size // shard) * (shard // chunk) for size, shard, chunk in sides)
+
+
+def _first_contig_is_in_order(arrays: dict[str, Any]) -> bool:
+    """Markers that a loss has moved there show by coming after another contig's, or by their positions."""
+    contigs = arrays["variant_contig"][:]
+    if arrays["contig_id"].shape[0] == 1:
+        return not contigs.any()
+    first = contigs == (arrays["variant_contig"].fill_value or 0)
+    count = int(first.sum())
+    positions = arrays["variant_position"][:count]
+    return bool(contigs.min() >= 0 and first[:count].all() and (positions[1:] >= positions[:-1]).all())
 
 
 def _slabs(path: Path, arrays: dict[str, Any]) -> Generator[Slab, None, None]:
@@ -66,6 +89,9 @@ def _slab(path: Path, arrays: dict[str, Any], rows: slice, markers: list[Marker]
     step = 4 * row_bytes(min(genotypes.chunks[1], 1 + 4 * _FETCH_CALLS // len(markers)))
     for left in range(0, genotypes.shape[1], step):
         alleles = genotypes[rows, left : left + step]
+        if _MASK in arrays:  # it also covers the copies that a sample does not have
+            masked = arrays[_MASK][rows, left : left + step].astype(bool)
+            alleles = np.where(masked & (alleles >= 0), np.int8(-1), alleles)
         wrong = (alleles.max(axis=(1, 2)) > listed) | (alleles.min(axis=(1, 2)) < NO_COPY)
         if wrong.any():
             raise bad_file(path, f"{markers[wrong.argmax()]} has a call of an allele that it does not list")
