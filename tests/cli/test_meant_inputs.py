@@ -10,6 +10,9 @@ import pandas as pd
 import pytest
 
 import kinmul
+from kinmul.cli.display import remark
+from kinmul.coordinator import labels
+from kinmul.protocol import models
 from tests import matrices
 from tests.client.support import run
 from tests.genotypes.writers import study, vcf_text, write
@@ -176,3 +179,29 @@ def test_verify_does_not_take_a_list_of_large_entries_for_kinship(command):
     assert "none is left out" in command("verify large.tsv x.bed").stderr
     Path("large.tsv").write_text("".join(Path("large.tsv").read_text().splitlines(keepends=True)[:-1]))
     assert "left out, although their entry" in command("verify large.tsv x.bed", status=1).stderr
+
+
+def test_another_users_cohort_neither_stands_in_for_a_file_nor_hides_one(cluster, client):
+    with kinmul.connect(cluster.env["KINMUL_URL"], token=client.add_user("namesake")) as stranger:
+        theirs = [stranger.upload(DATA.calls[:3], name, shared=True) for name in ("york.bed", "absent.bed")]
+        try:
+            assert len(kinmul.multiply("york.bed", client=client)) == 14
+            with pytest.raises(kinmul.Refused, match="no such file"):
+                kinmul.multiply("absent.bed", client=client)
+            assert len(kinmul.multiply(theirs[1].id, client=client)) == 3
+        finally:
+            for cohort in theirs:
+                cohort.delete()
+
+
+def test_labels_forge_no_rows_and_send_nothing_to_the_terminal(client, capsys):
+    forged = ["a\nb\tc", *DATA.samples[1:]]
+    for given in ({"samples": forged}, {"families": forged}, {"markers": {"names": ["\x1b[2J"] * 200}}):
+        with pytest.raises(kinmul.Refused, match="control character"):
+            labels.pack(models.Labels(**given), 14, 200)
+    for result in (kinmul.kinship(FRAME, client=client), kinmul.grm(FRAME, client)):
+        result.manifest = result.manifest.model_copy(update={"row_samples": forged})  # as once was stored
+        with pytest.raises(kinmul.Refused, match="control character"):
+            result.save("forged")
+    remark("\x1b]0;a title\x07")
+    assert capsys.readouterr().err == " ]0;a title \n" and not list(Path().glob("forged*"))

@@ -23,7 +23,7 @@ _console = Console(stderr=True)
 
 
 def remark(text: str) -> None:
-    print(text, file=sys.stderr)
+    print(*map(_printable, text.split("\n")), sep="\n", file=sys.stderr)
 
 
 def print_json(answer: object) -> None:

@@ -73,7 +73,9 @@ def _application(names: Iterable[str]) -> typer.Typer:
 
 
 def _explain(error: Exception) -> None:
-    print(f"kinmul: {error}", file=sys.stderr)
+    # It may quote labels that another user chose, and those could hold terminal escapes.
+    said = "".join(letter if letter.isprintable() or letter in "\n\t" else " " for letter in str(error))
+    print(f"kinmul: {said}", file=sys.stderr)
     if "--json" in sys.argv:
         reason = error.reason if isinstance(error, Refused) else None
         print(json.dumps({"error": type(error).__name__, "reason": reason, "message": str(error)}))

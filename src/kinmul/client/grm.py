@@ -19,6 +19,7 @@ from kinmul.client.stored import StoredResult
 from kinmul.client.tiled import TiledMatrix
 from kinmul.client.transfer import Progress
 from kinmul.errors import Refused
+from kinmul.genotypes.labels import refuse_control_characters
 from kinmul.protocol import models
 from kinmul.reducers import grm, storage
 
@@ -247,6 +248,7 @@ def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> d
 
 def id_lines(count: int, samples: list[str] | None, families: list[str] | None) -> str:
     """The text of a .grm.id file."""
+    refuse_control_characters(samples, families)
     pairs = zip(families or ["0"] * count, samples or map(str, range(count)), strict=True)
     return "".join(f"{family}\t{name}\n" for family, name in pairs)
 

@@ -8,6 +8,7 @@ from kinmul.client.records import Provenance
 from kinmul.client.service import ServiceConnection
 from kinmul.client.transfer import Progress, Transfer, Unreadable, in_parallel, intact
 from kinmul.errors import Corrupt, Refused
+from kinmul.genotypes.labels import refuse_control_characters
 from kinmul.protocol import models
 
 R = TypeVar("R")
@@ -52,6 +53,7 @@ class StoredResult:
         manifest = self.manifest
 
         def side(number: int, samples: list[str] | None, families: list[str] | None) -> dict[str, list[str]]:
+            refuse_control_characters(samples, families)  # which earlier versions stored
             count = self.shape[number - 1]
             ids = {f"IID{number}": samples or [str(row) for row in range(count)]}
             if manifest.row_families or manifest.column_families:

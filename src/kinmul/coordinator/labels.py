@@ -12,7 +12,13 @@ from kinmul.config import MIB
 from kinmul.coordinator.http.offload import INLINE_BYTES
 from kinmul.errors import Refused
 from kinmul.genotypes.chunks import digest
-from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker, is_autosome, marker_differences
+from kinmul.genotypes.labels import (
+    UNKNOWN_ALLELE,
+    Marker,
+    is_autosome,
+    marker_differences,
+    refuse_control_characters,
+)
 from kinmul.ledger.cohorts import PackedLabels
 from kinmul.protocol import models
 
@@ -33,6 +39,8 @@ _BLANKS = {
 def pack(labels: models.Labels, samples: int, markers: int) -> PackedLabels:
     _check_lengths({"samples": labels.samples, "families": labels.families}, samples, "samples")
     _check_lengths(dict(labels.markers), markers, "markers")
+    texts = (entries for name, entries in labels.markers if name != "positions")
+    refuse_control_characters(labels.samples, labels.families, *texts)
     try:
         of_samples = labels.model_dump_json(exclude={"markers"}).encode()
         of_markers = labels.markers.model_dump_json().encode()

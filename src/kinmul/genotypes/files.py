@@ -10,39 +10,17 @@ from contextlib import suppress
 from pathlib import Path
 
 from kinmul.errors import Refused
+from kinmul.genotypes.endings import COMPANIONS, COMPRESSED, OTHER_COMPANIONS, OTHER_FORMATS, READERS
 from kinmul.genotypes.formats import bed, isolated
 from kinmul.genotypes.formats.panel import Panel, bad_file
 from kinmul.genotypes.reading import Location
 
-_READERS = {
-    ".bed": "bed",
-    ".pgen": "pgen",
-    ".vcf": "vcf",
-    ".vcf.gz": "vcf",
-    ".vcf.bgz": "vcf",
-    ".bcf": "vcf",
-    ".vcz": "vcz",
-    ".zarr": "vcz",
-    ".npy": "npy",
-}
-_COMPANIONS = {".bim": ".bed", ".fam": ".bed", ".pvar": ".pgen", ".psam": ".pgen"}
-# What each other format is called, and how plink2 reads it.
-_OTHER_FORMATS = {
-    ".bgen": ("BGEN", "--bgen FILE ref-first --sample FILE"),
-    ".gen": ("Oxford", "--gen FILE ref-first --sample FILE"),
-    ".haps": ("Oxford", "--haps FILE --sample FILE"),
-    ".ped": ("PLINK text", "--pedmap PREFIX"),
-    ".tped": ("PLINK transposed text", "--tfile PREFIX"),
-}
-# With those above, the endings of the files that a cohort cannot do without.
-_OTHER_COMPANIONS = (".map", ".tfam", ".sample", ".raw", ".traw", ".pgi", ".bgi", ".tbi", ".csi")
-_COMPRESSED = (".gz", ".zst", ".bz2", ".xz", ".zip")
 _BEGINNINGS = (bed.MAGIC[:2], b"##fileformat=VCF", b"BCF\x02", b"\x93NUMPY")
 
 
 def is_path(text: str) -> bool:
     """Whether this names files, even absent ones, rather than a stored cohort."""
-    if "/" in text or text.endswith(tuple(_READERS)):
+    if "/" in text or text.endswith(tuple(READERS)):
         return True
     return any(
         _reader(path) or (path.suffix and path.is_file()) for path in _expand(text) or _other_formats(text)
@@ -58,7 +36,7 @@ def parts_of(path: Path) -> list[Path]:
     """Everything on disk that the reader of this file or Zarr folder may look at."""
     if path.is_dir():
         return [Path(folder, name) for folder, _, names in os.walk(path) for name in names]
-    endings = [ending for ending, main in _COMPANIONS.items() if main == path.suffix]
+    endings = [ending for ending, main in COMPANIONS.items() if main == path.suffix]
     return [path, *map(path.with_suffix, endings + [".pvar.zst"] * (".pvar" in endings))]
 
 
@@ -93,13 +71,13 @@ def open_panel(path: Path, *, hard_calls: bool = False, most_readers: int = isol
 def main_file(name: str) -> str:
     """The .bed or .pgen file if this is one of its companions, and otherwise the name itself."""
     stem, suffix = os.path.splitext(name)
-    return stem + _COMPANIONS.get(suffix, suffix)
+    return stem + COMPANIONS.get(suffix, suffix)
 
 
 def holds_genotypes(path: Path) -> bool:
     """Whether an existing file is part of a cohort, by its name, its folder or its first bytes."""
-    name = path.stem if path.suffix in _COMPRESSED else path.name
-    if name.lower().endswith((*_READERS, *_COMPANIONS, *_OTHER_FORMATS, *_OTHER_COMPANIONS)):
+    name = path.stem if path.suffix in COMPRESSED else path.name
+    if name.lower().endswith((*READERS, *COMPANIONS, *OTHER_FORMATS, *OTHER_COMPANIONS)):
         return True
     if any(os.path.isdir(folder / "call_genotype") for folder in path.resolve().parents):
         return True
@@ -111,15 +89,15 @@ def holds_genotypes(path: Path) -> bool:
 
 
 def _other_formats(prefix: str) -> list[Path]:
-    return [Path(prefix + suffix) for suffix in _OTHER_FORMATS if os.path.isfile(prefix + suffix)]
+    return [Path(prefix + suffix) for suffix in OTHER_FORMATS if os.path.isfile(prefix + suffix)]
 
 
 def _unsupported(path: Path) -> Refused:
-    why = f"is not in a format that kinmul reads: {', '.join(_READERS)}"
-    if known := _OTHER_FORMATS.get(Path(path.name.removesuffix(".gz")).suffix):
+    why = f"is not in a format that kinmul reads: {', '.join(READERS)}"
+    if known := OTHER_FORMATS.get(Path(path.name.removesuffix(".gz")).suffix):
         remedy = f"convert it with `plink2 {known[1]} --make-pgen`"
         why = f"is in the {known[0]} format, which kinmul does not read; {remedy}"
-    elif path.suffix in _COMPRESSED and _reader(path.with_suffix("")):
+    elif path.suffix in COMPRESSED and _reader(path.with_suffix("")):
         why += "; decompress it first"
     return bad_file(path, why)
 
@@ -149,11 +127,11 @@ def _refuse_derived_arrays(found: Sequence[Path]) -> None:
 
 
 def _suffix(path: Path) -> str:
-    return next(filter(path.name.endswith, _READERS), "")
+    return next(filter(path.name.endswith, READERS), "")
 
 
 def _reader(path: Path) -> str:
-    return _READERS.get(_suffix(path), "")
+    return READERS.get(_suffix(path), "")
 
 
 def _expand(text: str) -> list[Path]:

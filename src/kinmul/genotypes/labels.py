@@ -1,11 +1,15 @@
 """The labels of samples and markers, and the comparison of two cohorts' markers."""
 
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from kinmul.errors import Refused
+
 UNKNOWN_ALLELE = "."
 UNNAMED = "."  # as VCF writes it
+_CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
 _CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT", "M": "MT"}  # PLINK 1 writes numbers
 
 
@@ -54,6 +58,17 @@ class Step(NamedTuple):
     samples: int
     markers: int
     counts: dict[str, int]  # of what it left out or corrected
+
+
+def refuse_control_characters(*lists: Iterable[str] | None) -> None:
+    """A tab or a line break in a label would forge columns and rows in the files that it is written to."""
+    for labels in filter(None, lists):
+        if label := next(filter(_CONTROL.search, labels), None):
+            raise Refused(
+                "bad-input",
+                f"the label {label[:60]!r} has a tab, a line break or another control character; correct it, "
+                "and upload the cohort again",
+            )
 
 
 def is_autosome(chromosome: str) -> bool:

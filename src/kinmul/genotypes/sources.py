@@ -17,7 +17,7 @@ from kinmul.genotypes.formats import frames, npy
 from kinmul.genotypes.formats.arrays import ArrayRows, Matrix, in_memory
 from kinmul.genotypes.formats.panel import Versions
 from kinmul.genotypes.frequencies import filter_markers
-from kinmul.genotypes.labels import SourceLabels, Step
+from kinmul.genotypes.labels import SourceLabels, Step, refuse_control_characters
 from kinmul.genotypes.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
 from kinmul.genotypes.reading import Location, Missing, Reading
 from kinmul.genotypes.selection import Selection, read_panels, short_name
@@ -198,6 +198,8 @@ def _read_array(array: Matrix, reading: Reading) -> Source:
     frame = frames.read(array)
     if not reading.allow_duplicate_ids:
         duplicates.refuse_duplicate_ids(frame.name, frame.labels)
+    names = (marker.name for marker in frame.labels.markers or ())
+    refuse_control_characters(frame.labels.samples, frame.labels.families, names)
     rows = ArrayRows(frame.rows, frame.name, transposed=frame.transposed)
     return Source(
         name=frame.name,

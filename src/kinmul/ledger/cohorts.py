@@ -7,6 +7,7 @@ import msgspec
 
 from kinmul.config import PolicySettings
 from kinmul.errors import Refused
+from kinmul.genotypes.endings import named_like_files
 from kinmul.ledger.audit import LOG, log_read
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
@@ -311,6 +312,8 @@ class Cohorts:
     async def find(self, user: str, *references: str) -> dict[str, CohortRecord]:
         """The cohort that each ID or name means to this user, if any. An ambiguous name is refused."""
         rows = await self._database.run(_CANDIDATES, {"user": user, "references": list(set(references))})
+        # Another user's cohort must neither stand in for a file that is absent, nor get in the way of one.
+        rows = [row for row in rows if row["user"] == user or not named_like_files(row["reference"])]
         found = {each: [row for row in rows if row["reference"] == each] for each in references}
         return {each: _resolve(user, each, candidates) for each, candidates in found.items() if candidates}
 
