@@ -205,3 +205,12 @@ def test_labels_forge_no_rows_and_send_nothing_to_the_terminal(client, capsys):
             result.save("forged")
     remark("\x1b]0;a title\x07")
     assert capsys.readouterr().err == " ]0;a title \n" and not list(Path().glob("forged*"))
+
+
+def test_python_is_told_of_pairing_by_position_and_of_a_list_that_is_mostly_absent(client):
+    with pytest.warns(UserWarning, match="paired by position"):
+        kinmul.multiply("york.bed", DATA.calls, client)
+    with pytest.warns(UserWarning, match="lists 5 samples, and only 2 were found"):
+        table = kinmul.multiply("york.bed", client=client, keep=["s1", "s2", "t1", "t2", "t3"])
+    assert table.row_samples == ["s1", "s2"]
+    assert table.provenance["inputs"][0]["steps"][-1]["counts"]["samples_not_found"] == 3

@@ -1,5 +1,6 @@
 """Turns a user's inputs into a job request, for Python's functions and the command line alike."""
 
+import warnings
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext
@@ -40,7 +41,7 @@ class Computing:
 
 
 class Monitor:
-    """Is told of slow steps and of notes for the user. This one ignores them; the command line shows them."""
+    """Is told of slow steps and of notes for the user. In Python, notes become warnings."""
 
     def reading(self) -> AbstractContextManager[object]:
         return nullcontext()
@@ -49,7 +50,7 @@ class Monitor:
         return nullcontext()
 
     def note(self, text: str) -> None:
-        pass
+        warnings.warn(text, stacklevel=5)  # at the user's call of `multiply`, `kinship` or `grm`
 
 
 @dataclass(frozen=True)
@@ -142,7 +143,10 @@ def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor:
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
     if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
         with monitor.reading():
-            sides = [_unchanged(client, source) or source for source in read_inputs(a, b, reading)]
+            sources = read_inputs(a, b, reading)
+        if reading.keep is not None and (note := _mostly_not_found(sources)):
+            monitor.note(note)
+        sides = [_unchanged(client, source) or source for source in sources]
     uploaded = iter(_upload(client, [side for side in sides if not isinstance(side, Cohort)], monitor))
     cohorts = [side if isinstance(side, Cohort) else next(uploaded) for side in sides]
     if cohorts[0].info.has_marker_labels != cohorts[-1].info.has_marker_labels:
@@ -152,6 +156,16 @@ def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor:
             "Nothing checks that they are the same markers, or that they count the same alleles."
         )
     return cohorts
+
+
+def _mostly_not_found(sources: Sequence[Source]) -> str | None:
+    """A list may well cover other cohorts too, so as in plink2 this is not refused."""
+    steps = [[step for step in source.steps if step.step == "keep"][-1] for source in sources]
+    found = sum(step.samples for step in steps)
+    listed = max(step.samples + step.counts.get("samples_not_found", 0) for step in steps)
+    if 2 * found >= listed:
+        return None
+    return f"--keep lists {listed:,} samples, and only {found:,} were found. Check its FIDs and IIDs."
 
 
 def _unchanged(client: Client, source: Source) -> Cohort | None:
