@@ -16,6 +16,7 @@ settings.load_profile("untimed")
 
 # These start first, or the run would end with one of them alone. `pytest --durations=30` finds them.
 LONGEST = (
+    "store/test_on_machines.py",
     "ops/test_rejoining.py",
     "test_safeguards.py",
     "check/test_mutants.py",
