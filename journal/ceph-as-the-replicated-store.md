@@ -66,12 +66,27 @@ These runs cost 48.5 core-hours.
 
 ## The tests that were carried over
 
-An independent review found five of them weaker than before, and four were made as strict again. **One stays weaker:** `test_everything_goes_on_without_any_one_node` gave a request 10 s
-when a follower was struck, and now gives it 25. SeaweedFS went on at once without a killed follower. Ceph holds every request until it has given the node up, which takes 6 s at the least.
-The limit of 45 s for the whole, and of 10 s for each request afterwards, are the same.
+These are the tests of fe26d86 that the move changed or removed. Others only got new fixtures, or new words for a skip.
 
-Gone with their mechanism are the tests of the lock for repairs, of the comparison of copies, of brief absences, and of a name's commit in the ledger. The last now kills a gateway in the middle of its writes.
-The review also removed the rule for emptied nodes, the rule for old disks and the erasing, one at a time, and tests failed for each.
+| test | now |
+| --- | --- |
+| `test_everything_goes_on_without_any_one_node` | As it was. For a time it gave a request 25 s ([N10](bugs/N10-a-dead-store-node-holds-requests-too-long.md)). |
+| `test_a_confirmed_object_is_already_on_two_nodes`, and every other count of copies | Three copies. |
+| `test_a_write_whose_commit_got_no_answer_is_not_lost_once_confirmed` | Names are no longer in the ledger. It kills a gateway in the middle of its writes instead. |
+| `test_an_emptied_node_is_not_ready_without_its_share` | `…is_not_formatted_until_the_others_serve`, which also checks that nothing is formatted. |
+| `test_a_node_on_an_old_disk_is_not_ready_until_it_has_caught_up` | It checks the listing too. Its reading of SeaweedFS's log is gone. |
+| `test_a_node_is_not_ready_until_its_master_has_heard_from_the_leader` | The same, for Ceph's monitor. |
+| `test_gateways_that_began_before_the_third_node_write_to_it_too` | `test_a_new_store_waits_for_its_third_node_and_writes_to_it_too`. |
+| `test_lost_copies_return_by_themselves_and_surplus_ones_go` | On four nodes, since three have no place for a lost copy. |
+| `test_replicas_refuse_once_one_of_them_is_full` | The same writes, within narrower bounds. For a time it paused between writes, because a gateway counted the others' a second late. The gateways now look at each write. |
+| `test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in[3]`, the test of the room that the ledger hears, and the power cut of all replicas | Larger disks, since an empty OSD takes 512 MiB. The first waits until the quota has followed the filled disk. The last has no ledger, which the store no longer uses. |
+| `test_a_replicated_store_keeps_its_names_in_the_operators_database` | `…tells_the_operators_database_its_room`. |
+| `test_a_write_that_a_killed_store_node_left_without_its_folder_is_completed` | On the single SeaweedFS, the only store that has folders. |
+| `api/test_erasure.py` | It freezes an OSD instead of a volume server, with the same limits. |
+| `store/test_access.py`, which ran only on the single store | Unchanged there, and now also on Ceph. Ceph accepts two headers with which an uploader can spoil only their own upload. |
+| the lock for repairs, the leader's comparison of copies, and the two tests of brief absences | Gone with that code. Ceph's peering does this, and `test_successive_faults.py` and `test_catching_up.py` hold it to the outcome. |
+
+A review also removed the rule for emptied nodes, the rule for old disks and the erasing, one at a time, and tests failed for each.
 
 ## Failures on the way to 25 clean runs
 
@@ -86,7 +101,7 @@ The review also removed the rule for emptied nodes, the rule for old disks and t
 | every ledger emptied, and the only store emptied | always | They destroy their nodes by design, which the new check of shared rigs noticed. Each has its own rig now. |
 | erasure, `in a deletion` | 1 of 12 | The test walked a node's folder while the starting node removed `run/`. It now passes over a folder that has gone. |
 | the single store on a filling disk | once, in a run of the whole suite | It took a write after a restart, though it had been full. A restart empties SQLite's log, about 740 kB here, and on a slow machine the last write passes the limit by less. That log now counts as free all along. |
-| a deletion on three disks, one filled by another file | 1 of 7 | The quota set the index's 512 MiB aside on the filesystem too, and so fell to nothing on a small disk. We think that the other runs wrote before the new quota applied. Then 0 of 25; the test still does not wait for that quota. |
+| a deletion on three disks, one filled by another file | 1 of 7 | The quota set the index's 512 MiB aside on the filesystem too, and so fell to nothing on a small disk. We think that the other runs wrote before the new quota applied. Then 0 of 25. The test now waits for that quota. |
 | two history tests and the 2,000 schedules | once each | They ran out of their 400 s beside 14 repeated runs, at a load of 200 on 32 cores, of which the host took a fifth. The schedules start no node. |
 
 **The 25 runs are not complete.** So far, from `e18f2cb` on, with 14 to 18 runs at once:

@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.config import MIB, Node
-from kinmul.errors import Refused
+from kinmul.errors import Refused, Unavailable
 from kinmul.ops import configure, ports
 from kinmul.store.client import Missing, Store
 from tests.client.support import run
@@ -150,6 +150,28 @@ async def test_the_doctor_shows_degraded_and_unfound_objects_and_these_can_be_gi
     assert await unreadable(store, kept | await fill(store, "later", 20)) == []
     assert await store.keys("tables/kept/") == sorted(kept)
     assert set(map(type, await asyncio.gather(*map(store.get, lost), return_exceptions=True))) == {Missing}
+
+
+async def test_an_object_whose_copies_are_all_rotten_gives_an_error_and_blocks_no_gateway(
+    stores: Stores,
+) -> None:
+    store, own = Store(stores.config), Store(stores.config, endpoints=[stores.url("store-0")])
+    kept, [(key, data)] = await fill(store, "kept", 40), (await fill(store, "rotten", 1)).items()
+    assert all(stores.rot(name, data) for name in stores.names)
+    with pytest.raises(Unavailable):
+        await Store(stores.config, deadline_s=3).get(key)
+    wait_until(lambda: "1 objects are unfound" in doctor(stores), "the doctor to name it")
+    bucket = stores.bucket("store-0")
+    for _ in range(4):  # more than a gateway takes at once
+        reads = (asyncio.wait_for(bucket.get_async(key), 1.5) for _ in range(350))
+        assert all(isinstance(end, Exception) for end in await asyncio.gather(*reads, return_exceptions=True))
+    assert await unreadable(own, kept | await fill(own, "later", 20)) == []
+    [group] = re.findall(r"\d+\.[0-9a-f]+", re.search("unfound, in .*", doctor(stores))[0])
+    stores.ceph("store-0", "pg", group, "mark_unfound_lost", "revert")
+    with pytest.raises(Missing):
+        await store.get(key)
+    await store.put(key, data)
+    assert await store.get(key) == data
 
 
 async def test_a_raised_capacity_takes_effect_when_the_nodes_have_been_restarted(tmp_path: Path) -> None:

@@ -13,8 +13,7 @@ from kinmul.store.client import Missing, Store
 from tests.cluster import signal_all, wait_until
 from tests.store.rig import Stores, chunk, fill, unreadable, until
 
-PROMPT_S = 10  # while Ceph has nothing to notice, or has noticed it already
-NOTICE_S = 25  # for a request that meets a fault; Ceph needs 6 s and more to give a node up
+PROMPT_S = 10  # for a request, also one that meets the fault of a follower
 FAILOVER_S = 45  # for all that a test asks after a fault
 
 
@@ -66,9 +65,9 @@ async def test_everything_goes_on_without_any_one_node(
     with stores.paused(name) if fault == "paused" else contextlib.nullcontext():
         if fault == "killed":
             stores.kill(name)
-        fresh, during = Store(stores.config, deadline_s=PROMPT_S), Store(stores.config, deadline_s=NOTICE_S)
-        writer = Store(stores.config, deadline_s=FAILOVER_S) if role == "leader" else during
-        reader = writer if fault == "paused" else during
+        fresh = Store(stores.config, deadline_s=PROMPT_S)
+        writer = Store(stores.config, deadline_s=FAILOVER_S) if role == "leader" else fresh
+        reader = writer if fault == "paused" else fresh  # a frozen leader holds up reads too
         async with asyncio.timeout(FAILOVER_S):
             written, missed = await asyncio.gather(fill(writer, job, 30), unreadable(reader, objects))
             assert missed == []

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import json
 import shutil
 import subprocess
 from collections import Counter
@@ -18,18 +19,17 @@ from kinmul.store import durability, keys
 from kinmul.store.client import Store
 from tests.cluster import wait_until
 from tests.store.images import mounted
-from tests.store.rig import Stores, fill, unreadable, until
+from tests.store.rig import Stores, fill, short_of_copies, unreadable, until
 
 NAME = "store-0"
 
 
-async def fill_to_the_brim(store: Store, pause_s: float = 0) -> tuple[dict[str, bytes], dict[str, bytes]]:
+async def fill_to_the_brim(store: Store) -> tuple[dict[str, bytes], dict[str, bytes]]:
     """Two tables, mixed in every volume: four parts of one to keep, and one part of one to delete."""
     kept, spare = {}, {}
     with pytest.raises(Refused) as refusal:
         for index in range(2000):
             (kept if index % 5 else spare).update(await fill(store, "kept" if index % 5 else "spare", 1, MIB))
-            await asyncio.sleep(pause_s)
     assert refusal.value.reason == "no-room"
     return kept, spare
 
@@ -62,7 +62,7 @@ async def test_a_store_at_its_capacity_refuses_until_something_is_deleted(tmp_pa
 async def test_replicas_refuse_once_one_of_them_is_full(tmp_path: Path) -> None:
     with Stores.of(tmp_path, 3, f"store.capacity_bytes={100 * MIB}") as stores:
         store = Store(stores.config)
-        kept, spare = await fill_to_the_brim(store, 0.15)  # a gateway counts the others' writes a second late
+        kept, spare = await fill_to_the_brim(store)
         assert 90 < len(kept | spare) < 120
         copies = Counter([key for name in stores.names for key in stores.holdings(name, kept | spare)])
         assert min(copies[key] for key in kept | spare) == 3
@@ -111,6 +111,12 @@ async def test_a_disk_filled_by_someone_else_loses_nothing(tmp_path: Path) -> No
         assert await unreadable(store, objects) == []
 
 
+def quota(stores: Stores) -> int:
+    argv = ["radosgw-admin", "-c", "run/ceph.conf", "bucket", "stats", f"--bucket={stores.config.bucket}"]
+    stats = subprocess.run(argv, cwd=stores.root / NAME, capture_output=True, check=True, timeout=90).stdout
+    return json.loads(stats)["bucket_quota"]["max_size"]
+
+
 @pytest.mark.parametrize("nodes", [1, 3])
 async def test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in(
     tmp_path: Path, nodes: int
@@ -129,7 +135,10 @@ async def test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in(
         fullest = min(
             (tmp_path / name for name in stores.names), key=lambda node: shutil.disk_usage(node).free
         )
+        before = quota(stores) if nodes > 1 else 0
         subprocess.run(["fallocate", "-l", str(shutil.disk_usage(fullest).free), fullest / "hog"])
+        if nodes > 1:
+            wait_until(lambda: quota(stores) < before, "the quota to follow the disk")
         await store.delete_prefix("tables/spare/")
         await until(lambda: takes_a_write(store))
         assert await unreadable(store, kept) == []
@@ -165,6 +174,11 @@ async def test_the_ledger_hears_how_much_unequal_disks_can_hold_in_three_copies(
         await fill_to_the_brim(store)
         wait_until(lambda: measured()[1] == 0, "a full store to have no room")
         assert 0.8 * capacity < measured()[0] < 1.2 * capacity
+
+
+async def test_every_object_has_three_copies_though_one_disk_is_far_smaller(tmp_path: Path) -> None:
+    with on_disks(Stores.of(tmp_path, 3), [16_384 * MIB, 16_384 * MIB, 1152 * MIB]) as stores:
+        assert short_of_copies(stores, await fill(Store(stores.config), "unequal", 100, 5000)) == set()
 
 
 @contextlib.contextmanager

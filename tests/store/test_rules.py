@@ -77,3 +77,8 @@ def test_the_node_that_fills_first_decides_the_room() -> None:
     sizes = {A: 900, B: 1000, C: 400, D: 1000}  # C and D each hold half of the objects
     reports = {node: replace(running(), disk_bytes=1000, capacity_bytes=size) for node, size in sizes.items()}
     assert rules.room(reports | {A: replace(reports[A], groups=groups)}) == (1000, 800, 32 * 100)
+
+
+def test_the_node_that_has_gone_longest_without_erasing_goes_first() -> None:
+    reports = {node: replace(running(), unerased_s=age) for node, age in ((A, 25), (B, 70), (C, 12))}
+    assert [rules.has_waited_longest(node, reports) for node in (A, B, C)] == [False, True, False]

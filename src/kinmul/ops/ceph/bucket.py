@@ -6,12 +6,14 @@ import hmac
 import json
 import logging
 import ssl
+import sys
 import time
 
 import httpx
 
 from kinmul.config import Config, Node
 from kinmul.ops import configure
+from kinmul.ops.ceph import index
 from kinmul.ops.ceph.programs import COMMAND_S, RUN, Ceph, secret
 from kinmul.ops.ceph.rules import POOLS
 from kinmul.ops.children import Child, Children
@@ -49,7 +51,8 @@ def make_users(config: Config, ceph: Ceph) -> None:
 def make_bucket(config: Config, node: Node, ceph: Ceph, quota: int) -> None:
     """The policy comes last, and without it the user can store nothing."""
     _put(config, node, config.bucket, "")
-    ceph.run(_setting_quota(config, quota))
+    shards = ceph.output_of(["rados", f"--pool={index.POOL}", "ls"], COMMAND_S).decode().split()
+    ceph.run([sys.executable, "-I", index.__file__, *shards], _setting_quota(config, quota))
     ceph.run(["radosgw-admin", "quota", "enable", f"--bucket={config.bucket}"])
     _put(config, node, f"{config.bucket}?policy", json.dumps(_policy(f"arn:aws:s3:::{config.bucket}")))
 

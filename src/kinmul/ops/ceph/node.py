@@ -33,6 +33,8 @@ OSD_START_S = 30  # after an erasure; one that takes longer counts as away
 FAREWELL_S = 10  # in which the other emptied nodes learn that this one is empty too
 # These matter only if `policy.erase_within_s` is a minute or two, when the nodes would do little else.
 BETWEEN_ERASURES_S, BETWEEN_OWN_ERASURES_S = 4, 20
+# A gateway takes 1,024 requests at once. One that has waited for so long waits for more than a failover.
+MOST_STUCK_REQUESTS, STUCK_AFTER_S = 256, 10
 OVERRIDE = Path("start-anyway")  # an operator's; see docs/store.md
 
 
@@ -97,9 +99,10 @@ class Supervisor:
         self._ceph.start("gateway")
 
     def keep_up(self) -> None:
+        clean = False
         while True:
             seen = self._look()
-            clean = rules.is_clean(self._node, seen)
+            was_clean, clean = clean, rules.is_clean(self._node, seen)
             self._show_ready(clean and self._gateway_listens())
             if rules.all_groups_are("clean", seen):
                 self._disk.record_room(rules.room(seen)[1])
@@ -108,7 +111,11 @@ class Supervisor:
                 self._quota.hand_over()
             elif rules.all_groups_are("active", seen):
                 self._limit_the_bucket(seen)
+            if any(group.unfound for group in rules.groups(seen)):
+                self._drop_stuck_requests()
             if any(report.erasing for report in seen.values()):
+                self._put_off_erasure(BETWEEN_ERASURES_S)
+            if clean and not was_clean and not rules.has_waited_longest(self._node, seen):
                 self._put_off_erasure(BETWEEN_ERASURES_S)
             if self._erasure_is_due(seen, clean):
                 self._erase()
@@ -126,6 +133,7 @@ class Supervisor:
             disk_bytes=disk_bytes,
             capacity_bytes=capacity_bytes,
             erasing=self._erasing,
+            unerased_s=self._unerased_s(),
         )
 
     def _look(self) -> dict[Node, Report]:
@@ -200,6 +208,16 @@ class Supervisor:
         elif not ready:
             file.unlink(missing_ok=True)
 
+    def _drop_stuck_requests(self) -> None:
+        """A request for an unfound object waits for ever, also once its client has gone.
+
+        Ceph's own remedy, `rados_osd_op_timeout`, can leave an object out of the bucket's listings.
+        """
+        if (stuck := reports.waiting_requests(STUCK_AFTER_S)) >= MOST_STUCK_REQUESTS:
+            log.warning("restarting the gateway, in which %d requests wait while objects are unfound", stuck)
+            self._ceph.stop("gateway")
+            self._ceph.start("gateway")
+
     def _limit_the_bucket(self, seen: rules.Reports) -> None:
         """A node that is away must find room for its copies, so the quota grows only while none is."""
         disk_bytes, quota, stored = rules.room(seen)
@@ -219,6 +237,11 @@ class Supervisor:
         if clean:
             return age_s > period_s / 4
         return age_s > period_s / 2 and rules.only_lack_a_node(self._node, seen)
+
+    def _unerased_s(self) -> float:
+        with contextlib.suppress(OSError):  # a full disk must not silence the node
+            return time.time() - self._disk.erased_at
+        return 0
 
     def _put_off_erasure(self, seconds: float) -> None:
         self._next_erasure = max(self._next_erasure, time.monotonic() + seconds)

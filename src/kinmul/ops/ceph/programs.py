@@ -24,7 +24,7 @@ from kinmul.ops.children import Child, Children, NodeFailed, tail
 log = logging.getLogger(__name__)
 
 PACKAGES = ("ceph-mon", "ceph-osd", "radosgw")
-_PROGRAMS = (*PACKAGES, "ceph", "ceph-bluestore-tool", "monmaptool", "radosgw-admin")
+_PROGRAMS = (*PACKAGES, "ceph", "ceph-bluestore-tool", "monmaptool", "rados", "radosgw-admin")
 OFFSETS = {"gateway": 0, "report": 1, "monitor": 2, "osd": 3}  # the OSD chooses among all the other ports
 MONITORS = 3  # the first store nodes run one each
 COPIES = 3
@@ -45,19 +45,26 @@ _SETTINGS: dict[str, object] = {
     "osd_pool_default_min_size": 2,
     "osd_pool_default_pg_autoscale_mode": "off",  # it needs a manager, and there is none
     "mon_mgr_mkfs_grace": 10**9,  # or the monitors commit a complaint about that every second
+    # By its size, a small disk would be drawn too rarely, and some placement groups would get only two OSDs.
+    "osd_crush_initial_weight": 1,
     "osd_scrub_auto_repair": True,
-    # A silent node is given up after 4 s, and not after 20 s or more.
+    # A request must get past a silent node within 10 s. It waits until the monitors have a new quorum, an OSD
+    # has reported the silence, and the silent OSD's read lease has run out. Ceph's own timers take over 20 s.
     "osd_heartbeat_interval": 1,
-    "osd_heartbeat_grace": 4,
+    "osd_heartbeat_grace": 3,
     "mon_osd_adjust_heartbeat_grace": False,
-    "osd_mon_report_interval": 1,
+    "osd_mon_report_interval": 0,
+    "osd_pool_default_read_lease_ratio": 0.4,
     "mon_lease": 2,
-    "mon_election_timeout": 2,
+    "mon_lease_renew_interval_factor": 0.25,
+    "mon_lease_ack_timeout_factor": 1.25,
+    "mon_accept_timeout_factor": 1,
+    "mon_election_timeout": 1,
     "mon_tick_interval": 1,
     "paxos_propose_interval": 0.1,
-    "mon_client_ping_interval": 1,
-    "mon_client_ping_timeout": 4,
-    "mon_client_hunt_interval": 1,
+    "mon_client_ping_interval": 0.5,
+    "mon_client_ping_timeout": 2.5,
+    "mon_client_hunt_interval": 0.5,
     "mon_client_hunt_interval_max_multiple": 3,
     "ms_max_backoff": 1,
     # Without these two, one cut link between two nodes stops the whole store.
@@ -79,7 +86,7 @@ _SETTINGS: dict[str, object] = {
     "rgw_cache_enabled": False,
     "rgw_cache_expiry_interval": 3,
     "rgw_num_control_oids": 1,
-    "rgw_bucket_quota_ttl": 1,  # for so long a gateway does not count what the others store
+    "rgw_bucket_quota_ttl": 0,  # or for so long a gateway would not count what the others store
     "rgw_dynamic_resharding": False,  # it blocks writes
     "rgw_enable_lc_threads": False,
     "rgw_enable_quota_threads": False,

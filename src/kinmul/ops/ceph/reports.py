@@ -49,6 +49,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     disk_bytes: int = 0  # of objects, that it could hold if its filesystem held nothing else
     capacity_bytes: int = 0  # that it can hold as things are
     erasing: bool = False  # it has stopped its OSD for that, or is about to
+    unerased_s: float = 0  # since it last erased
 
     @property
     def votes(self) -> bool:
@@ -71,6 +72,11 @@ def of_daemons() -> Report:
         groups=tuple(filter(None, groups)),
         used_bytes=used.get("stat_bytes_used", 0),
     )
+
+
+def waiting_requests(longer_than_s: float) -> int:
+    """How many of its requests to the OSDs this node's gateway has been waiting on for so long."""
+    return sum(each["age"] > longer_than_s for each in _ask("gateway", "objecter_requests").get("ops", []))
 
 
 def _group(name: str) -> Group | None:

@@ -60,6 +60,11 @@ def has_peered(node: Node, reports: Reports) -> bool:
     return since > 0 and all_groups_are("active", reports, since)
 
 
+def has_waited_longest(node: Node, reports: Reports) -> bool:
+    """To erase. That node goes first, since one that was away still holds what the others have erased."""
+    return all(report.unerased_s <= reports[node].unerased_s for report in reports.values())
+
+
 def serve_without(node: Node, others: Reports) -> bool:
     """Then the others know all that the node ever confirmed, and Ceph will never ask its disk again."""
     quorum = 2 * sum(report.votes for report in others.values()) > MONITORS
