@@ -11,6 +11,7 @@ import os
 import random
 import secrets
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import cache, partial
@@ -75,6 +76,8 @@ class Store:
         self._config, self._deadline_s = config, deadline_s
         self._endpoints = list(endpoints or config.store_urls)
         self._is_seaweed = not (config.external.store_urls or config.runs_ceph)
+        # A folder stays until its prefix is deleted, and a listing can have 1,000 keys, so it is made once.
+        self._listed: deque[str] = deque(maxlen=256)
         self._bucket = cache(partial(connect, config))
         policy = partial(Policy, "endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S)
         # A gateway with a copy of its own may be the only one that does not wait for a frozen server.
@@ -108,8 +111,11 @@ class Store:
                 sending -= 1
             if check and not await _arrived(bucket, attempt, key, data, etag):
                 raise TryAgain(f"{key} was damaged on its way")  # the next attempt replaces it
-            if mode == "overwrite" and digest_of(key):
+            folder = key.rpartition("/")[0]
+            # An operator's own S3 may be SeaweedFS too.
+            if not (self._config.runs_ceph or key.startswith(PROBES) or folder in self._listed):
                 await _restore_folder(bucket, key)
+                self._listed.append(folder)
 
         await self._call(self._writes, key, write, len(data) / SLOWEST_BYTES_S)
         self.bytes_confirmed += len(data) * sent
@@ -271,17 +277,24 @@ async def _write(bucket: S3Store, key: str, data: Data, mode: Mode) -> str | Non
 
 
 async def _restore_folder(bucket: S3Store, key: str) -> None:
-    """Completes an earlier write of this key, of which nobody may have had confirmation.
+    """Makes sure that an object which was written is also listed.
 
     SeaweedFS records an object before its folder. If it is killed in between, the object can be read but is
-    in no listing, and its bytes are later erased as nameless. Any new object in the folder brings that back.
+    in no listing. If its disk fills in between, it even confirms the write. A new object in the folder
+    brings that back, unless it meets the same fault.
     """
     folder = key.rpartition("/")[0]
-    async for page in obstore.list(bucket, f"{folder}/", chunk_size=1):
-        if page:
-            return
+
+    async def is_listed() -> bool:
+        return bool(await anext(aiter(obstore.list(bucket, f"{folder}/", chunk_size=1)), None))
+
+    if not folder or await is_listed():
+        return
     await obstore.put_async(bucket, marker := f"{folder}/{secrets.token_hex(8)}", b"?")
+    restored = await is_listed()
     await obstore.delete_async(bucket, marker)
+    if not restored:
+        raise TryAgain(f"the store has not recorded the folder of {key}")
 
 
 async def _arrived(bucket: S3Store, attempt: Attempt, key: str, data: Data, etag: str | None) -> bool:
