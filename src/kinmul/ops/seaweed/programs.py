@@ -24,6 +24,9 @@ WEED = Path(sysconfig.get_path("scripts"), "weed")
 OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on the next port
 WRITABLE_VOLUMES = 6  # a volume takes one synchronous write at a time
 _MEMORY = {"GOMEMLIMIT": "1GiB"}  # a soft limit; without it a process grew to 5 GB under 160 workers
+# The gateway copies a posted form to a temporary file, whatever its size, before it looks for a signature.
+# kinmul posts no forms, so the gateway gets a temporary folder that cannot exist.
+_NO_SPOOL = {"TMPDIR": "/dev/null/none"}
 
 
 def address(node: Node, part: str) -> str:
@@ -75,7 +78,7 @@ class Seaweed:
             part,
             [*argv, *self._flags(part)],
             cwd=self._run,
-            env=_MEMORY,
+            env=_MEMORY | (_NO_SPOOL if part == "s3" else {}),
             stop_signal=signal.SIGKILL,
             pass_fds=[self._identities],
         )
