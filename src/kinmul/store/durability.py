@@ -23,10 +23,14 @@ def problems(config: Config) -> list[str]:
     return [problem for problem in asyncio.run(check_all()) if problem]
 
 
-async def announce(config: Config, node: Node, unsynced: str | None) -> None:
-    """Stores, through this node's own gateway, why a power cut could lose what the node confirms."""
+async def announce(config: Config, node: Node, unsynced: str | None, doubt: str = "") -> None:
+    """Stores, through this node's own gateway, why a power cut could lose what the node confirms.
+
+    `doubt` is why it does not erase all that it should.
+    """
     own = config.store_urls[config.nodes_of("store").index(node)]
-    note = f"{node.name} is not durable: {unsynced}" if unsynced else "\n"
+    faults = [unsynced and f"is not durable: {unsynced}", doubt and f"has put off erasing: {doubt}"]
+    note = "; ".join(f"{node.name} {fault}" for fault in faults if fault) or "\n"
     await Store(config, deadline_s=ROUND_TRIP_S, endpoints=[own]).put(f"{PROBES}{node.name}", note.encode())
 
 

@@ -96,6 +96,11 @@ class Disk:
         ]
         return _unsynced(self.data, attribute_holds=not refused and _is_inherited(self.volumes))
 
+    def volume(self, number: int) -> Path:
+        for path in self.volumes.glob(f"*[!0-9]{number}.dat"):
+            return path
+        return self.volumes / f"{number}.dat"  # one that belongs to no bucket
+
     def log_bytes(self) -> int:
         """Of SQLite's log. A restart gives them back, and that must not open a store that was full."""
         with contextlib.suppress(FileNotFoundError):

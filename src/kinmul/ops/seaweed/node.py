@@ -4,9 +4,14 @@ import asyncio
 import contextlib
 import logging
 import os
+import re
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
+from functools import cache, partial
 from pathlib import Path
+from typing import TypeVar
 
 from kinmul import disks
 from kinmul.config import MIB, Config, Node
@@ -15,16 +20,22 @@ from kinmul.ledger import room
 from kinmul.ops import history
 from kinmul.ops.children import Children, require_alive, tail
 from kinmul.ops.polling import Poll
+from kinmul.ops.seaweed import names, volumes
 from kinmul.ops.seaweed.disk import Disk
 from kinmul.ops.seaweed.programs import Seaweed
 from kinmul.ops.seaweed.survey import EVERY_S, Survey
 from kinmul.store import durability
+from kinmul.store.keys import PROBES
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 LONGEST_WRITE_S = 60  # matters only if `policy.erase_within_s` is under two minutes
 GARBAGE, GARBAGE_WHEN_FULL = 0.3, 0.002  # the deleted share of a volume from which it is compacted
 GARBAGE_WHEN_SHORT = 0.02  # while jobs wait for room, or little is left
+CHECK_AT_START_S = 10  # for the indexes, newest first. The others wait for their compaction, or the erasure
+RETRY_S, RETRY_IN_DOUBT_S = 60, 3600  # after an erasure that failed, and one that found damage
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
@@ -36,7 +47,7 @@ def run(config: Config, node: Node, directory: Path) -> None:
     with Children(directory / "logs") as children:
         supervisor = Supervisor(config, node, disk, children)
         supervisor.open(unsynced)
-        Upkeep(config, node, disk, supervisor).run()
+        Upkeep(config, node, disk, supervisor, unsynced).run()
 
 
 class Supervisor:
@@ -47,6 +58,7 @@ class Supervisor:
         self.began = time.monotonic()
         self.seaweed = Seaweed(config, node, disk, children)
         self.seaweed.start("master")
+        self._rebuild_at_start()
         self.survey = Survey(node, self.seaweed, disk, config.store)
         self.full = self._open = self._ran_out = False
         self._about_bucket = f"s3.bucket.allowEmptyFolders -name {config.bucket}"
@@ -105,6 +117,68 @@ class Supervisor:
         """If not, the database of names is not this store's, and every object would look nameless."""
         return self.shell(self._about_bucket)[0]
 
+    def meanwhile(self, work: Callable[[], T]) -> T:
+        """Does long work in a thread, so that a store that fills up is still closed in time."""
+        result: Future[T] = Future()
+
+        def run() -> None:
+            try:
+                result.set_result(work())
+            except Exception as error:
+                result.set_exception(error)
+
+        (thread := threading.Thread(target=run, daemon=True)).start()
+        thread.join(0.05)
+        self.wait(until=result.done)
+        return result.result()
+
+    def read_names(self) -> names.Names:
+        return names.read(self._disk.names, self._config.bucket)
+
+    def mend_indexes(self, numbers: list[int]) -> list[int]:
+        """Rebuilds those that disagree with their volumes. Returns the volumes that remain in doubt."""
+        read_names = cache(self.read_names)
+
+        def look(numbers: list[int]) -> dict[int, set[int]]:
+            return {number: keys for number in numbers if (keys := self._disagreements(number, read_names))}
+
+        if not (first := self.meanwhile(lambda: look(numbers))):
+            return []
+        self.wait(1)  # for the writes that were under way
+        second = self.meanwhile(lambda: look(list(first)))
+        if not (wrong := [number for number in second if first[number] & second[number]]):
+            return []
+        self.seaweed.stop("s3", "filer", "volume")
+        left = [number for number in wrong if not self._rebuild(number, read_names)]
+        self.wait(until=lambda: self.seaweed.listens("s3"))
+        return left
+
+    def _rebuild_at_start(self) -> None:
+        found, read_names = volumes.of(self._disk.volumes), cache(self.read_names)
+        deadline = time.monotonic() + CHECK_AT_START_S
+        for number in sorted(found, reverse=True):
+            if found[number].with_suffix(".cpc").exists():
+                continue  # SeaweedFS will complete this compaction, and has its new index ready
+            due = time.monotonic() < deadline or not found[number].with_suffix(".idx").exists()
+            if due and self._disagreements(number, read_names):
+                self._rebuild(number, read_names)
+
+    def _disagreements(self, number: int, read_names: Callable[[], names.Names]) -> set[int]:
+        try:
+            return volumes.disagreements(self._disk.volume(number), partial(_is_named, read_names, number))
+        except OSError as error:
+            log.error("volume %d cannot be read: %s", number, error)
+            return {0}
+
+    def _rebuild(self, number: int, read_names: Callable[[], names.Names]) -> bool:
+        try:
+            volumes.rebuild(self._disk.volume(number), partial(_is_named, read_names, number))
+        except OSError as error:
+            log.error("the index of volume %d could not be rebuilt: %s", number, error)
+            return False
+        log.warning("the index of volume %d disagreed with the volume, and was rebuilt", number)
+        return True
+
     def _start_parts(self) -> None:
         seaweed, running, listed = self.seaweed, self.seaweed.running, self.survey.listed.value
         require_alive(list(running.values()))
@@ -131,10 +205,19 @@ class Supervisor:
         self._ran_out = (own.free_bytes < MIB or (self._ran_out and own.full)) if own else self._ran_out
 
 
+def _is_named(read_names: Callable[[], names.Names], volume: int, key: int) -> bool:
+    return (volume, key) in read_names().needles
+
+
 class Upkeep:
     """Compacts and erases."""
 
-    def __init__(self, config: Config, node: Node, disk: Disk, supervisor: Supervisor) -> None:
+    def __init__(
+        self, config: Config, node: Node, disk: Disk, supervisor: Supervisor, unsynced: str | None
+    ) -> None:
+        self._disk, self._unsynced, self._announced = disk, unsynced, ""
+        self._in_doubt: list[int] = []  # volumes whose index is wrong, and could not be rebuilt
+        self._doubted_at = 0.0
         self._config, self._node, self._supervisor, self._survey = config, node, supervisor, supervisor.survey
         self._ready, self._erased = disk.directory / "ready", disk.directory / "erased"
         self._period_s = config.policy.erase_within_s / 2  # nameless bytes are spared for the other half
@@ -170,24 +253,83 @@ class Upkeep:
         if not (report := self._survey.report.value):
             return False
         due = [
-            str(volume.id)
+            volume.id
             for volume in sorted(report.volumes, key=lambda volume: -volume.deleted_byte_count)
             # A volume is read-only if a crash left part of a write at its end.
             if volume.deleted_byte_count > share * max(volume.size, MIB) or (everything and volume.read_only)
         ]
-        done = not due or self._locked(f"volume.vacuum -garbageThreshold=0 -volumeId={','.join(due)}")
+        if time.monotonic() > self._doubted_at + RETRY_S:
+            self._in_doubt = []
+        self._mend([number for number in due if number not in self._in_doubt])
+        sound = [str(number) for number in due if number not in self._in_doubt]
+        done = not sound or self._locked(f"volume.vacuum -garbageThreshold=0 -volumeId={','.join(sound)}")
         self._supervisor.wait(2 * bool(due))
-        return done
+        return done and len(sound) == len(due)
+
+    def _mend(self, numbers: list[int]) -> None:
+        if numbers and (left := self._supervisor.mend_indexes(numbers)):
+            self._in_doubt, self._doubted_at = self._in_doubt + left, time.monotonic()
 
     def _erase(self) -> None:
         """Genotypes stay in a volume until it is rewritten, and a crash can leave some that have no name."""
         # A write under way has no name yet either, but none can be older than the node.
-        age_s = min(max(self._period_s, LONGEST_WRITE_S), time.monotonic() - self._supervisor.began)
+        spared_from = max(time.monotonic() - max(self._period_s, LONGEST_WRITE_S), self._supervisor.began)
+        self._in_doubt = []
+        self._mend(list(volumes.of(self._disk.volumes)))
+        self._announce(doubt := self._doubt())
+        age_s = time.monotonic() - spared_from
         purge = f"volume.fsck -reallyDeleteFromVolume -forcePurging -cutoffTimeAgo={age_s:.1f}s -tempPath=."
-        purged = self._supervisor.has_bucket() and self._locked("fs.log.purge -daysAgo=1", purge)
+        purged = (
+            not doubt and self._supervisor.has_bucket() and self._locked("fs.log.purge -daysAgo=1", purge)
+        )
         self._supervisor.wait(2 * EVERY_S)
         if self._compact(everything=True) and purged:
             self._erased.touch()
         else:
-            log.warning("deleted objects could not all be erased; trying again in a minute at most")
-            os.utime(self._erased, (time.time() - max(0, self._period_s - 60),) * 2)
+            retry_s = min(self._period_s, RETRY_IN_DOUBT_S if doubt else RETRY_S)
+            log.warning("deleted objects could not all be erased; trying again in %.0f s", retry_s)
+            os.utime(self._erased, (time.time() - self._period_s + retry_s,) * 2)
+
+    def _doubt(self) -> str:
+        """Why bytes that seem to have no name may belong to an object all the same, if they may."""
+        if self._in_doubt:
+            return f"the index of volume {self._in_doubt[0]} is damaged, and could not be rebuilt"
+        first = self._supervisor.meanwhile(self._faults_of_names)
+        if not first:
+            return ""
+        # A write or a deletion that is under way looks like a fault, but not twice.
+        self._supervisor.wait(1)
+        lasting = first.keys() & self._supervisor.meanwhile(self._faults_of_names).keys()
+        # The shell would interpret other characters, and kinmul uses none.
+        lost = [path for path in lasting if re.fullmatch(r"[\w/.-]+/", path, re.ASCII)]
+        if lost:
+            log.warning("making %d folders again whose rows are missing, such as %s", len(lost), lost[0])
+            bucket = f"/buckets/{self._config.bucket}"
+            self._supervisor.shell(*(f"fs.mkdir {bucket}{path[:-1]}" for path in sorted(lost)[:500]))
+            lasting = first.keys() & self._supervisor.meanwhile(self._faults_of_names).keys()
+        return first[min(lasting)] if lasting else ""
+
+    def _faults_of_names(self) -> dict[str, str]:
+        """A sentence for each path. That of a folder ends with a slash."""
+        found = self._supervisor.read_names()
+        if found.damage:
+            return {"": f"{self._disk.names} is damaged ({found.damage})"}
+        try:
+            held = {number: volumes.indexed(path) for number, path in volumes.of(self._disk.volumes).items()}
+        except OSError as error:
+            return {"": f"an index cannot be read ({error})"}
+        return {f"{path}/": f"the folder {path} has lost its row" for path in found.lost_folders} | {
+            path: f"the name {path} leads to bytes that no volume holds"
+            for (volume, key), path in found.needles.items()
+            if key not in held.get(volume, ()) and not path.startswith(f"/{PROBES}")
+        }
+
+    def _announce(self, doubt: str) -> None:
+        """For `kinmul doctor`."""
+        if doubt:
+            log.error("no nameless bytes are erased, since %s", doubt := f"{doubt}; see docs/store.md")
+        if doubt != self._announced:
+            note = partial(durability.announce, self._config, self._node, self._unsynced, doubt)
+            with contextlib.suppress(Refused, Unavailable):
+                self._supervisor.meanwhile(lambda: asyncio.run(note()))
+                self._announced = doubt
