@@ -1,5 +1,6 @@
 """Which deaths of a coordinator's process are blamed on the job that it was running."""
 
+import resource
 import signal
 from pathlib import Path
 
@@ -32,3 +33,13 @@ def test_only_a_process_that_dies_by_itself_within_a_step_blames_the_job(
     with steps.watching(tmp_path), steps.step("over", 1):
         pass
     assert watchdog.note_crash(tmp_path, returncode, out_of_memory=out_of_memory) is None
+
+
+def test_a_step_is_not_blamed_when_the_process_has_no_descriptor_left(tmp_path: Path) -> None:
+    steps, limits = watchdog.Watchdog(), resource.getrlimit(resource.RLIMIT_NOFILE)
+    with steps.watching(tmp_path), steps.step("sound", 1):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            signal.raise_signal(signal.SIGPROF)
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)

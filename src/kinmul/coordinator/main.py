@@ -3,21 +3,26 @@
 import asyncio
 import contextlib
 import logging
+import socket
 from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 import uvicorn
+from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from kinmul.config import Config, Node
 from kinmul.coordinator import maintenance
 from kinmul.coordinator.examiner import Examiner
 from kinmul.coordinator.http import app
+from kinmul.coordinator.http.gate import VOUCH
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
 from kinmul.coordinator.watchdog import noted_crash
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import Ledger
+from kinmul.net.listener import Listener
 from kinmul.net.tls import api_context
 from kinmul.store.client import Store
 
@@ -29,6 +34,14 @@ class _Server(uvicorn.Server):
     def capture_signals(self) -> Iterator[None]:
         """Signals are the caller's. Nothing needs winding down, since a coordinator may die at any time."""
         yield
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        """Listens through a `Listener`, so that callers without a token cannot use up the descriptors."""
+        await super().startup(sockets=[])
+        config, self._listener = self.config, Listener()
+        state = {VOUCH: self._listener.vouch_for}
+        protocol = partial(H11Protocol, config, self.server_state, state)  # h11 bounds a request's headers
+        self._listener.start(config.host, config.port, protocol, config.ssl, reserved=True)
 
 
 async def serve(config: Config, node: Node, folder: Path) -> None:

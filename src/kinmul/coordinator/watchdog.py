@@ -7,6 +7,7 @@ killed from outside blames nobody: a job must not fail because its coordinator w
 """
 
 import mmap
+import os
 import signal
 import time
 from collections.abc import Iterator
@@ -15,7 +16,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-import psutil
 
 from kinmul.config import GIB
 
@@ -54,6 +54,7 @@ class Watchdog:
         self._steps: list[_Step] = []
         self._mark: bytearray | mmap.mmap = bytearray(_MARK_BYTES)
         self._cpu_s = self._clock_s = 0.0
+        self._memory = -1
 
     @contextmanager
     def watching(self, folder: Path) -> Iterator[None]:
@@ -61,12 +62,15 @@ class Watchdog:
         with (folder / _MARK_FILE).open("w+b", buffering=0) as file:
             file.write(bytes(_MARK_BYTES))
             self._mark = mmap.mmap(file.fileno(), _MARK_BYTES)
+        # It stays open. An error in the signal's handler, as for want of a descriptor, would be a job's.
+        self._memory = os.open("/proc/self/statm", os.O_RDONLY)
         signal.signal(signal.SIGPROF, self._sample)
         signal.setitimer(signal.ITIMER_PROF, SAMPLE_CPU_S, SAMPLE_CPU_S)
         try:
             yield
         finally:
             signal.setitimer(signal.ITIMER_PROF, 0)
+            os.close(self._memory)
 
     @contextmanager
     def step(self, job_id: str, epoch: int) -> Iterator[None]:
@@ -84,7 +88,10 @@ class Watchdog:
         self._cpu_s += min(self._clock_s - before_s, LONGEST_GAP_S)
         if not self._steps:
             return
-        cpu_s, resident = self._cpu_s, psutil.Process().memory_info().rss
+        try:
+            cpu_s, resident = self._cpu_s, int(os.pread(self._memory, 256, 0).split()[1]) * mmap.PAGESIZE
+        except OSError:
+            return
         first_cpu_s, first_resident = cpu_s, resident
         for step in self._steps:
             first_cpu_s, first_resident = step.first_sample = step.first_sample or (cpu_s, resident)

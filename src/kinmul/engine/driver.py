@@ -29,6 +29,7 @@ from kinmul.engine.messages import Answer, Call, Roster, Status, encode
 from kinmul.engine.placement import Placement, RayNode, placements, start_of
 from kinmul.errors import Unavailable
 from kinmul.net import tls
+from kinmul.net.listener import Listener
 from kinmul.protocol.members import Member
 
 log = logging.getLogger(__name__)
@@ -58,6 +59,7 @@ class _Actor:
 
 class Driver:
     def __init__(self, config: Config, start_worker: StartWorker, index: int = 0, drivers: int = 1) -> None:
+        self.listener = Listener()
         self._config = config
         self._leaving = False
         self._index, self._drivers = index, drivers
@@ -78,9 +80,10 @@ class Driver:
         @web.middleware
         async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
             given = request.headers.get("Authorization", "").encode(errors="replace")
-            return (
-                await handler(request) if hmac.compare_digest(given, expected) else web.Response(status=401)
-            )
+            if not hmac.compare_digest(given, expected):
+                return web.Response(status=401)
+            self.listener.vouch_for(request.get_extra_info("peername"))
+            return await handler(request)
 
         application = web.Application(middlewares=[authenticate])
         application.router.add_get("/calls", self._serve_coordinator)
@@ -304,7 +307,8 @@ async def run(config: Config, node: Node, index: int, start_worker: StartWorker)
     runner = web.AppRunner(driver.application(), access_log=None, keepalive_timeout=75)
     await runner.setup()
     port = node.driver_ports[index]
-    await web.TCPSite(runner, node.host, port, ssl_context=tls.server_context(config)).start()
+    assert runner.server
+    driver.listener.start(node.host, port, runner.server, tls.server_context(config))
     with contextlib.suppress(asyncio.CancelledError):
         await following
     if config.external.ray_address:

@@ -14,6 +14,7 @@ import aiohttp
 from aiohttp import typedefs, web
 from yarl import URL
 
+from kinmul.net.listener import Listener
 from kinmul.net.policy import Attempt, Unreachable
 
 Bytes = bytes | bytearray | memoryview
@@ -47,6 +48,7 @@ class HttpServer:
         self, key: str, tls: ssl.SSLContext | None, routes: Mapping[tuple[str, str], Handler]
     ) -> None:
         self._key, self._tls, self._serving = key, tls, 0
+        self._listener = Listener()
         app = web.Application(middlewares=[self._authenticate])
         app.add_routes(web.route(*route, partial(self._serve, handler)) for route, handler in routes.items())
         self._runner = web.AppRunner(
@@ -60,10 +62,11 @@ class HttpServer:
     async def start(self, host: str, port: int) -> int:
         """Returns the port, which the system chooses if it is given as 0."""
         await self._runner.setup()
-        await web.TCPSite(self._runner, host, port, ssl_context=self._tls, backlog=2048).start()
-        return int(self._runner.addresses[0][1])
+        assert self._runner.server
+        return self._listener.start(host, port, self._runner.server, self._tls)
 
     async def close(self) -> None:
+        await self._listener.close()
         await self._runner.cleanup()
 
     @web.middleware
@@ -71,6 +74,7 @@ class HttpServer:
         offered = request.headers.get("Authorization", "").encode(errors="replace")
         if not hmac.compare_digest(offered, _signature(self._key, request.method, request.raw_path).encode()):
             return web.Response(status=HTTPStatus.UNAUTHORIZED)
+        self._listener.vouch_for(request.get_extra_info("peername"))
         return await handler(request)
 
     async def _serve(self, handler: Handler, request: web.Request) -> web.StreamResponse:
