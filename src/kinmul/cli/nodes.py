@@ -53,7 +53,7 @@ def up(
     from kinmul.ops import layout, node, up
 
     directory = directory.absolute()
-    node.occupy(directory)
+    node.occupy(directory, withheld=0o022)  # each node closes its own folder to readers too
     (directory / up.DESCRIPTION).unlink(missing_ok=True)
     node.require_vacant(directory)
     config = layout.on_this_machine(

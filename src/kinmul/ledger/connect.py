@@ -18,6 +18,9 @@ from kinmul.errors import Unavailable
 DATABASE = "kinmul"
 USER = "kinmul"
 SUPERUSER = "postgres"  # of a bundled node
+# It never sends the password, and the server must prove that it knows it. Unless libpq is told to insist, it
+# gives the password to any listener that asks for it, and believes one that asks for nothing.
+AUTHENTICATION = "scram-sha-256"
 
 _DEADLINES = {
     "connect_timeout": "2",  # for each host; libpq takes no less
@@ -57,6 +60,7 @@ def dsn_of(config: Config, nodes: tuple[Node, ...]) -> str:
         password=config.secrets.ledger_password,
         target_session_attrs="read-write",
         gssencmode="disable",
+        require_auth=AUTHENTICATION,
         **_DEADLINES,
         **_tls_options(config),
     )

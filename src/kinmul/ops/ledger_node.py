@@ -1,14 +1,17 @@
 """A ledger node: PostgreSQL alone, or one of several replicas."""
 
+import os
 from pathlib import Path
 
 from kinmul.config import Config, Node
+from kinmul.ledger.connect import AUTHENTICATION
 from kinmul.ops import history
 from kinmul.ops.children import Children
 from kinmul.ops.postgres import Server
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
+    os.environ["PGREQUIREAUTH"] = AUTHENTICATION  # for Patroni, the standbys and PostgreSQL's tools
     server = Server(config, node, directory.resolve())
     server.ready.unlink(missing_ok=True)
     server.finish_replacing()

@@ -7,6 +7,7 @@ import logging
 import os
 import resource
 import socket
+import stat
 import time
 from pathlib import Path
 
@@ -84,11 +85,30 @@ def _worker_name(host: str, directory: Path) -> str:
     return f"{socket.gethostname().split('.')[0]}-{mark}"
 
 
-def occupy(directory: Path) -> None:
-    """Makes the folder, and keeps others out of it for as long as this process lives."""
+def occupy(directory: Path, withheld: int = 0o077) -> None:
+    """Makes the folder, and keeps others out of it for as long as this process lives.
+
+    A folder that exists loses the `withheld` permissions: Ray makes its sockets writable by everybody.
+    """
     os.umask(0o077)  # caches and stores hold genotypes
     directory.mkdir(parents=True, exist_ok=True)
+    _make_private(directory, withheld)
     _lock(directory / _LOCK)
+
+
+def _make_private(directory: Path, withheld: int) -> None:
+    status = directory.stat()
+    remedy = "use a folder inside it as --dir, and move what kinmul has stored there"
+    if status.st_uid not in (0, os.geteuid()):
+        raise NodeFailed(f"{directory} belongs to another account; run as that, or `chown -R` the folder")
+    if status.st_mode & stat.S_ISVTX and status.st_mode & stat.S_IWOTH:  # such as /tmp
+        raise NodeFailed(f"{directory} is for all accounts of this machine; {remedy}")
+    if status.st_mode & withheld:
+        try:
+            directory.chmod(stat.S_IMODE(status.st_mode) & ~withheld)
+        except PermissionError:  # it is root's, and a group that root has chosen may stay
+            if status.st_mode & withheld & stat.S_IRWXO:
+                raise NodeFailed(f"other accounts can enter {directory}; {remedy}") from None
 
 
 def require_vacant(parent: Path) -> None:

@@ -1,8 +1,10 @@
 """Blocks of free ports on this machine, safe against other processes that choose at the same time."""
 
 import contextlib
+import os
 import random
 import socket
+import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -10,6 +12,7 @@ from kinmul.ops.children import NodeFailed
 
 BLOCK = 10
 _LOWEST = 20_000  # by default, Ray gives its processes ports below this
+_LISTENING = "0A"  # a state in /proc/net/tcp
 
 # A claim is a socket in Linux's abstract namespace: unique on the machine, and gone with its process.
 _claims: dict[int, socket.socket] = {}
@@ -35,6 +38,31 @@ def can_bind(port: int, host: str = "") -> bool:
         probe.bind((host, port))
         return True
     return False
+
+
+def reserve(host: str, port: int) -> socket.socket | None:
+    """Keeps other accounts off the port while the socket is open. None if somebody listens there.
+
+    Linux lets only a socket of the same account, and only with SO_REUSEPORT, listen beside this one.
+    """
+    holder = socket.socket()
+    try:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # for connections that have just ended
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        holder.bind((host, port))
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+    except OSError:
+        holder.close()
+        return None
+    return holder
+
+
+def is_own(host: str, port: int) -> bool:
+    """Whether this account listens at this IPv4 address, so that no other can."""
+    address = int.from_bytes(socket.inet_aton(socket.gethostbyname(host)), sys.byteorder)
+    wanted = f"{address:08X}:{port:04X}", _LISTENING, str(os.geteuid())
+    with open("/proc/net/tcp") as sockets:
+        return any((row[1], row[3], row[7]) == wanted for row in map(str.split, sockets))
 
 
 def listens(host: str, port: int) -> bool:

@@ -4,6 +4,7 @@ import contextlib
 import json
 import shlex
 import signal
+import socket
 import sys
 import time
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from kinmul.config import Config, Node, Role, load
 from kinmul.errors import Unavailable
 from kinmul.ledger import members
 from kinmul.ledger.archive import unarchived_tiles
-from kinmul.ops import configure, draining, layout, ray_node
+from kinmul.ops import configure, draining, layout, ports, ray_node
 from kinmul.ops.admin import admin_client
 from kinmul.ops.children import Child, Children, NodeFailed, require_alive
 
@@ -30,6 +31,7 @@ _STOP_ORDER: tuple[tuple[Role, ...], ...] = (
 )
 _NO_PROGRESS_S = 300
 _ARCHIVE_STALLED_S = 10
+_PORT_TAKEN_S = 10
 
 
 def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
@@ -77,8 +79,11 @@ class _Cluster:
         self._directory = directory
         self._children = children
         self._started: dict[Node, Child] = {}
+        self._reserved: list[socket.socket] = []
 
     def start(self) -> None:
+        for node in self._config.nodes_of("coordinator"):
+            self._reserve(node)
         with_data = [node for node in self._config.nodes if node.role in ("ledger", "store")]
         for node in with_data:
             self._ready_file(node).unlink(missing_ok=True)
@@ -117,6 +122,17 @@ class _Cluster:
     def stop(self) -> None:
         for roles in _STOP_ORDER:
             self._children.stop(*(child for node, child in self._started.items() if node.role in roles))
+        for holder in self._reserved:
+            holder.close()
+
+    def _reserve(self, node: Node) -> None:
+        """Users send their tokens to whatever listens there, also while the coordinator is down."""
+        deadline = time.monotonic() + _PORT_TAKEN_S
+        while not (holder := ports.reserve(node.host, node.port)):
+            if time.monotonic() > deadline:
+                raise NodeFailed(f"another program has taken {node.name}'s port {node.port}; start again")
+            self._children.pause(0.1)
+        self._reserved.append(holder)
 
     def _start(self, node: Node) -> None:
         argv = [sys.executable, "-Pm", "kinmul", "node", node.role, "--name", node.name]

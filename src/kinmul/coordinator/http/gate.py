@@ -23,6 +23,7 @@ from kinmul.coordinator.service import Service
 from kinmul.coordinator.turns import Queued, Turns
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.users import ADMIN, User
+from kinmul.net import proof
 from kinmul.protocol import models
 
 BODY_BYTES = MIB // 16
@@ -109,6 +110,11 @@ class RequestGate:
         self._service.metrics.requests.labels(route, status).observe(time.monotonic() - began)
 
     async def _pass(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["path"] == "/healthz" and (challenge := Request(scope).headers.get(proof.CHALLENGE)):
+            token = self._service.config.secrets.admin_token
+            headers = {proof.PROOF: proof.answer(token, challenge, scope["client"], scope["server"])}
+            await Response(status_code=204, headers=headers)(scope, receive, send)
+            return
         if scope["path"] in _OPEN or scope["path"].startswith("/web/"):
             await self._app(scope, receive, send)
             return
