@@ -72,7 +72,7 @@ async def test_a_write_is_not_confirmed_without_its_folder(stores: Stores) -> No
         filer.rlimit(psutil.RLIMIT_FSIZE, (psutil.RLIM_INFINITY, psutil.RLIM_INFINITY))
         if not confirmed:
             await store.put(key, data)
-        assert await store.keys(f"tables/{job}/") == [key]
+        assert key in await store.keys(f"tables/{job}/")  # beside the marker of an attempt that timed out
 
 
 async def test_folders_whose_rows_are_lost_are_made_again(stores: Stores) -> None:
