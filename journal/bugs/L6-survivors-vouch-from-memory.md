@@ -8,6 +8,6 @@ Status: fixed. Found by the review.
 
 **Fix.** A memory now spares only the copying. A worker asks the store whether it has the object before it repeats an answer, and a coordinator lists the cohort's chunks once at the completion and confirms again those that are absent. We did not let the memories expire instead, since no period is sure to be shorter than a restore.
 
-**Cost.** One HEAD request for each repeated request to a worker, and one listing for each upload whose chunks were confirmed on arrival. Neither was timed.
+**Cost.** One read of one byte for each repeated request to a worker, and one listing for each upload whose chunks were confirmed on arrival. Neither was timed.
 
 **Test.** `tests/backup/test_survivors.py` takes confirmed chunks and an archived tile out of the store behind their workers' backs. The stand-in store of `tests/coordinator/test_confirming_under_load.py` gained the method `has`; its assertions are unchanged.

@@ -47,4 +47,5 @@ async def test_a_tile_that_was_archived_to_another_store_is_copied_again(cluster
     for _ in range(2):
         await store.delete_prefix("tables/job/")
         assert await copier.answer(request) == Copied(stored=(0,))
-        assert await store.get(keys.table_tile("job", digest(tile))) == tile
+        assert await store.get(key := keys.table_tile("job", digest(tile))) == tile
+        assert await store.has(key)

@@ -124,16 +124,15 @@ class Store:
         return await self._call(self._reads, key, partial(self._read, key=key))
 
     async def has(self, key: str) -> bool:
-        """Whether anything is stored under the key. It reads none of it."""
+        """Whether the first byte of an object can be read. A HEAD would succeed on its name alone."""
 
-        async def look(bucket: S3Store, _: Attempt) -> None:
-            await obstore.head_async(bucket, key)
-
-        try:
-            await self._call(self._listings, key, look)
-        except Missing:
+        async def look(bucket: S3Store, _: Attempt) -> bool:
+            with contextlib.suppress(Missing, _Broken), _translating(key):
+                await obstore.get_range_async(bucket, key, start=0, end=1)
+                return True
             return False
-        return True
+
+        return await self._call(self._listings, key, look)
 
     async def get_checked(self, key: str, digest: str, size: int | None = None) -> bytes:
         """Bytes that have this digest, or else `Corrupt`, `Mismatch` or `Missing`.
