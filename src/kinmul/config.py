@@ -85,7 +85,11 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
     memory_bytes: int = 2 * GIB  # for inputs, replies and decoding, beyond the interpreter itself
     cache_bytes: int = 20 * GIB  # on disk
     tile_bytes: int = 20 * GIB  # on disk, for tiles that are not archived yet
-    share_cache: bool = False  # with the workers whose folders lie beside its own
+    # Shares input chunks, as hard links, with the workers whose folders lie beside its own. With 16 workers
+    # on a machine, it cut the unwritten data from 10 GB to at most 3. It is off since a worker usually has
+    # its machine to itself. Turn it on for several on one disk, as `kinmul up` does. See
+    # journal/slow-runs.md.
+    share_cache: bool = False
     link_bytes_s: float = 500e6  # between two workers; over slower links, a job gets fewer workers
 
 
@@ -95,18 +99,33 @@ class StoreSettings(Section, frozen=True, kw_only=True):
 
 
 class PolicySettings(Section, frozen=True, kw_only=True):
-    split_both: bool = False  # plan only codes with p, q >= 2
+    # Plans only codes with p, q >= 2, as the textbook has them. No gain in time was measured. It is off since
+    # it took 3.93 s against 2.26, and 1.89 times the CPU of not coding, at 616449f. Turn it on if every job
+    # must use such a code. See journal/race-of-the-codes.md.
+    split_both: bool = False
     running_jobs: int = 64  # for each coordinator
     running_jobs_per_user: int = 12
     queued_jobs_per_user: int = 2000
-    quota_bytes: int = 0  # stored for each user; 0 is no limit
+    # Stored for each user; 0 is no limit. It keeps one user from filling the store, a gain that was not
+    # measured. It is off since no figure suits every site. Set it when users compete for room. See
+    # journal/capacity-of-the-first-design.md.
+    quota_bytes: int = 0
     store_bytes: int = 0  # room for all users, at most; the bundled store also measures its own
-    wait_for_archive: bool = False  # a job is done only when its whole table is in the store
+    # A job is done only when its whole table is in the store, so a done table needs no worker. It is off
+    # since jobs end later: 1.62 s against 1.38 for 15,000 samples, and more for large tables. Turn it on if
+    # workers often lose their disks or all stop together. See journal/archiving-behind-the-job.md.
+    wait_for_archive: bool = False
     archive_backlog_bytes: int = 0  # beyond it jobs wait to start; 0 follows worker.tile_bytes
     archive_streams: int = 0  # tiles on their way to the store at once; 0 follows the size of the store
     read_streams: int = 0  # tiles on their way to all readers at once; 0 follows the size of the store
-    keep_tables_s: float = 0  # 0 keeps them until they are deleted
-    token_lifetime_s: float = 0  # of new tokens, unless the administrator gives one; 0 is for ever
+    # 0 keeps tables until they are deleted. A period frees room, of which 120 jobs an hour were estimated to
+    # take 0.5 TB an hour. It is off since it deletes confirmed results. Set it if users fetch their tables
+    # promptly and the store fills. See journal/capacity-of-the-first-design.md.
+    keep_tables_s: float = 0
+    # Of new tokens, unless the administrator gives one; 0 is for ever. It limits what a leaked token is
+    # worth, a gain that was not measured. It is off since scripts stop when their token ends. Set it if your
+    # site requires credentials to expire. See journal/shares-and-the-audit-log.md.
+    token_lifetime_s: float = 0
     abandon_uploads_s: float = 86400
     erase_within_s: float = 86400  # after which no disk holds the genotypes of a deleted cohort
     scrub_every_s: float = 86400  # how long a table's tile may go unread before it is checked; 0 is never
@@ -117,7 +136,10 @@ class External(Section, frozen=True, kw_only=True):
 
     ray_address: str = ""
     ray_workers: int = 0  # spread over its nodes; 0 is one on each node that has CPUs
-    ray_cpus: float = 0  # that each worker reserves, so that Ray gives them to no other job
+    # That each worker reserves, so that Ray gives them to no other job. The gain was not measured. It is off
+    # since idle workers would keep those CPUs from Ray's other users. Set it if their jobs slow the workers.
+    # See journal/stock-ray.md.
+    ray_cpus: float = 0
     ray_directory: str = ""  # for the workers' caches and logs on its nodes; by default a temporary folder
     ledger_dsn: str = ""
     store_endpoint: str = ""

@@ -23,9 +23,13 @@ Folder = Annotated[Path, typer.Argument(help="The folder of backups.")]
 def backup(
     folder: Folder,
     config_file: ConfigFile,
+    # It bounds the folder's size, a gain that was not measured. It is off since it deletes snapshots. Use it
+    # for scheduled backups. See journal/whose-snapshot.md.
     keep: Annotated[
         int | None, typer.Option(min=1, help="Afterwards, keep only this many of this ledger's snapshots.")
     ] = None,
+    # It finds and mends rot in the folder. It is off since it reads every earlier object again; that was
+    # measured only from the page cache, at 1.4 s against 1.3. Use it now and then. See journal/backups.md.
     verify: Annotated[
         bool, typer.Option("--verify", help="Recheck and repair the objects that were copied earlier.")
     ] = False,
@@ -53,6 +57,8 @@ def restore(
     snapshot: Annotated[
         str | None, typer.Option(help="The snapshot to restore. Default: the latest, if that is unambiguous.")
     ] = None,
+    # It restores what is sound, a gain that was not measured. It is off since the cluster then lacks data.
+    # Use it when no snapshot is whole. See journal/backups.md.
     despite_damage: Annotated[
         bool, typer.Option("--despite-damage", help="Go on without objects that fail their hashes.")
     ] = False,

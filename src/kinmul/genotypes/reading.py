@@ -26,19 +26,31 @@ class NameList:
 class Reading:
     """`kinmul.multiply` documents each field."""
 
+    # The switches below are off so that nothing is guessed or left out unless the user asks. Each gains a
+    # result from input that would be refused, or counted otherwise; none is for speed, and no gain was
+    # measured. See journal/the-genotypes-that-were-meant.md. The client and the command line pass them on.
+    # "pairwise" counts each pair over the markers called in both. Use it if calls are missing.
     missing: Missing = "refuse"
+    # Matches markers and swaps alleles, and drops those not shared. Use it for two different studies.
     align: bool = False
     keep: Names | NameList | None = None
     extract: Names | NameList | None = None
     maf: float | None = None
     geno: float | None = None
+    # Reads GT and ignores dosages. Use it if rounded calls are good enough for the study.
     hard_calls: bool = False
+    # Drops multi-allelic and fractional markers. Use it if they are few; in an imputed file they are not.
     drop_unusable: bool = False
+    # Drops X, Y and MT. Use it if a plain product should leave them out, as kinship does.
     autosomes: bool = False
     # Like `autosomes`, but it accepts an input that names no chromosomes. Kinship and grm set it.
     autosomes_if_known: bool = False
+    # Goes on with under half of the markers, which usually means the wrong files: with a tenth, 63 pairs
+    # looked related instead of 5. Use it if so small a panel is meant.
     allow_marker_loss: bool = False
+    # Accepts samples whose rows cannot be told apart by ID. Use it for deliberate replicates.
     allow_duplicate_ids: bool = False
+    # Counts a repeated marker each time, which usually means a file read twice. Use it if that is meant.
     allow_duplicate_markers: bool = False
 
     def __post_init__(self) -> None:

@@ -342,13 +342,18 @@ class Submission(RequestBody):
     minimum: float | None = None  # keep only the entries or pairs of at least this value
     method: Method | None = None  # of a relationship matrix; by default "gcta"
     missing: Literal["refuse", "pairwise"] = "refuse"
-    all_chromosomes: bool = False  # kinship: accept cohorts with markers on X, Y or MT, and count those
+    # Kinship: accept cohorts with markers on X, Y or MT, and count those. The gain was not measured. It is
+    # off since they bias kinship. Turn it on if those codes are autosomes in your species. See
+    # journal/the-genotypes-that-were-meant.md.
+    all_chromosomes: bool = False
     scheme: Literal["polynomial", "uncoded", "replicated"] = "polynomial"
     p: Blocks | None = None
     q: Blocks | None = None
     workers: Blocks | None = None
     reuse: bool = True
-    split_both: bool = False  # only codes with p, q >= 2
+    # Only codes with p, q >= 2, for this job. `PolicySettings.split_both` says what that gains and costs, and
+    # when to ask for it. See journal/race-of-the-codes.md.
+    split_both: bool = False
     basis: Literal["grid", "monomial", "lagrange"] | None = Field(
         default=None, description="For experiments."
     )

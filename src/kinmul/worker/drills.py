@@ -36,6 +36,9 @@ DRILLS = (
 
 class Drill:
     def __init__(self) -> None:
+        # A drill shows that a faulty worker is caught, and a hold stops a job at a known step. Neither has a
+        # gain to measure. They are off since they spoil or stall work. Set them only in tests and fault
+        # drills. See journal/testing-the-promises-from-outside.md.
         self.name = os.environ.get("KINMUL_DRILL", "")
         self._holds = os.environ.get("KINMUL_HOLD", "")
         if self.name and self.name not in DRILLS:

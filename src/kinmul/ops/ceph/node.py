@@ -35,7 +35,10 @@ FAREWELL_S = 10  # in which the other emptied nodes learn that this one is empty
 BETWEEN_ERASURES_S, BETWEEN_OWN_ERASURES_S = 4, 20
 # A gateway takes 1,024 requests at once. One that has waited for so long waits for more than a failover.
 MOST_STUCK_REQUESTS, STUCK_AFTER_S = 256, 10
-OVERRIDE = Path("start-anyway")  # an operator's; see docs/store.md
+# With this file a node joins without waiting for the others, so that the store can go on after two disks were
+# lost; the gain is not one to measure. It is absent since objects may be forgotten. An operator makes it only
+# as docs/store.md says. See journal/when-a-store-node-may-join.md.
+OVERRIDE = Path("start-anyway")
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
