@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, what failed, and why the choice fell as it
 did. Figures are those of the time of writing, often from a busy machine. [Bugs](bugs.md) lists what fault tests,
-fuzzing and reading found.
+fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file for each since, open or fixed.
 
 ## The code and its arithmetic
 

@@ -1,0 +1,94 @@
+# Bugs since fe26d86
+
+One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
+N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
+
+## Open: 40
+
+| | bug | found by |
+| --- | --- | --- |
+| L9 | [A bit that flips before the store loses a cohort or tile](L9-a-bit-that-flips-before-the-store-loses-a-cohort-or-tile.md) | the review |
+| L10 | [A node that was briefly on an old disk causes lasting loss](L10-a-node-that-was-briefly-on-an-old-disk-causes-lasting-loss.md) | the review |
+| L11 | [The only ledger or store answers from an old or a new disk](L11-the-only-ledger-or-store-answers-from-an-old-or-a-new-disk.md) | the review |
+| L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
+| L13 | [Two primaries take one timeline number](L13-two-primaries-take-one-timeline-number.md) | the review |
+| N2 | [Deleted genotypes stay in blocks that Ceph's index has taken](N2-deleted-genotypes-stay-in-cephs-index-files.md) | a tester |
+| H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
+| H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
+| H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
+| H4 | [A sick ledger primary is never replaced](H4-a-sick-ledger-primary-is-never-replaced.md) | the review |
+| H5 | [A cut-off standby blocks two healthy ledger nodes](H5-a-cut-off-standby-blocks-two-healthy-ledger-nodes.md) | the review |
+| H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | the review |
+| H7 | [A short pause of a head restarts jobs](H7-a-short-pause-of-a-head-restarts-jobs.md) | the review |
+| H8 | [Counting a very wide cohort cuts the coordinator off](H8-counting-a-very-wide-cohort-cuts-the-coordinator-off.md) | the review |
+| H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
+| H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
+| H11 | [A done table cannot be read while its holders cannot reach the store](H11-a-done-table-cannot-be-read-while-its-holders-cannot-reach-the-store.md) | the review |
+| H12 | [An object that can never be read is never given up](H12-an-object-that-can-never-be-read-is-never-given-up.md) | the review |
+| H13 | [A job is half-run with one of two machines lost](H13-a-job-is-half-run-with-one-of-two-machines-lost.md) | the review |
+| H14 | [A clock that is put back stalls a dead owner's job](H14-a-clock-that-is-put-back-stalls-a-dead-owners-job.md) | the review |
+| H15 | [`up --tls` on an existing folder breaks the folder](H15-up-tls-on-an-existing-folder-breaks-the-folder.md) | the review |
+| H16 | [A disk filled at one stroke never opens again](H16-a-disk-filled-at-one-stroke-never-opens-again.md) | the review |
+| H17 | [A large job waits for room for ever](H17-a-large-job-waits-for-room-for-ever.md) | the review |
+| H18 | [A ledger's orphaned PostgreSQL keeps its node from starting](H18-a-ledgers-orphaned-postgresql-keeps-its-node-from-starting.md) | the review |
+| S4 | [Erased genotypes stay in former workers' caches](S4-erased-genotypes-stay-in-former-workers-caches.md) | the review |
+| S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
+| S6 | [Small requests take gigabytes of a coordinator](S6-small-requests-take-gigabytes-of-a-coordinator.md) | the review |
+| S7 | [A small upload fills a worker's memory](S7-a-small-upload-fills-a-workers-memory.md) | the review |
+| S8 | [One user's unreadable chunks stall all uploads](S8-one-users-unreadable-chunks-stall-all-uploads.md) | the review |
+| S9 | [Labels escape the quota](S9-labels-escape-the-quota.md) | the review |
+| S10 | [One user takes all of the ledger's connections](S10-one-user-takes-all-of-the-ledgers-connections.md) | the review |
+| R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
+| R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | the review |
+| R4 | [Cohorts are never scrubbed, and erasure's periods can clash](R4-cohorts-are-never-scrubbed-and-erasures-periods-can-clash.md) | the review |
+| R5 | [A restore revives tokens, and three more ways in](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
+| R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
+| R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
+| T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
+| T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
+| T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
+
+## Settled: 40
+
+| | bug | found by |
+| --- | --- | --- |
+| W1 | [A heading in a `.fam` shifts every ID](W1-heading-in-a-fam.md) | the review |
+| W2 | [Two cohorts divide a list from a pipe between them](W2-list-from-a-pipe.md) | the review |
+| W3 | [An interrupted download leaves the old matrix under the new IDs](W3-interrupted-download.md) | the review |
+| W4 | [`--align` takes a site without ALT for a swapped deletion](W4-site-without-alt.md) | the review |
+| W5 | [One flipped bit in one checker's report gives a wrong table](W5-a-digest-on-one-checkers-word.md) | the review |
+| W6 | [After the other machine stops cleanly, a faulty machine checks itself](W6-the-last-machine-checks-itself.md) | the review |
+| W7 | [`verify` passes wrong FIDs, and a sparse matrix without its entries](W7-verify-passes-wrong-files.md) | the review |
+| W8 | [Five uncommon inputs give a wrong answer](W8-five-rare-misreadings.md) | the review |
+| W9 | [One flipped bit in a coordinator gives a wrong relationship matrix](W9-weights-on-one-coordinators-word.md) | the review |
+| W10 | [A stranger's shared cohort stands in for a file, and forges rows](W10-hostile-shared-cohort.md) | the review |
+| W11 | [A key returns the table of a cohort that has been replaced](W11-a-key-returns-a-replaced-cohorts-table.md) | the review |
+| W12 | [`align=True` multiplies different variants if a DataArray has positions](W12-align-without-alleles.md) | the review |
+| W13 | [A second `kinmul grm` in another format leaves the first matrix under the new IDs](W13-second-format.md) | the review |
+| W14 | [The example's Snakefile keeps old sample IDs](W14-snakefile-keeps-old-ids.md) | the review |
+| W15 | [Zarr folders, DataFrames and `.psam` files are misread in silence](W15-zarr-and-frames.md) | the review |
+| L0 | [The replicated store loses objects after two faults](L0-the-replicated-store-loses-objects.md) | the review |
+| L1 | [Both standbys erase themselves](L1-standbys-erase-themselves.md) | the review |
+| L2 | [Backups of an operator's PostgreSQL exit 0 and cannot be restored](L2-backups-of-an-operators-postgresql.md) | the review |
+| L3 | [A table that is archived as the only store's disk fills is later erased](L3-confirmed-without-a-folder.md) | the review |
+| L4 | [One flipped bit in `names.sqlite` makes the erasure destroy readable objects](L4-one-bit-in-the-names.md) | the review |
+| L5 | [A rehearsed restore into the live bucket deletes the live cluster's cohort](L5-a-restore-into-a-live-bucket.md) | the review |
+| L6 | [After a restore, surviving workers vouch for objects that the new store never got](L6-survivors-vouch-from-memory.md) | the review |
+| L7 | [A restore at once deletes the tables whose expiry has passed](L7-a-restore-deletes-expired-tables.md) | the review |
+| L8 | [`--out` and `--unrelated` replace genotype files](L8-out-replaces-genotypes.md) | the review |
+| L14 | [A power cut while a standby copies leaves a torn copy, which is trusted](L14-a-torn-copy-is-trusted.md) | the review |
+| L15 | [A filtered cohort that was stored under a name is deleted with its parent](L15-a-named-cohort-goes-with-its-parent.md) | the review |
+| L16 | [A PostgreSQL that defaults to REPEATABLE READ loses a done job's table](L16-repeatable-read.md) | the review |
+| L17 | [The erasure makes damage to a volume's index final](L17-a-damaged-index-made-final.md) | the review |
+| N1 | [With very unequal store disks, some objects get only two copies](N1-unequal-disks-get-two-copies.md) | a tester |
+| N3 | [A gateway that was frozen for two minutes leaves objects in no listing](N3-a-frozen-gateway-leaves-unlisted-objects.md) | a tester |
+| N9 | [Reads of an object whose three copies are rotten block a gateway](N9-a-rotten-object-blocks-gateways.md) | the review |
+| N10 | [A dead store node held requests up for over 10 s](N10-a-dead-store-node-holds-requests-too-long.md) | the review |
+| S1 | [A revoked token works on a resumed machine](S1-a-revoked-token-after-a-pause.md) | the review |
+| S2 | [Another account on the machine gets the administrator's token](S2-another-account-on-the-machine.md) | the review |
+| S3 | [Anybody without a token can fill the store machine's disk](S3-unsigned-forms-fill-the-disk.md) | the review |
+| S11 | [Half-sent requests crash a coordinator, or get others' jobs failed](S11-half-sent-requests.md) | the review |
+| R2 | [Python lacks the command line's notes](R2-notes-in-python.md) | the review |
+| T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | the review |
+| T4 | [A test's disk image gives EIO after its power cut](T4-a-remounted-image-gives-eio.md) | the review |
+| T5 | [A store node that returns may be the last to erase](T5-a-returning-node-erases-late.md) | the review |
