@@ -35,7 +35,10 @@ class Site:
 
     def __enter__(self):
         b = free_base()
-        at = lambda n: f"127.0.0.1:{b + n}"
+
+        def at(n):
+            return f"127.0.0.1:{b + n}"
+
         subprocess.run(
             [
                 *rig.KINMUL,
@@ -62,7 +65,16 @@ class Site:
             tomllib.loads(Path(self.config).read_text())["secrets"]["admin_token"],
         )
         try:
-            for name in ["store-0", "store-1", "store-2", "ledger-0", "head-0", "coordinator-0", "worker-0", "worker-1"]:
+            for name in [
+                "store-0",
+                "store-1",
+                "store-2",
+                "ledger-0",
+                "head-0",
+                "coordinator-0",
+                "worker-0",
+                "worker-1",
+            ]:
                 role = name.split("-")[0]
                 more = (
                     ["--host", "127.0.0.1", "--port", str(b + 100 + 30 * int(name[-1]))]
@@ -83,7 +95,14 @@ class Site:
                     *more,
                 ]
                 node = self.nodes[name] = rig.Node(
-                    dict(name=name, role=role, dir=self.root / name, argv=argv, ports=[], pid=os.getpid())
+                    {
+                        "name": name,
+                        "role": role,
+                        "dir": self.root / name,
+                        "argv": argv,
+                        "ports": [],
+                        "pid": os.getpid(),
+                    }
                 )
                 node.start()
             self.stores = [self.nodes[f"store-{i}"] for i in range(3)]
@@ -117,7 +136,9 @@ class Site:
         done = subprocess.run(
             [*rig.KINMUL, "doctor", "--config", self.config], capture_output=True, text=True
         )
-        return done.returncode, [l.strip() for l in done.stdout.splitlines() if not l.startswith("ok")]
+        return done.returncode, [
+            line.strip() for line in done.stdout.splitlines() if not line.startswith("ok")
+        ]
 
     def __exit__(self, *_):
         for n in self.nodes.values():
