@@ -1,0 +1,80 @@
+# Checking the 49 promises
+
+A tester made three runs of [the checker](../tests/blackbox/README.md) before most fixes. Every node had its own processes, on a machine with a load average of 60 to 130 on 32 cores.
+41 promises held, 8 were broken, and 0 were not tried at all. "Held" means only that no observation went against it; the last column says where that is thin.
+
+| run | commit | layout | seed | seconds of faults | faults | calls | cohorts | jobs | reads compared | trials |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 8f0be71 | default, 12 workers | 7101 | 429 | 92 | 9,972 | 551 | 1,450 | 2,077 | none |
+| B | 8f0be71 | default, 12 workers | 7102 | 508 | 52 | 4,418 | 186 | 644 | 1,276 | 1,056 |
+| C | 6252e23 | replicated (Ceph), 8 workers | 7103 | 707 | 59 | 7,711 | 375 | 1,101 | 1,981 | 2,733 |
+
+```sh
+# A, with the checker as it was before disks, backups and files were added
+run.py --seed 7101 --seconds 420 --workers 12
+# B
+run.py --seed 7102 --seconds 0 --episodes power_cut,sick_disk/store/full,sick_disk/ledger/full,sick_disk/worker/full,storm,only_disk_emptied,power_cut
+# C (a longer list, ended here by `enough` for lack of time)
+run.py --seed 7103 --replicated --workers 8 --seconds 0 --episodes one_node_away/store/empty,storm,power_cut,spares/processes,one_node_away/store/hang,sick_disk/store/full,no_workers,one_node_away/ledger/full
+```
+
+A had storms, a blackout, flapping, single processes, a drill, lost holders, a takeover, `store_again`, an emptied only disk and two workers' machines away.
+B and C made 40 backups under the faults, and each restored its last into another cluster and read it back. Most trials are polls of dead tokens.
+`doctor.py` caught all 18 spoilings of B's record.
+P34's limit of 75 s for a small upload was added after C had run, when its record showed an upload of 111 s; C was then checked again.
+
+**Not played, so play them next:** `spares/cut:worker`, `spares/cut:store`, `one_node_away/worker/hang` (H1 to H3); and with `--replicated`,
+`one_node_away/ledger/cut:ledger`, `one_node_away/ledger/hang`, `one_node_away/store/old`, `one_node_away/store/cut`, `one_node_away/head/power`, `takeover`, `store_again`, `holders`, `drill`.
+No Ceph node was cut off or given an old disk in C. The checker cannot play flipped bits, two lost disks, clocks, or an operator's own PostgreSQL or S3.
+
+| promise | verdict | A | B | C | notes |
+| --- | --- | --- | --- | --- | --- |
+| P1 an accepted job is never dropped | held | held 3623 | held 1738 | held 2696 |  |
+| P2 every product is exact | held | held 785 | held 611 | held 892 |  |
+| P3 a job completes without N - pq of its workers | held | - | - | held 12 | only paused or killed worker processes; cuts between workers (H1, H2) and a worker's hung disk (H3) were not played |
+| P4 no decode mixes versions or points | held | held 30 | held 8 | held 6 |  |
+| P5 too few workers: queued or refused, with a reason | held | held 15 | held 3 | held 18 |  |
+| P6 a fault never costs a right answer | held | held 603 | held 212 | held 455 |  |
+| P7 no answer from an old or empty disk | **broken** | held 2077 | **broken** 2 of 2 | held 753 | L11: the only store says `Corrupt`, the only ledger `not-found`, from an old disk. Replicas held |
+| P8 confirmed data is never lost | **broken** | held 7394 | **broken** 1 of 3846 | held 6003 | L15: a renamed filter went with its parent (15 s race; missed in C). Nothing lost to any fault |
+| P9 nobody reads what was not shared | held | held 89 | held 66 | held 86 |  |
+| P10 nothing waits for one worker's machine | held | held 235 | - | - | two episodes |
+| P11 blocks and large entries are exact | held | held 706 | held 335 | held 620 |  |
+| P12 kinship is exact | held | held 274 | held 218 | held 283 |  |
+| P13 a relationship matrix is within 1e-7, and always the same | held | held 312 | held 126 | held 212 |  |
+| P14 filters and counts are right | held | held 651 | held 216 | held 447 |  |
+| P15 sample IDs and provenance are the job's own | **broken** | held 2077 | **broken** 1 of 1277 | held 1982 | W13; the trial passes at 6252e23 |
+| P16 a job has the code that it named | held | held 613 | held 200 | held 454 |  |
+| P17 reuse only if allowed, of the same user's same contents | held | held 267 | held 112 | held 222 |  |
+| P18 one faulty machine gets nothing wrong accepted | held | held 209 | - | - | one `miscompute` drill; no bit flips (W5, W9) |
+| P19 no honest worker is quarantined | held | held 154 | held 120 | held 104 | only that no honest worker is quarantined |
+| P20 `verify` finds what is wrong | **broken** | - | **broken** 1 of 23 | **broken** 1 of 42 | W7: a wrong FID passes |
+| P21 files are read as plink2 reads them, or refused | **broken** | - | **broken** 2 of 10 | held 16 | W1, W2; both trials pass at 6252e23 |
+| P22 `--align` is right, and likely mistakes are refused | held | - | held 5 | held 7 | W4, W12 not tried |
+| P23 a download gets its name only when it is complete | held | - | held 14 | held 27 | W3 not tried |
+| P24 a done table outlives its holders | held | held 8 | - | - |  |
+| P25 tables are archived, stay so, and are then readable without workers | held | held 1971 | held 838 | held 1497 |  |
+| P26 a job never goes back | held | held 3142 | held 1390 | held 2287 |  |
+| P27 deleting and cancelling stay done | held | held 983 | held 541 | held 782 |  |
+| P28 the only ledger or store refuses an emptied disk | held | held 1 | held 1 | - | only the refusal |
+| P29 the store's writes are synced | held | - | held 1279 | held 760 |  |
+| P30 a lost tile is computed again | held | - | held 2 | held 2 |  |
+| P31 a backup holds all that was confirmed before it began | held | - | held 451 | held 597 | one restored backup a run |
+| P32 a restore gives everything back | held | - | held 770 | held 1014 |  |
+| P33 no job fails, or is cancelled unasked | held | held 1450 | held 644 | held 1101 |  |
+| P34 the replicated layout goes on without any one node | **broken** | - | - | **broken** 2 of 132 | H4 (primary's disk full), and **new**: N12 (a store node's hung disk) |
+| P35 after faults everything comes back and ends by itself | held | held 1319 | held 682 | held 1027 |  |
+| P36 small jobs pass large ones | held | - | held 1 | held 1 | one trial; starvation not tried |
+| P37 the archive is drained, and an upload carries on | held | - | held 1 | held 1 | only a killed upload; draining not tried |
+| P38 one key, one job | **broken** | held 255 | **broken** 1 of 98 | **broken** 1 of 191 | W11 |
+| P39 a refusal has a cause and changes nothing; only documented errors | **broken** | held 1147 | **broken** 1 of 583 | held 924 | L8 (`--out` replaced the input); passes at 6252e23 |
+| P40 a name means the cohort that was last given it | held | held 64 | held 29 | held 45 |  |
+| P41 limits hold, and `no-room` is said only while there is none | held | - | held 19 | held 2 | no quotas |
+| P42 exit codes and Ctrl-C | held | - | held 73 | held 113 |  |
+| P43 a share works, and ends when it is taken back | held | held 252 | held 90 | held 194 |  |
+| P44 only the owner acts, and administrators get nothing | held | held 176 | held 133 | held 161 |  |
+| P45 only a valid token works | held | - | held 836 | held 2392 | S1 was not hit |
+| P46 a signed URL reaches one key in one way | held | - | held 7 | held 7 | expiry not waited for |
+| P47 the audit log has everything | held | held 5724 | held 2120 | held 3978 |  |
+| P48 what is deleted leaves the store | held | - | held 2 | held 2 | the bucket's listing only, not the disks (see N2 and N3) |
+| P49 every port wants a credential | held | - | held 5 | held 11 | S3 gateway, ledger, API; not Ray, etcd or TLS |

@@ -1,0 +1,222 @@
+"""A `kinmul up` cluster whose nodes can be killed, paused, cut off and given other disks.
+
+It must run in a network and a process namespace of its own, which run.py sees to. Each node is restarted
+once under a group ID of its own, by which its processes and its connections are recognised from then on.
+"""
+
+import contextlib
+import itertools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import disks
+import psutil
+
+FIRST_GID = 61000
+CLIENTS = 0  # the mark of a connection that no node opened
+
+
+def until(test, seconds, what="it"):
+    deadline = time.monotonic() + seconds
+    while not (found := test()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{what} did not happen in {seconds:.0f} s")
+        time.sleep(0.2)
+    return found
+
+
+def send(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+class Node:
+    def __init__(self, described, gid):
+        self.name, self.role, self.argv = described["name"], described["role"], described["argv"]
+        self.dir, self.ports = Path(described["dir"]), described["ports"]
+        self.workers = described["workers"] if self.role == "worker" else []
+        self.old_disk = self.dir.parent.parent / "old-disks" / self.name
+        self.gid, self.process, self.disk = gid, None, None
+
+    def pids(self):
+        found = []
+        for process in map(Path("/proc").joinpath, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(OSError):
+                status = (process / "status").read_text()
+                ended = "State:\tZ" in status and "Threads:\t1\n" in status
+                if f"Gid:\t{self.gid}\t" in status and not ended:
+                    found.append(int(process.name))
+        return found
+
+    def alive(self):
+        return self.process.poll() is None
+
+    def ready(self):
+        return self.alive() and (self.role not in ("ledger", "store") or (self.dir / "ready").exists())
+
+    def pause(self):
+        for _ in range(2):  # a process may have been forked meanwhile
+            send(self.pids(), signal.SIGSTOP)
+
+    def thaw(self):
+        send(self.pids(), signal.SIGCONT)
+
+    def kill(self):
+        self.pause()
+        until(lambda: send(pids := self.pids(), signal.SIGKILL) or not pids, 60, f"the end of {self.name}")
+        self.process.wait()
+
+    def terminate(self):
+        self.process.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.process.wait(20)
+        self.kill()
+
+    def start(self, **environment):
+        (self.dir / "ready").unlink(missing_ok=True)
+        with open(self.dir.parent.parent / "logs" / f"{self.name}.log", "a") as log:
+            self.process = subprocess.Popen(
+                self.argv,
+                stdout=log,
+                stderr=log,
+                env=os.environ | environment,
+                group=self.gid,
+                start_new_session=True,
+            )
+
+    def empty_disk(self):
+        self.keep_logs()
+        disks.clear(self.dir)
+
+    def copy_disk(self):
+        """The node must be down. The copy is what `put_back_old_disk` will give it."""
+        disks.copy(self.dir, self.old_disk)
+
+    def put_back_old_disk(self):
+        self.keep_logs()
+        disks.copy(self.old_disk, self.dir)
+
+    def get_own_disk(self):
+        """The node must be down, and its folder just copied."""
+        self.disk = disks.Disk(self.old_disk.with_suffix(".image"), self.dir)
+        disks.copy(self.old_disk, self.dir)
+
+    @contextlib.contextmanager
+    def disk_taken_out(self):
+        """The node must be down. Meanwhile its folder is another, empty one."""
+        self.keep_logs()
+        (spare := self.old_disk.with_suffix(".spare")).mkdir()
+        subprocess.run(["mount", "--bind", spare, self.dir], check=True)
+        try:
+            yield
+        finally:
+            self.kill()
+            self.keep_logs()
+            subprocess.run(["umount", "--lazy", self.dir], check=True)
+            shutil.rmtree(spare)
+
+    def keep_logs(self):
+        folder = self.dir.parent.parent / "logs" / f"{self.name}.until-{time.strftime('%H%M%S')}"
+        for path in [*self.dir.glob("logs/*"), *self.dir.glob("*/logs/*.jsonl")]:
+            with contextlib.suppress(OSError):
+                folder.mkdir(exist_ok=True)
+                shutil.copy(path, folder / "-".join(path.relative_to(self.dir).parts))
+
+
+class Network:
+    """Drops packets between chosen nodes. A connection is marked with the group ID of whoever opened it."""
+
+    def __init__(self, nodes):
+        self._cuts, self._lock = {}, threading.Lock()
+        marks = "\n".join(f"ct state new meta skgid {node.gid} ct mark set {node.gid}" for node in nodes)
+        self._nft(f"""table ip history\ndelete table ip history\ntable ip history {{
+            chain marks {{ type filter hook output priority 0;\n{marks}\n}}
+            chain cuts {{ type filter hook input priority 0; }}\n}}""")
+
+    def cut(self, node, others, clients=False):
+        def drop(marks, ports):
+            marks, ports = (", ".join(map(str, each)) for each in (marks, ports))
+            chosen = f"ct mark {{ {marks} }} ct original proto-dst {{ {ports} }}"
+            return f"add rule ip history cuts meta l4proto tcp {chosen} drop"
+
+        outgoing = drop([node.gid], [port for other in others for port in other.ports])
+        incoming = drop([other.gid for other in others] + [CLIENTS] * clients, node.ports)
+        self._set(node, [outgoing, incoming])
+
+    def join(self, node):
+        self._set(node, [])
+
+    def _set(self, node, rules):
+        with self._lock:
+            self._cuts[node.name] = rules
+            self._nft("\n".join(["flush chain ip history cuts", *itertools.chain(*self._cuts.values())]))
+
+    @staticmethod
+    def _nft(script):
+        subprocess.run(["nft", "-f", "-"], input=script + "\n", text=True, check=True)
+
+
+class Cluster:
+    def __init__(self, folder, flags, own_disks=False):
+        self.folder, self.flags, self.own_disks, self.nodes = folder, flags, own_disks, []
+        self.config = folder / "c" / "cluster.toml"
+
+    def __enter__(self):
+        for name in ("logs", "old-disks", "c"):
+            (self.folder / name).mkdir(exist_ok=True)
+        described = self.folder / "c" / "cluster.json"
+        with open(self.folder / "logs" / "up.log", "a") as log:
+            argv = [sys.executable, "-m", "kinmul", "up", "--dir", described.parent, *self.flags]
+            self.up = subprocess.Popen(argv, stdout=log, stderr=log)
+        until(lambda: described.exists() or self.up.poll() is not None, 400, "the start of the cluster")
+        info = json.loads(described.read_text())
+        self.url, self.token = info["url"], info["token"]
+        self.nodes = [Node(each, FIRST_GID + number) for number, each in enumerate(info["nodes"])]
+        self.network = Network(self.nodes)
+        self._kill_first_processes()
+        for node in self.nodes:
+            node.copy_disk()
+            if self.own_disks:
+                node.get_own_disk()
+        for node in self.nodes:
+            node.start()
+        return self
+
+    def _kill_first_processes(self):
+        for number in (signal.SIGSTOP, signal.SIGSTOP, signal.SIGKILL):
+            first = psutil.Process(self.up.pid).children(recursive=True)
+            send([each.pid for each in first], number)
+        psutil.wait_procs(first, 3)
+
+    def __exit__(self, *_):
+        self.up.kill()
+        for node in self.nodes:
+            disks.unhang(node.dir) if node.disk else None
+            node.kill()
+            node.keep_logs()
+            node.disk.unmount() if node.disk else None
+        for name in ("c", "old-disks"):
+            shutil.rmtree(self.folder / name, ignore_errors=True)
+
+    def role(self, *roles):
+        return [node for node in self.nodes if node.role in roles]
+
+    @staticmethod
+    def busiest(nodes):
+        ports = [
+            each.laddr.port
+            for each in psutil.net_connections("tcp4")
+            if each.status == psutil.CONN_ESTABLISHED
+        ]
+        return max(nodes, key=lambda node: sum(port in node.ports for port in ports))
+
+    def workers(self):
+        return [name for node in self.nodes for name in node.workers]
