@@ -19,7 +19,7 @@ from kinmul.errors import Unavailable
 from kinmul.ledger import positions
 from kinmul.ledger.positions import Standby
 from kinmul.ops.credentials import Credentials
-from kinmul.ops.postgres_ha import leases, patroni
+from kinmul.ops.postgres_ha import leases, patroni, timelines
 from kinmul.ops.postgres_ha.etcd import Etcd
 
 CONFIG_FILE = "promotion.toml"
@@ -75,18 +75,23 @@ def main(directory: Path, name: str) -> None:
     nodes = {node.name: node for node in config.nodes_of("ledger")}
     etcd = Etcd(config.nodes_of("etcd"), Credentials.within(directory))
     votes: dict[str, Standby | None] = dict.fromkeys(nodes)
-    for node in nodes.values():
-        threading.Thread(target=_poll, args=(config, nodes[name], node, votes), daemon=True).start()
+    claim, polling = timelines.Claim(etcd, name), False
     for polls in range(1, _MAX_POLLS):
         time.sleep(_POLL_S)
         with contextlib.suppress(Unavailable):
+            witnesses = claim.witnesses()
+            for node in () if polling else nodes.values():
+                threading.Thread(target=_poll, args=(config, nodes[name], node, votes), daemon=True).start()
+            polling = True
             voters = {each: _EMPTY for each, disk in leases.disks(etcd).items() if disk != "data"}
             voters |= {each: vote for each, vote in votes.items() if vote}
+            voters = {each: vote for each, vote in voters.items() if each in witnesses}
             chosen = choose(name, voters, len(nodes))
             if patroni.leader(etcd) != name:
                 time.sleep(5)  # Patroni is about to end this process; failing first would bar us for 20 s
                 sys.exit(f"{name} is no longer the leader")
-            if chosen == name and _remove_partial_segments(directory / "data", voters[name]):
+            ready = chosen == name and _remove_partial_segments(directory / "data", voters[name])
+            if ready and claim.secure(directory / "data", voters, len(nodes)):
                 return
             if chosen and chosen != name and not patroni.hand_over(etcd, name, chosen):
                 sys.exit(f"{name} is behind {chosen}")

@@ -7,6 +7,7 @@ import contextlib
 import logging
 import signal
 import sys
+import threading
 
 from kinmul.config import Node
 from kinmul.errors import Unavailable
@@ -14,7 +15,7 @@ from kinmul.ledger import positions
 from kinmul.ops import configure, credentials, history, postgres
 from kinmul.ops.children import Child, Children, NodeFailed, Stopping
 from kinmul.ops.postgres import Server
-from kinmul.ops.postgres_ha import copying, leases, patroni, promotion
+from kinmul.ops.postgres_ha import copying, leases, patroni, promotion, timelines
 from kinmul.ops.postgres_ha.etcd import Etcd
 
 log = logging.getLogger(__name__)
@@ -41,6 +42,8 @@ class Replica:
         configure.save(config, server.directory / promotion.CONFIG_FILE)
         self._etcd = Etcd(config.nodes_of("etcd"), self._credentials)
         self._lease = leases.Lease(server, self._etcd)
+        witness = self._etcd, server.directory, self._name
+        threading.Thread(target=timelines.witness, args=witness, daemon=True).start()
         self._target = _NO_TARGET  # where the primary's log ended at some moment since we started
         self._replayed = self._stalls = self._exits = self._leaderless = 0
         self._source: Node | None = None  # the primary whose data is to be copied next

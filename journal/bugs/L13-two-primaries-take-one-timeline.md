@@ -1,0 +1,17 @@
+# L13: Two primaries take one timeline number
+
+Status: fixed. Found by the review.
+
+**How it showed.** A standby was promoted, wrote log that nobody confirmed, and died before another PostgreSQL had heard of its timeline. The next primary took the same number.
+When the first returned, its log looked longer on the same timeline, so it passed for caught up and was later promoted. Twenty confirmed users were gone, although no disk was lost.
+
+**Cause.** PostgreSQL takes the number after the last history file that it holds, and positions are compared by that number first.
+
+**Fix.** A candidate that has its quorum claims the next number in etcd, provided that it is still the leader and that nobody has claimed one since it stood (`ops/postgres_ha/timelines.py`).
+Every supervisor keeps the highest claim on its disk, since etcd forgets everything in a power cut, and only nodes that have reported theirs may vote. The candidate is promoted once a majority hold its claim.
+It first writes a history file without entries for each number that it skips, which makes PostgreSQL take the claimed one.
+
+**Cost.** A failover waits for the supervisors' next poll, which comes every 0.3 s, and for one sync on each. Each supervisor reads one more prefix from etcd at every poll. A ledger's folder has a new file, `timeline`.
+During an upgrade, an upgraded node can be promoted only once a majority are upgraded, so upgrade the standbys first.
+
+**Test.** `tests/ops/postgres_ha/test_timelines.py`.
