@@ -16,7 +16,7 @@ from kinmul import disks
 from kinmul.config import Config, Node
 from kinmul.ledger import durability
 from kinmul.ledger.connect import DATABASE, SUPERUSER, USER
-from kinmul.ops.children import Child, Children, NodeFailed
+from kinmul.ops.children import Child, Children, NodeFailed, send, tree
 from kinmul.ops.configure import write_private
 
 MAX_CONNECTIONS = 1100  # a pool of 1,000 workers registers at the same moment
@@ -168,12 +168,20 @@ class Server:
         return not state and not (self.data / "backup_label").exists()
 
     def clear_stale_lock(self, children: Children) -> None:
-        """Removes a killed server's lock file. PostgreSQL would trust its pid, which may have been reused."""
+        """Ends this node's earlier server, if that outlived its supervisor, and removes its lock file.
+
+        PostgreSQL would trust the pid in that file, which may have been reused.
+        """
         lock = self.data / "postmaster.pid"
 
         def released() -> bool:
             with contextlib.suppress(OSError, ValueError, IndexError, psutil.Error):
-                return psutil.Process(abs(int(lock.read_text().split()[0]))).cwd() != str(self.data)
+                earlier = psutil.Process(abs(int(lock.read_text().split()[0])))
+                if earlier.cwd() != str(self.data) or earlier.name() != "postgres":
+                    return True
+                earlier.send_signal(signal.SIGQUIT)  # a gentler one would write log, and wait for standbys
+                send(tree(earlier.pid), signal.SIGCONT)
+                return False
             return True
 
         children.wait_for(f"the earlier PostgreSQL in {self.data} to end", released, timeout_s=60)

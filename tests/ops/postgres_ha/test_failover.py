@@ -3,6 +3,7 @@
 import signal
 
 from kinmul.ledger import durability
+from kinmul.ops.children import alive, send
 from kinmul.ops.postgres_ha import leases, patroni
 from tests.ops.ledgers import Ledgers, until
 
@@ -30,6 +31,24 @@ def test_a_primary_that_restarts_within_its_leases_makes_way(ledgers: Ledgers) -
     ledgers.start(primary)
     ledgers.await_whole()
     assert "letting the others elect" in ledgers.said(primary).removeprefix(before)
+    assert not ledgers.lost()
+
+
+def test_a_node_ends_the_postgresql_that_outlived_its_supervisor_and_patroni(ledgers: Ledgers) -> None:
+    primary, *_ = ledgers.roles()
+    family = ledgers.signal(signal.SIGSTOP, primary)
+    orphans = [process for process in family if alive(process) and process.name() == "postgres"]
+    try:
+        send([process for process in family if process not in orphans], signal.SIGKILL)
+        ledgers.processes.pop(primary).wait()
+        send(orphans, signal.SIGCONT)
+        ledgers.start(primary)
+        ready = ledgers.folder(primary) / "ready"
+        until("it to catch up or exit", lambda: ready.exists() or ledgers.processes[primary].poll())
+        assert ready.exists()
+        until("the orphans to end", lambda: not any(map(alive, orphans)))
+    finally:
+        send(orphans, signal.SIGKILL)
     assert not ledgers.lost()
 
 
