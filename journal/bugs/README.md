@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 41
+## Open: 39
 
 | | bug | found by |
 | --- | --- | --- |
@@ -11,7 +11,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | L10 | [A node that was briefly on an old disk causes lasting loss](L10-a-node-that-was-briefly-on-an-old-disk-causes-lasting-loss.md) | the review |
 | L11 | [The only ledger or store answers from an old or a new disk](L11-the-only-ledger-or-store-answers-from-an-old-or-a-new-disk.md) | the review |
 | L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
-| L13 | [Two primaries take one timeline number](L13-two-primaries-take-one-timeline-number.md) | the review |
 | N2 | [Deleted genotypes stay in blocks that Ceph's index has taken](N2-deleted-genotypes-stay-in-cephs-index-files.md) | a tester |
 | N12 | [One store node's hung disk stops the replicated store](N12-a-store-nodes-hung-disk-stops-the-store.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
@@ -31,7 +30,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | H15 | [`up --tls` on an existing folder breaks the folder](H15-up-tls-on-an-existing-folder-breaks-the-folder.md) | the review |
 | H16 | [A disk filled at one stroke never opens again](H16-a-disk-filled-at-one-stroke-never-opens-again.md) | the review |
 | H17 | [A large job waits for room for ever](H17-a-large-job-waits-for-room-for-ever.md) | the review |
-| H18 | [A ledger's orphaned PostgreSQL keeps its node from starting](H18-a-ledgers-orphaned-postgresql-keeps-its-node-from-starting.md) | the review |
 | S4 | [Erased genotypes stay in former workers' caches](S4-erased-genotypes-stay-in-former-workers-caches.md) | the review |
 | S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
 | S6 | [Small requests take gigabytes of a coordinator](S6-small-requests-take-gigabytes-of-a-coordinator.md) | the review |
@@ -49,7 +47,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
 
-## Settled: 40
+## Settled: 42
 
 | | bug | found by |
 | --- | --- | --- |
@@ -77,6 +75,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | L6 | [After a restore, surviving workers vouch for objects that the new store never got](L6-survivors-vouch-from-memory.md) | the review |
 | L7 | [A restore at once deletes the tables whose expiry has passed](L7-a-restore-deletes-expired-tables.md) | the review |
 | L8 | [`--out` and `--unrelated` replace genotype files](L8-out-replaces-genotypes.md) | the review |
+| L13 | [Two primaries take one timeline number](L13-two-primaries-take-one-timeline.md) | the review |
 | L14 | [A power cut while a standby copies leaves a torn copy, which is trusted](L14-a-torn-copy-is-trusted.md) | the review |
 | L15 | [A filtered cohort that was stored under a name is deleted with its parent](L15-a-named-cohort-goes-with-its-parent.md) | the review |
 | L16 | [A PostgreSQL that defaults to REPEATABLE READ loses a done job's table](L16-repeatable-read.md) | the review |
@@ -85,6 +84,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N3 | [A gateway that was frozen for two minutes leaves objects in no listing](N3-a-frozen-gateway-leaves-unlisted-objects.md) | a tester |
 | N9 | [Reads of an object whose three copies are rotten block a gateway](N9-a-rotten-object-blocks-gateways.md) | the review |
 | N10 | [A dead store node held requests up for over 10 s](N10-a-dead-store-node-holds-requests-too-long.md) | the review |
+| H18 | [A ledger node never starts again beside its orphaned PostgreSQL](H18-an-orphaned-postgresql.md) | the review |
 | S1 | [A revoked token works on a resumed machine](S1-a-revoked-token-after-a-pause.md) | the review |
 | S2 | [Another account on the machine gets the administrator's token](S2-another-account-on-the-machine.md) | the review |
 | S3 | [Anybody without a token can fill the store machine's disk](S3-unsigned-forms-fill-the-disk.md) | the review |
