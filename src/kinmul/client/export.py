@@ -5,6 +5,7 @@ import io
 import json
 import os
 import shutil
+import sys
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -151,7 +152,8 @@ def _turn(path: Path) -> Iterator[None]:
             while True:
                 file = stack.enter_context(lock.open("ab"))
                 with suppress(OSError):
-                    fcntl.flock(file, fcntl.LOCK_EX)
+                    if sys.platform != "win32":  # which mypy needs to be told
+                        fcntl.flock(file, fcntl.LOCK_EX)
                 if _is_at(lock, file):  # or else its last holder has removed it
                     stack.callback(lock.unlink, missing_ok=True)
                     break
