@@ -77,15 +77,18 @@ These are the tests of fe26d86 that the move changed or removed. Others only got
 | `test_a_node_on_an_old_disk_is_not_ready_until_it_has_caught_up` | It checks the listing too. Its reading of SeaweedFS's log is gone. |
 | `test_a_node_is_not_ready_until_its_master_has_heard_from_the_leader` | The same, for Ceph's monitor. |
 | `test_gateways_that_began_before_the_third_node_write_to_it_too` | `test_a_new_store_waits_for_its_third_node_and_writes_to_it_too`. |
-| `test_lost_copies_return_by_themselves_and_surplus_ones_go` | On four nodes, since three have no place for a lost copy. |
+| `test_lost_copies_return_by_themselves_and_surplus_ones_go` | On four nodes, since three have no place for a lost copy. The surplus is no longer gone at `ready`: Ceph drops it later, and the bytes go with the next erasure, which the test makes due. |
 | `test_replicas_refuse_once_one_of_them_is_full` | The same writes, within narrower bounds. For a time it paused between writes, because a gateway counted the others' a second late. The gateways now look at each write. |
 | `test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in[3]`, the test of the room that the ledger hears, and the power cut of all replicas | Larger disks, since an empty OSD takes 512 MiB. The first waits until the quota has followed the filled disk. The last has no ledger, which the store no longer uses. |
 | `test_a_replicated_store_keeps_its_names_in_the_operators_database` | `…tells_the_operators_database_its_room`. |
 | `test_a_write_that_a_killed_store_node_left_without_its_folder_is_completed` | On the single SeaweedFS, the only store that has folders. |
 | `api/test_erasure.py` | It freezes an OSD instead of a volume server, with the same limits. |
 | `store/test_access.py`, which ran only on the single store | Unchanged there, and now also on Ceph. Ceph accepts two headers with which an uploader can spoil only their own upload. |
+| `test_an_object_is_not_missing_while_its_holders_are_away` | A read may also give the right bytes, since the last node holds every object. |
+| `test_it_restarts_nothing…`, `test_late_copies_of_an_administrators_requests_undo_nothing`, and two in `worker/test_limits.py` | The same assertions, without leaning on an earlier test or on a prompt API. |
 | the lock for repairs, the leader's comparison of copies, and the two tests of brief absences | Gone with that code. Ceph's peering does this, and `test_successive_faults.py` and `test_catching_up.py` hold it to the outcome. |
 
+A tester went through them all against fe26d86, and found no assertion about data dropped without a counterpart, and no limit raised.
 A review also removed the rule for emptied nodes, the rule for old disks and the erasing, one at a time, and tests failed for each.
 
 ## Failures on the way to 25 clean runs

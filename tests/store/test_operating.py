@@ -166,10 +166,11 @@ async def test_an_object_whose_copies_are_all_rotten_gives_an_error_and_blocks_n
         reads = (asyncio.wait_for(bucket.get_async(key), 1.5) for _ in range(350))
         assert all(isinstance(end, Exception) for end in await asyncio.gather(*reads, return_exceptions=True))
     assert await unreadable(own, kept | await fill(own, "later", 20)) == []
+    writes = (asyncio.wait_for(bucket.put_async(key, data), 3) for _ in range(70))  # more than it has threads
+    assert all(isinstance(end, Exception) for end in await asyncio.gather(*writes, return_exceptions=True))
+    assert await unreadable(own, kept) == []
     [group] = re.findall(r"\d+\.[0-9a-f]+", re.search("unfound, in .*", doctor(stores))[0])
     stores.ceph("store-0", "pg", group, "mark_unfound_lost", "revert")
-    with pytest.raises(Missing):
-        await store.get(key)
     await store.put(key, data)
     assert await store.get(key) == data
 

@@ -93,8 +93,10 @@ async def test_no_write_goes_to_a_frozen_node_for_long(stores: Stores, store: St
 async def test_a_write_that_got_no_answer_is_not_lost_once_confirmed(stores: Stores, store: Store) -> None:
     """Its gateway dies at any point between the object and its entry in the bucket's index."""
     objects = dict(chunk("unanswered") for _ in range(200))
-    first = [asyncio.ensure_future(stores.bucket("store-0").put_async(*each)) for each in objects.items()]
+    bucket, gateway = stores.bucket("store-0"), stores.part("store-0", "radosgw")
+    first = [asyncio.ensure_future(bucket.put_async(*each)) for each in objects.items()]
     await asyncio.wait(first, return_when="FIRST_COMPLETED")
+    signal_all(gateway, signal.SIGSTOP)  # or the writes could all end while the node's processes are listed
     stores.kill("store-0")
     assert any(isinstance(end, Exception) for end in await asyncio.gather(*first, return_exceptions=True))
     await asyncio.gather(*map(store.put, objects, objects.values()))

@@ -83,6 +83,20 @@ async def test_replicas_refuse_once_one_of_them_is_full(tmp_path: Path) -> None:
         assert await unreadable(store, kept) == []
 
 
+async def test_a_lost_nodes_copies_are_made_again_only_once_they_fit(tmp_path: Path) -> None:
+    """Ceph by itself would fill the other disks until their OSDs abort."""
+    with Stores.of(tmp_path, 4, f"store.capacity_bytes={60 * MIB}", "store.repair_after_s=20") as stores:
+        store, (*staying, lost) = Store(stores.config), stores.names
+        most, rest = await fill_to_the_brim(store)
+        stores.kill(lost)
+        wait_until(lambda: "may lack the room" in "".join(stores.problems()), "the doctor to say so")
+        await asyncio.sleep(30)
+        assert short_of_copies(stores, most | rest, *staying)
+        await store.delete_prefix("tables/kept/")  # which is most
+        wait_until(lambda: not short_of_copies(stores, rest, *staying), "the copies to be made again")
+        assert await unreadable(store, rest) == []
+
+
 async def test_a_store_on_a_filling_disk_refuses_until_something_is_deleted(tmp_path: Path) -> None:
     with mounted(tmp_path, "ext4", 320 * MIB) as image, Stores.of(image.point, 1) as stores:
         await check_that_fullness_loses_nothing_and_passes(stores)

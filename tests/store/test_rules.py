@@ -82,3 +82,13 @@ def test_the_node_that_fills_first_decides_the_room() -> None:
 def test_the_node_that_has_gone_longest_without_erasing_goes_first() -> None:
     reports = {node: replace(running(), unerased_s=age) for node, age in ((A, 25), (B, 70), (C, 12))}
     assert [rules.has_waited_longest(node, reports) for node in (A, B, C)] == [False, True, False]
+
+
+def test_missing_copies_fit_only_if_any_one_node_could_take_them_all() -> None:
+    whole, short = all_groups("active+clean")[:30], all_groups("active+undersized", (1, 2))[30:]
+
+    def fit(capacity: int) -> bool:
+        reports = {A: running(whole), B: running(short), C: running()}
+        return rules.missing_copies_fit({n: replace(r, capacity_bytes=capacity) for n, r in reports.items()})
+
+    assert [fit(3999), fit(4000)] == [False, True]

@@ -57,35 +57,56 @@ def make_bucket(config: Config, node: Node, ceph: Ceph, quota: int) -> None:
     _put(config, node, f"{config.bucket}?policy", json.dumps(_policy(f"arn:aws:s3:::{config.bucket}")))
 
 
-class Quota:
-    """Follows the room on the disks. It never waits, since its command hangs while the store does."""
+class _Setting:
+    """The leading node keeps it up to date. It never waits, since its command hangs while the store does."""
 
-    def __init__(self, config: Config, ceph: Ceph, children: Children) -> None:
-        self._config, self._ceph, self._children = config, ceph, children
+    def __init__(self, name: str, ceph: Ceph, children: Children) -> None:
+        self._name, self._ceph, self._children = name, ceph, children
         self._command: Child | None = None
-        self._size, self._began = -1, 0.0
+        self._value, self._began = -1, 0.0
 
-    def follow(self, size: int) -> None:
+    def hand_over(self) -> None:
+        """Another node may set it from now on."""
+        self._end_command()
+        self._value = -1
+
+    def _follow(self, value: int, argv: list[str], step: float = 0) -> None:
         if command := self._command:
             if command.alive and time.monotonic() < self._began + COMMAND_S:
                 return
             self._end_command()
             if command.process.returncode:
-                log.warning("the quota is not set yet: %s", command.last_words())
-                self._size = -1
-        if abs(size - self._size) > QUOTA_STEP * size:
-            self._command = self._ceph.begin("quota", _setting_quota(self._config, size))
-            self._size, self._began = size, time.monotonic()
-
-    def hand_over(self) -> None:
-        """Another node may set it from now on."""
-        self._end_command()
-        self._size = -1
+                log.warning("the %s is not set yet: %s", self._name, command.last_words())
+                self._value = -1
+        if abs(value - self._value) > step * value:
+            self._command = self._ceph.begin(self._name, argv)
+            self._value, self._began = value, time.monotonic()
 
     def _end_command(self) -> None:
         if self._command:
             self._children.stop(self._command)
         self._command = None
+
+
+class Quota(_Setting):
+    """Follows the room on the disks."""
+
+    def __init__(self, config: Config, ceph: Ceph, children: Children) -> None:
+        super().__init__("quota", ceph, children)
+        self._config = config
+
+    def follow(self, size: int) -> None:
+        self._follow(size, _setting_quota(self._config, size), QUOTA_STEP)
+
+
+class Refilling(_Setting):
+    """Whether Ceph may make the copies of an absent node again. It would fill an OSD until that aborts."""
+
+    def __init__(self, ceph: Ceph, children: Children) -> None:
+        super().__init__("refilling", ceph, children)
+
+    def allow(self, allowed: bool) -> None:
+        self._follow(allowed, ["ceph", "osd", "unset" if allowed else "set", "noout"])
 
 
 def _setting_quota(config: Config, size: int) -> list[str]:

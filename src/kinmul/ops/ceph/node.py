@@ -19,7 +19,7 @@ from kinmul.ledger import room
 from kinmul.ops import credentials, history, ports
 from kinmul.ops.ceph import bucket, reports, rules
 from kinmul.ops.ceph.disk import Disk
-from kinmul.ops.ceph.programs import RUN, Ceph, CommandFailed, has_monitor, number
+from kinmul.ops.ceph.programs import COPIES, RUN, Ceph, CommandFailed, has_monitor, number
 from kinmul.ops.ceph.reports import Report
 from kinmul.ops.children import Children
 from kinmul.ops.polling import Poll
@@ -33,8 +33,8 @@ OSD_START_S = 30  # after an erasure; one that takes longer counts as away
 FAREWELL_S = 10  # in which the other emptied nodes learn that this one is empty too
 # These matter only if `policy.erase_within_s` is a minute or two, when the nodes would do little else.
 BETWEEN_ERASURES_S, BETWEEN_OWN_ERASURES_S = 4, 20
-# A gateway takes 1,024 requests at once. One that has waited for so long waits for more than a failover.
-MOST_STUCK_REQUESTS, STUCK_AFTER_S = 256, 10
+# Each write takes one of a gateway's 64 threads. A request of this age waits for more than a failover.
+MOST_STUCK_REQUESTS, STUCK_AFTER_S = 32, 10
 # With this file a node joins without waiting for the others, so that the store can go on after two disks were
 # lost; the gain is not one to measure. It is absent since objects may be forgotten. An operator makes it only
 # as docs/store.md says. See journal/when-a-store-node-may-join.md.
@@ -63,6 +63,7 @@ class Supervisor:
         self._waiting_for = "a first look at the other nodes" if self._empty or self._old else ""
         self._erasing, self._next_erasure = False, 0.0
         self._quota = bucket.Quota(config, self._ceph, children)
+        self._refilling = bucket.Refilling(self._ceph, children)
         self._room: tuple[int, int, int] | None = None
         own = credentials.issue(config, node, RUN, "ceph")
         self._survey = reports.Survey(self._peers, own)
@@ -112,8 +113,11 @@ class Supervisor:
             if not seen[self._node].leads:
                 self._room = None
                 self._quota.hand_over()
+                self._refilling.hand_over()
             elif rules.all_groups_are("active", seen):
                 self._limit_the_bucket(seen)
+            if seen[self._node].leads and len(self._peers) >= COPIES:
+                self._refilling.allow(rules.missing_copies_fit(seen))
             if any(group.unfound for group in rules.groups(seen)):
                 self._drop_stuck_requests()
             if any(report.erasing for report in seen.values()):

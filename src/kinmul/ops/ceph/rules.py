@@ -138,6 +138,19 @@ def room(reports: Reports) -> tuple[int, int, int]:
     )
 
 
+def missing_copies_fit(reports: Reports) -> bool:
+    """Whether every running OSD has room for all the copies that are missing, wherever Ceph puts them."""
+    known = groups(reports)
+    short = [group for group in known if len(group.acting) < COPIES]
+    if not short:
+        return True
+
+    def most_bytes(osd: int) -> int:
+        return sum(group.stored_bytes for group in known if osd in group.acting or group in short)
+
+    return all(most_bytes(number(n)) <= each.capacity_bytes for n, each in reports.items() if each.osd_epoch)
+
+
 def problems(nodes: Sequence[Node], reports: Reports) -> Iterator[str]:
     for node in nodes:
         if not (report := reports.get(node)):
@@ -164,6 +177,8 @@ def problems(nodes: Sequence[Node], reports: Reports) -> Iterator[str]:
             f"{sum(group.degraded for group in unclean):,} copies of objects are missing, and {len(unclean)} "
             f"placement groups are degraded; take no other node away until all have {COPIES} copies again"
         )
+    if len(nodes) > COPIES and not missing_copies_fit(reports):
+        yield "the other nodes may lack the room for the missing copies; replace the node, or delete data"
     if any(group.states & {"recovery_toofull", "backfill_toofull"} for group in known):
         yield "a node has no room for the copies that it lacks; delete data, or give it a larger disk"
     if lost := [group for group in known if group.unfound]:
