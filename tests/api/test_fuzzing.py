@@ -88,7 +88,7 @@ def test_no_request_makes_the_service_fail_or_hang(admin: Caller, ann: Caller, m
         if operation.path.endswith("/derive"):
             named = things | derivation(fuzzer, things["a"])
         if operation.label == "DELETE /v1/uploads/{upload_id}":  # the other has been completed by now
-            named = things | {"upload_id": fuzzer.ask("POST", "/uploads", samples=1, markers=1)["id"]}
+            named = things | {"upload_id": fuzzer.begin(genotypes(2))["id"]}
         if operation.path.endswith("/pairs"):
             named = things | {"job_id": fuzzer.finish(things["a"], reducer="kinship")["id"]}
         statuses = fuzz(fuzzer, operation.as_strategy(generation_mode=mode), named)
