@@ -15,3 +15,5 @@ its messages.
 ambiguous beside `york.bed`. Every label is searched once on upload, which was not timed.
 
 **Test.** Two tests in `tests/cli/test_meant_inputs.py`, on another user's names and on forged labels.
+
+`test_a_job_is_reported_and_its_table_comes_with_labels_and_provenance` had a NUL in its sample IDs. It now requires that to be refused, and goes on with other awkward characters.

@@ -36,10 +36,10 @@ if sys.orig_argv[-2:] == ["kinmul.ops.programs", "coordinator"]:
 
     def spoil(samples, name, code):
         sound = getattr(JobScheduler, name)
-        def method(self, *args):
+        def method(self, *args, **named):
             if (args[2] if name == "__init__" else self.plan).a.samples == samples:
                 exec(code, globals())
-            return sound(self, *args)
+            return sound(self, *args, **named)
         setattr(JobScheduler, name, method)
 
     for samples, (method, code, _) in BUGS.items():
