@@ -27,7 +27,7 @@ def cluster() -> Iterator[Cluster]:
 
 
 def test_a_job_is_reported_and_its_table_comes_with_labels_and_provenance(ann: Caller):
-    with pytest.raises(AssertionError, match="bad-input.*control character"):
+    with pytest.raises(AssertionError, match=r"bad-input.*control character"):
         ann.upload(A, labels={"samples": [f"ann's \0 {n}" for n in range(40)]})
     samples = [f"ann's \\u0000 é {n}" for n in range(40)]
     a = ann.upload(A, labels={"samples": samples, "alignment": {"swapped": 2}, "sources": ["leeds.bed"]})
