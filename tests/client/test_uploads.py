@@ -2,6 +2,9 @@
 
 import secrets
 import threading
+import uuid
+from contextlib import suppress
+from functools import partial
 
 import httpx
 import numpy as np
@@ -9,8 +12,10 @@ import pytest
 import zstandard
 
 import kinmul
+from kinmul.client.service import ServiceConnection
 from kinmul.client.transfer import Transfer
 from kinmul.genotypes import chunks
+from kinmul.protocol import models
 from kinmul.store import keys
 from tests import matrices
 from tests.api.caller import Caller, in_store, packed_chunks
@@ -135,3 +140,65 @@ def test_two_cohorts_are_uploaded_side_by_side(client, monkeypatch):
 def test_the_second_cohorts_refusal_is_what_the_caller_sees(client):
     with pytest.raises(kinmul.Refused, match="has 7 at row 2"):
         kinmul.multiply(np.tile(A, (8, 1)), np.where(np.arange(5)[:, None] == 2, 7, PROBE), client)
+
+
+def abandoned(monkeypatch, ending, action):
+    """Interrupts the action at its first request whose path has this ending, and returns that request."""
+    held, call = [], ServiceConnection.call
+
+    def holding(self, answer, method, path, body=None, **options):
+        if body and path.endswith(ending):
+            held.append(partial(call, self, answer, method, path, body, **options))
+            raise KeyboardInterrupt
+        return call(self, answer, method, path, body, **options)
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(ServiceConnection, "call", holding)
+        action()
+    return held[0]
+
+
+@pytest.mark.parametrize("action", ["upload", "filter", "rename"])
+def test_a_request_that_was_given_up_takes_no_name_from_a_newer_cohort(client, monkeypatch, action):
+    old = client.upload(PROBE)
+    ending, give_name = {
+        "upload": ("/complete", lambda: client.upload(PROBE, name="york")),
+        "filter": ("/complete", lambda: old.filter("york", maf=0)),
+        "rename": (old.id, lambda: old.rename("york")),
+    }[action]
+    late = abandoned(monkeypatch, ending, give_name)
+    new = client.upload(PROBE[:3], name="york")
+    for _ in range(2):
+        with suppress(kinmul.Refused):
+            late()
+        assert client.cohort("york").id == new.id
+    give_name()
+    assert client.cohort("york").shape[0] == len(PROBE)
+
+
+@pytest.mark.parametrize("action", ["upload", "filter"])
+def test_a_client_that_still_waits_gets_the_name_and_sends_nothing_twice(client, monkeypatch, sent, action):
+    parent, call, rivals = client.upload(PROBE), ServiceConnection.call, []
+
+    def overtaken(self, answer, method, path, *body, **options):
+        if path.endswith("/complete") and len(rivals) < 4:
+            rivals.append(parent.rename("york"))
+            sent.clear()
+        return call(self, answer, method, path, *body, **options)
+
+    monkeypatch.setattr(ServiceConnection, "call", overtaken)
+    made = client.upload(PROBE[:3], name="york") if action == "upload" else parent.filter("york", maf=0)
+    assert client.cohort("york").id == made.id != parent.id and not sent
+
+
+def test_a_completion_without_namings_goes_by_the_first_beginning(client, monkeypatch):
+    monkeypatch.setattr(uuid, "uuid4", lambda: uuid.UUID(int=5))
+    late = abandoned(monkeypatch, "/complete", lambda: client.upload(PROBE, name="york"))
+    monkeypatch.undo()
+    new = client.upload(PROBE[:3], name="york")
+    service, answer, method, path, body = late.args
+    resumed = models.NewUpload(key=uuid.UUID(int=5).hex, samples=len(PROBE), markers=8)
+    assert service.call(models.Upload, "POST", "/uploads", resumed).id in path
+    with pytest.raises(kinmul.Refused, match="given to another cohort"):
+        service.call(answer, method, path, body.model_copy(update={"namings": None}))
+    assert client.cohort("york").id == new.id

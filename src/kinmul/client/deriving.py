@@ -124,14 +124,17 @@ def derive(
     while not (upload := service.call(models.Upload, "POST", "/uploads", request)).cohort:
         tries += 1
         try:
-            body = completion.model_copy(update={"digests": _make_chunks(service, source, upload, progress)})
+            digests = _make_chunks(service, source, upload, progress)
+            body = completion.model_copy(update={"digests": digests, "namings": upload.namings})
             work_s = 2 + source.samples * chunks.row_bytes(source.markers) / CONFIRMED_BYTES_S
             path = f"/uploads/{upload.id}/complete"
             cohort = service.call(models.CohortInfo, "POST", path, body, work_s=work_s)
             if name or shared or not cohort.revision:  # or else a faster run may have named it since
                 return cohort
         except Refused as refusal:
-            if refusal.reason != "bad-input" or tries >= TRIES:
+            if models.NAME_GIVEN_SINCE in refusal.message:  # this caller still waits, so it is not late
+                tries -= 1
+            elif refusal.reason != "bad-input" or tries >= TRIES:
                 abandon(service, upload)
                 raise
     return upload.cohort

@@ -142,9 +142,10 @@ class _Upload:
         deadline = time.monotonic() + self._service.timeout_s + 4 * work_s
         # If all are there and some are wrong, an earlier run may have sent another version of the file.
         suspects = [some for some in (upload.staged, everything) if some]
-        earlier = upload.earlier and upload.earlier.id
+        earlier, seen = upload.earlier and upload.earlier.id, upload
         while True:
-            body = completion.model_copy(update={"digests": self._digests, "earlier": earlier})
+            fields = {"digests": self._digests, "earlier": earlier, "namings": seen.namings}
+            body = completion.model_copy(update=fields)
             try:
                 return self._service.call(
                     models.CohortInfo, "POST", path, body, work_s=work_s, timeout_s=LOOK_AGAIN_S + 4 * work_s
@@ -155,6 +156,8 @@ class _Upload:
                     raise
                 if (seen := self._begin_or_resume()).cohort:
                     return seen.cohort
+                if models.NAME_GIVEN_SINCE in str(error):  # this caller still waits, so it is not late
+                    continue
                 again = set(everything).difference(seen.staged)
                 if refusal and not again:
                     if not suspects:

@@ -35,6 +35,8 @@ class UploadRecord(msgspec.Struct, frozen=True):
     parent: str | None = None
     borrowed_from: str | None = None
     fresh: bool = False  # made by this very call
+    namings_seen: int = 0  # how often the user had given a name when it first began
+    namings: int = 0  # and by now
 
 
 class CohortRecord(msgspec.Struct, frozen=True):
@@ -59,7 +61,8 @@ def readable_by(user: str) -> str:
 
 _RECORD = f"""facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at,
     revision, source, parent, borrowed_from, {shared_with("id")}"""
-_UPLOAD = "id, state, samples, markers, parent, borrowed_from"
+_NAMINGS = "(SELECT namings FROM users WHERE name = %(user)s)"
+_UPLOAD = f"id, state, samples, markers, parent, borrowed_from, namings_seen, {_NAMINGS} AS namings"
 # What was derived from another user's cohort is hidden from the moment that the original is.
 _NOT_WITHDRAWN = f"""(borrowed_from IS NULL OR EXISTS (
     SELECT FROM cohorts original WHERE original.id = cohorts.borrowed_from AND {readable_by("%(user)s")}
@@ -76,8 +79,10 @@ _BEGIN = f"""
 {RESERVING}
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
 WITH made AS (
-    INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from)
-    SELECT {_NEW_ID}, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s
+    INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
+        namings_seen)
+    SELECT {_NEW_ID}, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s,
+        {_NAMINGS}
     WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING
     RETURNING {_UPLOAD}
 )
@@ -113,7 +118,13 @@ FROM upload_chunks, {_GIVEN} WHERE {_REPLACED}
 """
 
 
-def _naming(condition: str, changes: str) -> str:
+def _given_since(namings: str) -> str:
+    """The condition that the user has given the name to a cohort after so many namings."""
+    return f"""EXISTS (
+        SELECT FROM used_names WHERE user_name = %(user)s AND name = %(name)s AND naming > {namings})"""
+
+
+def _naming(condition: str, changes: str, first: str = "") -> str:
     """Changes a cohort that meets the condition. Another of the user's that bears its new name loses it.
 
     Both are locked in the order of their IDs, as when a job is accepted.
@@ -122,12 +133,15 @@ def _naming(condition: str, changes: str) -> str:
     return f"""
         {ONE_AT_A_TIME}
         SELECT FROM cohorts WHERE ({_OWN}) OR ({namesake}) ORDER BY id FOR NO KEY UPDATE;
-        UPDATE cohorts SET name = NULL, lost_name = true, revision = revision + 1
+        UPDATE users SET namings = namings + 1 WHERE name = %(user)s AND %(name)s IS NOT NULL;
+        {first}
+        UPDATE cohorts SET name = NULL, lost_name = true, revision = revision + 1, namings_seen = {_NAMINGS}
         WHERE {namesake} AND EXISTS (SELECT FROM cohorts WHERE {_OWN} AND {condition});
-        WITH changed AS (UPDATE cohorts SET {changes} WHERE {_OWN} AND {condition} RETURNING *),
-        used AS (
-            INSERT INTO used_names SELECT user_name, name FROM changed WHERE name IS NOT NULL
-            ON CONFLICT DO NOTHING
+        WITH changed AS (
+            UPDATE cohorts SET {changes}, namings_seen = {_NAMINGS} WHERE {_OWN} AND {condition} RETURNING *
+        ), used AS (
+            INSERT INTO used_names SELECT user_name, name, namings_seen FROM changed WHERE name IS NOT NULL
+            ON CONFLICT (user_name, name) DO UPDATE SET naming = excluded.naming WHERE %(name)s IS NOT NULL
         ), published AS (
             INSERT INTO shared_names SELECT name, user_name FROM changed WHERE name IS NOT NULL AND shared
             ON CONFLICT DO NOTHING
@@ -148,8 +162,9 @@ _COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %
         %(source)s),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
     size_bytes = size_bytes + %(label_bytes)s, touched_at = clock_timestamp()"""
+_IN_TIME = f"state = 'staging' AND NOT {_given_since('%(namings)s')}"
 _COMPLETE = f"""
-{_naming("state = 'staging'", _COMPLETED)}
+{_naming(_IN_TIME, _COMPLETED)}
 INSERT INTO tombstones SELECT 'staging/' || id FROM changed ON CONFLICT DO NOTHING;
 DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {_STAGING};
 SELECT {_RECORD} FROM cohorts WHERE {_OWN} AND state = 'ready'
@@ -158,8 +173,12 @@ SELECT {_RECORD} FROM cohorts WHERE {_OWN} AND state = 'ready'
 # A filter without a name finds its earlier copy by the key, and its caller may delete that as a scratch copy.
 _CHANGED = """name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared), revision = revision + 1,
     key = CASE WHEN parent IS NULL OR %(name)s IS NULL THEN key END"""
+# If the name has been given since the cohort got its revision, the request may be older than that. A new
+# revision voids every copy of it, and a caller who still waits asks again.
+_VOID_IF_LATE = f"""UPDATE cohorts SET revision = revision + 1, namings_seen = {_NAMINGS}
+    WHERE {_OWN} AND state = 'ready' AND revision = %(revision)s AND {_given_since("namings_seen")};"""
 _CHANGE = f"""
-{_naming("state = 'ready' AND revision = coalesce(%(revision)s, revision)", _CHANGED)},
+{_naming("state = 'ready' AND revision = coalesce(%(revision)s, revision)", _CHANGED, _VOID_IF_LATE)},
 received AS ({record_names("subject = %(id)s", "changed")})
 SELECT {_RECORD} FROM changed
 """
@@ -282,8 +301,12 @@ class Cohorts:
         shared: bool,
         first_chunk: str | None = None,
         source: str | None = None,
+        namings: int | None = None,
     ) -> CohortRecord | None:
-        """The cohort as the first completion left it, or None if the upload was dropped meanwhile."""
+        """The cohort as the first completion left it, or None if the upload was dropped meanwhile.
+
+        None also if the name has been given after the user's first `namings`. The upload then stays open.
+        """
         values = {
             "id": facts.id,
             "user": user,
@@ -292,6 +315,7 @@ class Cohorts:
             "facts": as_json(facts),
             "first_chunk": first_chunk,
             "source": source,
+            "namings": namings,
             "digests": as_json(labels.label_digests),
             "samples": labels.sample_labels,
             "markers": labels.marker_labels,

@@ -191,12 +191,17 @@ class Labels(RequestBody):
     steps: list[Step] = Field(default=[], max_length=1000, fail_fast=True)
 
 
+NAME_GIVEN_SINCE = "was given to another cohort meanwhile"  # by which the client knows that refusal
+
+
 class Completion(RequestBody):
     digests: list[Digest] = Field(fail_fast=True)  # of every chunk, in order
     labels: Labels = Labels()
     name: CohortName | None = None  # if another of your cohorts has this name, it loses it
     shared: bool = False
     earlier: Name | None = None  # a cohort of your own, from which to copy the chunks that you did not send
+    # From the answer to `POST /uploads`, by default the first. It is refused if the name was given since.
+    namings: Annotated[int, Field(ge=0, lt=2**63)] | None = None
 
 
 class CohortInfo(ResponseBody):
@@ -221,7 +226,8 @@ class CohortInfo(ResponseBody):
 class CohortChange(RequestBody):
     """With `revision`, a cohort is changed only if it still has that revision.
 
-    So a copy of the request that arrives late undoes no later change.
+    So a copy of the request that arrives late undoes no later change. If the name has been given to another
+    cohort since that revision, only the revision changes: ask again with the new one.
     """
 
     name: CohortName | None = None
@@ -242,6 +248,7 @@ class Upload(ResponseBody):
     staged: list[int]  # chunks that have arrived; their hashes are checked on completion
     cohort: CohortInfo | None = None  # set if this upload was completed already
     earlier: EarlierCohort | None = None
+    namings: int | None = None  # grows whenever you give a cohort a name; pass it on to the completion
 
 
 class Chunks(RequestBody):

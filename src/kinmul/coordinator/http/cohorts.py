@@ -59,7 +59,7 @@ async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -
     present = [] if upload.fresh else await service.store.keys(keys.staging_of(upload.id))
     staged = sorted(int(key.rpartition("/")[2]) for key in present)
     earlier = await _earlier(service, user.name, asked.first_chunk) if asked.first_chunk else None
-    return models.Upload(id=upload.id, chunks=chunks, staged=staged, earlier=earlier)
+    return models.Upload(id=upload.id, chunks=chunks, staged=staged, earlier=earlier, namings=upload.namings)
 
 
 @router.post("/uploads/{upload_id}/urls")
@@ -270,9 +270,17 @@ async def _confirm(
             return completed
         raise
     described = asked.labels, asked.name, asked.shared, asked.digests[0], asked.source
-    if cohort := await service.ledger.cohorts.complete(user, facts, *described):
+    # Resuming must not renew the default: that request may have arrived late too.
+    namings = upload.namings_seen if asked.namings is None else asked.namings
+    if cohort := await service.ledger.cohorts.complete(user, facts, *described, namings):
         return cohort
-    raise not_found("upload", upload.id)
+    if (await find_upload(service, user, upload.id)).state == "ready":
+        return await find_cohort(service, user, upload.id)
+    raise Refused(
+        "bad-input",
+        f"the name {asked.name!r} {models.NAME_GIVEN_SINCE}; to take it all the same, upload again, or "
+        "resume this upload and complete it with the `namings` of that answer",
+    )
 
 
 async def find_upload(service: Service, user: str, upload_id: str) -> UploadRecord:

@@ -21,6 +21,7 @@ class CheckedCompletion:
     shared: bool
     earlier: str | None
     source: str | None
+    namings: int | None
 
 
 # These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
@@ -48,6 +49,7 @@ class _Outline(msgspec.Struct, forbid_unknown_fields=True):
     name: str | None = None
     shared: bool = False
     earlier: str | None = None
+    namings: int | None = None
 
 
 def read(body: bytes, samples: int, markers: int) -> CheckedCompletion:
@@ -62,7 +64,9 @@ def read(body: bytes, samples: int, markers: int) -> CheckedCompletion:
             "bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests were sent"
         )
     packed, source = labels.pack(asked.labels, samples, markers), _source(asked.labels.sources)
-    return CheckedCompletion(asked.digests, packed, asked.name, asked.shared, asked.earlier, source)
+    return CheckedCompletion(
+        asked.digests, packed, asked.name, asked.shared, asked.earlier, source, asked.namings
+    )
 
 
 def description() -> dict[str, Any]:
