@@ -16,7 +16,7 @@ from kinmul.client.transfer import Progress
 from kinmul.client.upload import CONFIRMED_BYTES_S, abandon, labels_of
 from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes import chunks
-from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels, Step
+from kinmul.genotypes.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step
 from kinmul.genotypes.packing import MISSING
 from kinmul.genotypes.reading import Missing
 from kinmul.genotypes.sources import Source, refuse_missing
@@ -191,7 +191,9 @@ def _markers(lists: models.Markers, count: int) -> list[Marker] | None:
     if lists == models.Markers():
         return None
     blank = [""] * count
-    alleles = (lists.counted, lists.other) if lists.counted and lists.other else (blank, blank)
+    alleles = [given or blank for given in (lists.counted, lists.other)]
+    if any(map(any, alleles)):  # a PLINK .raw file, for one, names only the counted allele
+        alleles = [[allele or UNKNOWN_ALLELE for allele in given] for given in alleles]
     places = lists.chromosomes or blank, lists.positions or [0] * count
     return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))
 

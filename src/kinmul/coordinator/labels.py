@@ -86,10 +86,12 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
     """Why the markers do not match, judged by the lists that both cohorts have."""
     sides = dict(_markers(a)), dict(_markers(b))
     shared = {name for name in _BLANKS if all(side[name] is not None for side in sides)}
+    if all(any(side["counted"] or ()) or any(side["other"] or ()) for side in sides):
+        shared |= {"counted", "other"}  # what one counts may be the other's other allele
     if not shared:
         return None
     columns = (
-        [side[name] if name in shared else repeat(_BLANKS[name]) for name in _BLANKS] for side in sides
+        [(name in shared and side[name]) or repeat(_BLANKS[name]) for name in _BLANKS] for side in sides
     )
     return marker_differences(*(map(Marker, *side) for side in columns))  # type: ignore[arg-type]
 

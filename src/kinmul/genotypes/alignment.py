@@ -164,6 +164,8 @@ def _refuse_loss(a: Source, b: Source, found: Alignment, reading: Reading) -> No
     remedy = "check that both are on the same genome build"
     if not all(side.labels.markers and side.labels.markers[0].counted for side in (a, b)):
         remedy += ", and that they give their markers the same names, since one has no alleles to go by"
+    elif all({marker.other for marker in side.labels.markers or ()} == {UNKNOWN_ALLELE} for side in (a, b)):
+        remedy = "one of them must name both alleles, or a swap cannot be told from another strand"
     if not found.a_columns:
         raise Refused(
             "bad-input",

@@ -1,0 +1,52 @@
+"""Inputs that could be taken in two ways are read rightly, or refused."""
+
+from dataclasses import replace
+from itertools import product
+from pathlib import Path
+
+import cyvcf2
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+import zstandard
+
+from kinmul.client import deriving
+from kinmul.coordinator import labels
+from kinmul.errors import Refused
+from kinmul.genotypes.alignment import align_markers, match
+from kinmul.genotypes.labels import Marker, SourceLabels
+from kinmul.genotypes.sources import open_source
+from kinmul.protocol import models
+from tests.genotypes.opening import open_inputs
+from tests.genotypes.writers import codes, study, vcf_text, write
+
+DATA = study(6, 10)
+NAMES = [marker.name for marker in DATA.markers]
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def stored(**alleles):
+    """The client's view of a cohort that was uploaded over HTTP with one allele for all markers."""
+    lists = models.Markers(names=NAMES, **{field: [allele] * 10 for field, allele in alleles.items()})
+    return replace(open_source(DATA.calls), labels=SourceLabels(markers=deriving._markers(lists, 10)))
+
+
+@pytest.mark.parametrize("field", ["counted", "other"])
+def test_one_list_of_alleles_is_used_without_the_other(field):
+    match(stored(**{field: "A"}), stored(**{field: "A"}), align=False)
+    for align in (False, True):
+        with pytest.raises(Refused):
+            match(stored(**{field: "A"}), stored(**{field: "G"}), align=align)
+    whole = stored(**{"counted": "A", "other": "A", field: "G"})
+    assert np.array_equal(codes(match(whole, stored(**{field: "A"}), align=True)[1]), 2 - DATA.calls)
+
+
+def test_the_service_compares_counted_alleles_with_other_alleles():
+    a, b = (models.Labels(markers=models.Markers(**{field: ["A"]})) for field in ("counted", "other"))
+    assert labels.differences(labels.pack(a, 1, 1), labels.pack(b, 1, 1))
