@@ -50,3 +50,11 @@ def test_one_list_of_alleles_is_used_without_the_other(field):
 def test_the_service_compares_counted_alleles_with_other_alleles():
     a, b = (models.Labels(markers=models.Markers(**{field: ["A"]})) for field in ("counted", "other"))
     assert labels.differences(labels.pack(a, 1, 1), labels.pack(b, 1, 1))
+
+
+def test_only_a_snp_is_taken_for_one_on_the_other_strand():
+    pairs = product([".", "A", "T", "G", "C", "AT", "TA", "GC", "*"], repeat=2)
+    markers = [[Marker("rs1", "1", 5, *pair)] for pair in pairs if pair[0] != pair[1]]
+    assert not align_markers([Marker("rs1", "1", 5, "T", "TA")], [Marker("rs1", "1", 5, ".", "A")]).swapped
+    for a, b in product(markers, repeat=2):
+        assert align_markers(a, b).swapped == align_markers(b, a).swapped, (a, b)

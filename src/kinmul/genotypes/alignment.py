@@ -118,7 +118,7 @@ def _relate(a: Marker, b: Marker, same_set: bool) -> Relation | None:
 def _relate_alleles(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
     """What was done to A's alleles to give B's, or None if they are another variant's."""
     readings: dict[Relation, tuple[str, str]] = {"same": b, "swapped": (b[1], b[0])}
-    if b[0] in _COMPLEMENT and b[1] in _COMPLEMENT:
+    if all(allele in _COMPLEMENT for allele in (*a, *b)):
         counted, other = _COMPLEMENT[b[0]], _COMPLEMENT[b[1]]
         readings |= {"flipped": (counted, other), "flipped_and_swapped": (other, counted)}
     fitting = [how for how, alleles in readings.items() if same_alleles(a, alleles)]
