@@ -58,3 +58,20 @@ def test_only_a_snp_is_taken_for_one_on_the_other_strand():
     assert not align_markers([Marker("rs1", "1", 5, "T", "TA")], [Marker("rs1", "1", 5, ".", "A")]).swapped
     for a, b in product(markers, repeat=2):
         assert align_markers(a, b).swapped == align_markers(b, a).swapped, (a, b)
+
+
+def kept(lines, *inputs):
+    Path("list").write_text(lines)
+    return [side.labels.samples for side in open_inputs(*inputs, keep="list")]
+
+
+def test_a_line_for_a_family_keeps_no_stranger_from_a_cohort_without_families():
+    bed, vcf = write(DATA, Path("a.bed")), write(DATA, Path("b.vcf"))
+    assert kept("fs1 s1\n0 s2\ns3\n", bed, vcf) == [["s1", "s3"], ["s2", "s3"]]
+    assert kept("fs1 s1\n0 s2\n", vcf) == [["s2"]]
+    assert kept("fs1 s1\nfs2 s2\n", bed, vcf) == [["s1", "s2"]] * 2
+    for inputs in ((bed, vcf), (vcf, bed)):
+        with pytest.raises(Refused, match="write 0"):
+            kept("fs1 s1\nleeds s2\n", *inputs)
+    with pytest.raises(Refused, match="write 0"):
+        kept("smith s1\njones s1\n", vcf)

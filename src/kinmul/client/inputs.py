@@ -8,7 +8,7 @@ from kinmul.client.cohort import Cohort
 from kinmul.genotypes.alignment import match
 from kinmul.genotypes.frequencies import filter_markers
 from kinmul.genotypes.reading import Reading
-from kinmul.genotypes.selection import read_lists
+from kinmul.genotypes.selection import read_lists, refuse_borrowed_lines
 from kinmul.genotypes.sources import Genotypes, Source, read_source
 
 Input = Genotypes | Cohort
@@ -27,6 +27,8 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
         second = helper.map(open_side, sides[1:])
         opened = [open_side(a), *second]
     if len(opened) == 2:
+        for one, other in (opened, opened[::-1]):
+            refuse_borrowed_lines(each.keep, one.labels, other.labels, other.name)
         opened = list(match(*opened, align=each.align, allow_marker_loss=reading.allow_marker_loss))
     return filter_markers(opened, reading)
 

@@ -23,6 +23,8 @@ _FLAWS: dict[Flaw, str] = {
     "own calls (GT) if it has any",
     "polyploid": "has calls of more than two alleles; correct them",
 }
+_NO_FAMILY = "0"  # as PLINK writes it
+_WRITE_ZERO = "write 0 as the FID of each sample to keep from a cohort that has no families"
 _ON_READING = ("dropped_negative_position", "read_as_hard_calls")
 
 
@@ -77,14 +79,15 @@ class Selection:
     def choose_samples(
         self, samples: list[str], families: list[str] | None, path: Path | str
     ) -> Sequence[int]:
-        """As in PLINK, a line is an IID, or an FID and an IID. A file without FIDs goes by the IID alone."""
+        """As in PLINK, a line is an IID, or an FID and an IID."""
         if not samples:
             raise bad_file(path, "has no samples")
         if self._keep is None:
             return range(len(samples))
         lines = _sample_lines(self._keep, samples, families)
-        wanted = {tuple(line[:2] if families else line[:2][-1:]) for line in lines}
-        present = list(zip(families or samples, samples, strict=True))
+        wanted = {tuple(line[:2]) for line in lines}
+        wanted = wanted if families else _without_families(wanted, set(samples), path)
+        present = list(zip(families or [_NO_FAMILY] * len(samples), samples, strict=True))
         rows = [row for row, ids in enumerate(present) if ids in wanted or ids[1:] in wanted]
         if not rows:
             raise bad_file(
@@ -168,6 +171,37 @@ class Selection:
                 path, f"{marker} {_FLAWS[flaw]}, or pass --drop-unusable to leave such markers out"
             )
         return flaw
+
+
+def _without_families(
+    wanted: set[tuple[str, ...]], samples: set[str], path: Path | str
+) -> set[tuple[str, ...]]:
+    """A list that gives any of these samples the FID 0 is read as plink2 reads it. Others go by the IID."""
+    named = [ids[1] for ids in wanted if len(ids) == 2 and ids[1] in samples]
+    if any((_NO_FAMILY, iid) in wanted for iid in named):
+        return {ids[1:] if ids[:-1] == (_NO_FAMILY,) else ids for ids in wanted}
+    if shared := [iid for iid, count in Counter(named).items() if count > 1]:
+        raise bad_file(path, f"--keep lists {min(shared)!r} in several families; {_WRITE_ZERO}")
+    return {ids[-1:] for ids in wanted}
+
+
+def refuse_borrowed_lines(keep: Names | NameList | None, a: SourceLabels, b: SourceLabels, name: str) -> None:
+    """One list serves two cohorts, and a line for a sample that A has kept must keep no stranger in B.
+
+    If B has no other lines, though, the list can only mean the same people in both.
+    """
+    if not ((listed := _listed(keep)) and a.samples and b.samples):
+        return
+    lines = _sample_lines(listed, a.samples, a.families)
+    if a.families and not b.families:
+        theirs = {
+            ids for ids in zip(a.families, a.samples, strict=True) if ids[0] not in (_NO_FAMILY, ids[1])
+        }
+        in_b = set(b.samples)
+        used = {ids for line in lines if (ids := tuple(line[:2]))[-1] in in_b}
+        own = {ids[-1] for ids in used - theirs}
+        if own and (doubtful := in_b - own) and not any(ids[:-1] == (_NO_FAMILY,) for ids in used):
+            raise bad_file(name, f"--keep may mean the other cohort's {min(doubtful)!r}; {_WRITE_ZERO}")
 
 
 def _refuse_shared_iids(
