@@ -75,3 +75,15 @@ def test_a_line_for_a_family_keeps_no_stranger_from_a_cohort_without_families():
             kept("fs1 s1\nleeds s2\n", *inputs)
     with pytest.raises(Refused, match="write 0"):
         kept("smith s1\njones s1\n", vcf)
+
+
+@pytest.mark.parametrize("line", ["0\tp1 mother", "0 p1 mother", "p1 mother"])
+def test_an_id_with_a_space_is_not_cut_for_the_other_cohort(line):
+    def frame(*samples):
+        return pd.DataFrame(DATA.calls[: len(samples)], list(samples), NAMES)
+
+    mothers, children = frame("p1 mother", "x"), frame("p1", "mother", "y")
+    assert kept(f"{line}\ny\n", mothers, frame("y", "z")) == [["p1 mother"], ["y"]]
+    for inputs in [(mothers, children), (children, mothers), *[(children,)] * ("\t" in line)]:
+        with pytest.raises(Refused, match="could mean"):
+            kept(f"{line}\ny\n", *inputs)

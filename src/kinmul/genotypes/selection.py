@@ -25,6 +25,7 @@ _FLAWS: dict[Flaw, str] = {
 }
 _NO_FAMILY = "0"  # as PLINK writes it
 _WRITE_ZERO = "write 0 as the FID of each sample to keep from a cohort that has no families"
+_WRITE_TAB = "write FID (0 for none), a tab and IID"
 _ON_READING = ("dropped_negative_position", "read_as_hard_calls")
 
 
@@ -193,11 +194,17 @@ def refuse_borrowed_lines(keep: Names | NameList | None, a: SourceLabels, b: Sou
     if not ((listed := _listed(keep)) and a.samples and b.samples):
         return
     lines = _sample_lines(listed, a.samples, a.families)
+    in_a, in_b = set(a.samples), set(b.samples)
+    for one, other in zip(lines, _sample_lines(listed, b.samples, b.families), strict=True):
+        whole, cut = one[:2][-1], other[:2][-1]
+        if " " in whole and whole != cut and whole in in_a and cut in in_b:
+            raise bad_file(
+                name, f"a line of --keep could mean {cut!r} or the other cohort's {whole!r}; {_WRITE_TAB}"
+            )
     if a.families and not b.families:
         theirs = {
             ids for ids in zip(a.families, a.samples, strict=True) if ids[0] not in (_NO_FAMILY, ids[1])
         }
-        in_b = set(b.samples)
         used = {ids for line in lines if (ids := tuple(line[:2]))[-1] in in_b}
         own = {ids[-1] for ids in used - theirs}
         if own and (doubtful := in_b - own) and not any(ids[:-1] == (_NO_FAMILY,) for ids in used):
@@ -240,17 +247,21 @@ def _lines(path: Path) -> Iterator[tuple[list[str], str]]:
 
 def _sample_lines(listed: NameList, samples: list[str], families: list[str] | None) -> list[list[str]]:
     """VCF and DataFrames allow spaces in IDs. If the cohort has any, only tabs surely divide a line."""
-    if not listed.texts or all(each.split() == [each] for each in (*samples, *(families or ()))):
+    if not listed.texts:
         return listed.lines
+    spaced = any(each.split() != [each] for each in (*samples, *(families or ())))
     known, lines = set(samples), []
     for fields, text in zip(listed.lines, listed.texts, strict=True):
         by_tabs = text.split("\t")[:2]
         cut, whole = fields[:2][-1], by_tabs[-1]
+        if not spaced and (len(by_tabs[0].split()) > 1 or len(whole.split()) < 2):  # nor has the line
+            lines.append(fields)
+            continue
         spaced_iid = len(by_tabs) == 1 and len(fields) > 2 and text.split(None, 1)[1] in known
         if cut != whole.strip() and cut in known and (spaced_iid or (whole in known) != (len(by_tabs) == 2)):
             raise bad_file(
                 listed.file or "",
-                f"the line {text!r} could mean {cut!r} or {whole!r}; write FID (0 for none), a tab and IID",
+                f"the line {text!r} could mean {cut!r} or {whole!r}; {_WRITE_TAB}",
             )
         if spaced_iid and whole not in known:
             by_tabs = text.split(None, 1)
