@@ -87,3 +87,43 @@ def test_an_id_with_a_space_is_not_cut_for_the_other_cohort(line):
     for inputs in [(mothers, children), (children, mothers), *[(children,)] * ("\t" in line)]:
         with pytest.raises(Refused, match="could mean"):
             kept(f"{line}\ny\n", *inputs)
+
+
+def test_columns_that_show_a_reordering_are_not_paired_by_position():
+    frame = pd.DataFrame(DATA.calls)
+    for inputs in ((frame, frame.iloc[:, ::-1]), (frame.iloc[:, ::-1], frame)):
+        with pytest.raises(Refused, match="another order"):
+            open_inputs(*inputs)
+
+
+PROBES = [f"AX-{number}" for number in range(10)]
+
+
+@pytest.mark.parametrize(("axis", "columns"), [("SID", NAMES), ("SID", PROBES), ("site", NAMES)])
+def test_people_are_not_taken_for_markers_by_the_name_of_their_axis(axis, columns):
+    frame = pd.DataFrame(DATA.calls, pd.Index(DATA.samples, name=axis), columns)
+    with pytest.raises(Refused, match="name its axes"):
+        open_source(frame)
+    if columns is NAMES:
+        with pytest.raises(Refused, match="name its axes"):
+            open_source(frame.T)
+
+
+@pytest.mark.parametrize(
+    "labelled",
+    [
+        xr.DataArray(
+            DATA.calls.T, {"variant_id": ("x", PROBES), "sample_id": ("y", DATA.samples)}, ("x", "y")
+        ),
+        xr.DataArray(DATA.calls.T, {"iid": ("y", DATA.samples)}, ("x", "y")),
+        pd.DataFrame(
+            DATA.calls.T, PROBES, pd.MultiIndex.from_product([DATA.samples, ["f"]], names=["IID", "FID"])
+        ),
+        pd.DataFrame(DATA.calls.T, PROBES, pd.Index(DATA.samples, name="#IID")),
+        pd.DataFrame(DATA.calls.T, pd.Index(NAMES, name="sid"), DATA.samples),
+        pd.DataFrame(DATA.calls.T, pd.Index(PROBES, name="sid"), pd.Index(DATA.samples, name="iid")),
+    ],
+)
+def test_coordinates_and_levels_say_which_axis_has_the_samples(labelled):
+    source = open_source(labelled)
+    assert np.array_equal(codes(source), DATA.calls) and source.labels.samples == DATA.samples

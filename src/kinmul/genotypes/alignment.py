@@ -47,6 +47,7 @@ def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False)
             bare = a if a.labels.markers is None else b
             raise Refused("bad-input", f"--align needs marker labels, and {bare.name} has none")
         _refuse_other_count(a, b, "both need the same markers in the same order")
+        _refuse_shuffled_numbers(a if a.labels.markers else b)
         return a, b
     left, right = comparable(a.labels.markers, b.labels.markers)
     if not align:
@@ -147,6 +148,18 @@ def _in_order(a: Source, b: Source, left: list[Marker], right: list[Marker]) -> 
         return b.take(columns).after("reorder", a.origin, {"reordered": moved})
     hint = "; if its columns are samples, pass its transpose" if by_name and not columns else ""
     raise Refused("bad-input", f"{a.name} and {b.name}: {why}{hint}")
+
+
+def _refuse_shuffled_numbers(source: Source) -> None:
+    """pandas' default column numbers count as no labels only while they are in order."""
+    names = [marker.name for marker in source.labels.markers or () if not marker.counted]
+    numbers = [str(number) for number in range(len(names))]
+    if names != numbers and set(names) == set(numbers):
+        raise Refused(
+            "bad-input",
+            f"{source.name} has the columns 0 to {len(names) - 1:,} in another order, and the other input "
+            "has no marker labels; sort the columns, or name the markers of both",
+        )
 
 
 def _refuse_other_count(a: Source, b: Source, remedy: str) -> None:

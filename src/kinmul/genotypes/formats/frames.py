@@ -66,7 +66,9 @@ class _FrameRows:
 
 def _data_frame(frame: "pandas.DataFrame") -> Frame:
     name, rows, columns = "the DataFrame", frame.index, frame.columns
-    if transposed := _is_transposed(name, (rows.names[-1], columns.names[-1]), _texts(rows), _texts(columns)):
+    if transposed := _is_transposed(
+        name, (_axis_name(rows.names), _axis_name(columns.names)), _texts(rows), _texts(columns)
+    ):
         rows, columns = columns, rows
     names = _texts(columns)
     if strays := sorted(_PEDIGREE_COLUMNS.intersection(names or ())):
@@ -78,6 +80,12 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
         families, samples = ([str(ids[level]) for ids in rows] for level in _family_and_sample(rows.names))
     labels = SourceLabels(samples, families, _markers(len(columns), names, None, None))
     return Frame(name, _FrameRows(frame, transposed), labels, _axes([rows.name, columns.name]), transposed)
+
+
+def _axis_name(levels: Sequence[Hashable]) -> str:
+    """That of the level which holds the samples, if any does, and otherwise of the last."""
+    names = [str(level).removeprefix("#") for level in levels]
+    return next(filter(_SAMPLE_AXIS.fullmatch, names), names[-1])
 
 
 def _family_and_sample(levels: Sequence[Hashable]) -> tuple[int, int]:
@@ -93,8 +101,9 @@ def _family_and_sample(levels: Sequence[Hashable]) -> tuple[int, int]:
 def _data_array(array: "xarray.DataArray") -> Frame:
     """Knows the coordinates that sgkit and pandas-plink write."""
     name = "the DataArray"
-    indexes = (_texts(_coordinate(array, dimension, dimension) or ()) for dimension in array.dims)
-    if transposed := _is_transposed(name, array.dims, *indexes):
+    axes = [_dimension_name(array, dimension) for dimension in array.dims]
+    indexes = (_texts(_coordinate(array, *each) or ()) for each in zip(array.dims, axes, strict=True))
+    if transposed := _is_transposed(name, axes, *indexes):
         array = array.transpose()
     rows, columns = array.dims
     samples = _texts(_coordinate(array, rows, "sample_id", "iid", rows) or ())
@@ -107,6 +116,14 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     )
     labels = SourceLabels(samples, list(map(str, families)) if families else None, markers)
     return Frame(name, array, labels, _axes(array.dims), transposed)
+
+
+def _dimension_name(array: "xarray.DataArray", dimension: Hashable) -> Hashable:
+    """Its own name, or if that says nothing, that of a coordinate with its IDs."""
+    if _SAMPLE_AXIS.fullmatch(str(dimension)) or _MARKER_AXIS.fullmatch(str(dimension)):
+        return dimension
+    known = ("sample_id", "iid", "variant_id", "snp", "sid")
+    return next((name for name in known if _coordinate(array, dimension, name)), dimension)
 
 
 def _contigs(array: "xarray.DataArray", dimension: Hashable) -> list[object] | None:
@@ -161,13 +178,23 @@ def _is_transposed(
     down, across = map(str, axes)
     upright = bool(_SAMPLE_AXIS.fullmatch(down) or _MARKER_AXIS.fullmatch(across))
     transposed = bool(_MARKER_AXIS.fullmatch(down) or _SAMPLE_AXIS.fullmatch(across))
+    rows_like, columns_like = (bool(labels and _like_markers(labels)) for labels in (rows, columns))
+    # `sid` is bed-reader's name for markers, and many a study's for its subjects.
+    doubtful = not rows_like and (columns_like or down.lower() == "sid")
+    if transposed and not upright and doubtful and not _SAMPLE_AXIS.fullmatch(across):
+        raise Refused(
+            "bad-input",
+            f"the axis {down!r} of {name} may hold samples; name its axes 'sample' and 'marker'",
+        )
+    if upright and not transposed and not _SAMPLE_AXIS.fullmatch(down):
+        upright = False  # the columns' name alone does not outrank the rows' labels
     if upright != transposed:
         return transposed
     if upright:
         raise Refused(
             "bad-input", f"{name} has the axes {down!r} and {across!r}; a cohort is samples by markers"
         )
-    if rows and _like_markers(rows) and not (columns and _like_markers(columns)):
+    if rows and rows_like and not columns_like:
         raise Refused(
             "bad-input",
             f"the {len(rows):,} rows of {name} are named like markers ({', '.join(rows[:3])}), and a cohort "
