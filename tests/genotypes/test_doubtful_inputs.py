@@ -3,6 +3,7 @@
 from dataclasses import replace
 from itertools import product
 from pathlib import Path
+from types import SimpleNamespace
 
 import cyvcf2
 import numpy as np
@@ -12,7 +13,7 @@ import xarray as xr
 import zarr
 import zstandard
 
-from kinmul.client import deriving
+from kinmul.client import deriving, kinship
 from kinmul.coordinator import labels
 from kinmul.errors import Refused
 from kinmul.genotypes.alignment import align_markers, match
@@ -127,3 +128,48 @@ def test_people_are_not_taken_for_markers_by_the_name_of_their_axis(axis, column
 def test_coordinates_and_levels_say_which_axis_has_the_samples(labelled):
     source = open_source(labelled)
     assert np.array_equal(codes(source), DATA.calls) and source.labels.samples == DATA.samples
+
+
+def one_record(fields, entry, path="a.vcf", header=""):
+    text = vcf_text(["a", "b"], [(DATA.markers[0], fields, [entry, "1"])]).replace(
+        "#CHROM", header + "#CHROM"
+    )
+    Path("a.vcf").write_text(text)
+    if path != "a.vcf":
+        writer = cyvcf2.Writer(path, reader := cyvcf2.VCF("a.vcf"), mode="wb")
+        writer.write_record(next(reader))
+        writer.close()
+    return path
+
+
+@pytest.mark.parametrize("header", ["", '##FORMAT=<ID=HDS,Number=2,Type=Float,Description="">\n'])
+def test_fractional_haploid_dosages_need_hard_calls(header):
+    assert codes(open_source(one_record("GT:HDS", "0|1:0,1", header=header))).tolist() == [[1], [2]]
+    with pytest.raises(Refused, match="fractional"):
+        open_source(one_record("GT:HDS", "0|1:0.4,0.6", header=header))
+    assert codes(open_source("a.vcf", hard_calls=True)).tolist() == [[1], [2]]
+
+
+def test_fractional_haploid_dosages_in_zarr_need_hard_calls():
+    zarr.open_group(write(DATA, Path("a.vcz"))).create_array("call_HDS", data=np.full((10, 6, 2), 0.4))
+    with pytest.raises(Refused, match="fractional"):
+        open_source("a.vcz")
+    assert np.array_equal(codes(open_source("a.vcz", hard_calls=True)), DATA.calls)
+
+
+def test_a_file_without_markers_is_refused_among_others_too():
+    write(DATA, Path("chr1.vcf"))
+    Path("chr2.vcf").write_text(vcf_text(DATA.samples, []))
+    np.save("chr1.npy", DATA.calls)
+    np.save("chr2.npy", DATA.calls[:, :0])
+    for pattern in ("chr*.vcf", "chr*.npy"):
+        with pytest.raises(Refused, match=r"chr2.* has no markers"):
+            open_source(pattern)
+
+
+def test_an_unrelated_set_is_not_written_if_an_id_in_it_also_means_a_relative():
+    pairs = SimpleNamespace(shape=(3, 3), identities=lambda: [{"IID1": ["a", "b", "b"]}])
+    assert kinship.save_samples(pairs, [1, 2], Path("both")) == 2
+    with pytest.raises(Refused, match="'b'"):
+        kinship.save_samples(pairs, [0, 1], Path("one"))
+    assert not Path("one").exists()

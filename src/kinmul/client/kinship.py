@@ -55,6 +55,14 @@ def save_samples(pairs: Pairs, rows: list[int], path: Path) -> int:
 def _sample_lines(pairs: Pairs, rows: list[int]) -> Iterator[str]:
     ids = pairs.identities()[0]
     families = ids.get("FID1") or ["0"] * pairs.shape[0]
+    named, kept = list(zip(families, ids["IID1"], strict=True)), set(rows)
+    dropped = {each for row, each in enumerate(named) if row not in kept}
+    if shared := dropped.intersection(named[row] for row in rows):
+        raise Refused(
+            "bad-input",
+            f"the unrelated set cannot be listed by ID: {min(shared)[1]!r} means a sample in it and one that "
+            "is left out; give each sample an ID of its own, or take the rows from `pairs.unrelated()`",
+        )
     return (f"{families[row]}\t{ids['IID1'][row]}\n" for row in rows)
 
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from kinmul.genotypes import duplicates
 from kinmul.genotypes.files import open_panel
-from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file, read_text
+from kinmul.genotypes.formats.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, read_text
 from kinmul.genotypes.labels import Marker, SourceLabels, Step, is_autosome
 from kinmul.genotypes.reading import NameList, Names, Reading
 from kinmul.genotypes.transposing import Transposed
@@ -107,8 +107,10 @@ class Selection:
             with closing(panel.slabs):
                 if panel.samples != first.samples or panel.families not in (None, families):
                     raise bad_file(path, "does not list the samples of the files before it in the same order")
-                start = len(self.markers)
+                start, seen = len(self.markers), self.seen
                 yield from (self._filter(slab, path) for slab in panel.slabs)
+            if paths[1:] and self.seen == seen:
+                raise bad_file(path, NO_MARKERS)
             self.files.append((str(path), self.markers[start:]))
             if self._reading.hard_calls and path.suffix != ".bed":
                 self.left_out["read_as_hard_calls"] += len(self.markers) - start

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from kinmul.genotypes.chunks import row_bytes
 from kinmul.genotypes.formats.arrays import ArrayRows
-from kinmul.genotypes.formats.panel import Versions, bad_file, slab_markers
+from kinmul.genotypes.formats.panel import NO_MARKERS, Versions, bad_file, slab_markers
 from kinmul.genotypes.transposing import Transposed
 from kinmul.kernel import Packed
 
@@ -19,6 +19,8 @@ def read(paths: Sequence[Path], name: str) -> ArrayRows | Transposed:
     for path, array in zip(paths, arrays, strict=True):
         if len(array) != samples:
             raise bad_file(path, f"has {len(array):,} samples and {paths[0]} has {samples:,}")
+        if paths[1:] and not array.shape[1]:
+            raise bad_file(path, NO_MARKERS)
     if all(array.flags.c_contiguous for array in arrays):
         return ArrayRows(_NpyRows(paths, (samples, sum(array.shape[1] for array in arrays))), name)
     # In Fortran order, which is what bed-reader returns, every slice of rows would touch the whole file.

@@ -15,6 +15,8 @@ SLAB_BYTES = 8 << 20
 
 # Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele, or are not to be read:
 # in PLINK, a negative position excludes a marker.
+NO_MARKERS = "has no markers, as a failed step may leave it; make it again, or leave it out"
+
 Flaw = Literal["multi_allelic", "fractional", "polyploid", "negative_position"]
 
 

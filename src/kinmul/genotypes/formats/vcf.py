@@ -105,9 +105,20 @@ def _calls(record: cyvcf2.Variant, hard_calls: bool) -> NDArray[np.uint8] | Flaw
             return np.asarray(codes[0])
     if "GT" not in fields:
         raise ValueError("has neither GT nor DS")
+    if "HDS" in fields and not hard_calls and _has_fractions(record.format("HDS")):
+        return "fractional"
     # The last column is the phase. Numpy is many times faster with each other column in one piece.
     alleles = np.asfortranarray(record.genotype.array()[:, :-1])[None]
     if alleles.max() > len(record.ALT) or alleles.min() < NO_COPY:
         raise ValueError("has a call of an allele that it does not list")
     codes, polyploid = from_alleles(alleles)
     return "polyploid" if polyploid[0] else np.asarray(codes[0])
+
+
+def _has_fractions(haploid_dosages: NDArray[np.generic]) -> bool:
+    """They are text if the header does not declare them."""
+    values = haploid_dosages.ravel()
+    if values.dtype.kind == "U":
+        values = np.array([each for each in ",".join(values.tolist()).split(",") if each.strip(".")], float)
+    numbers = values.astype(float)
+    return bool(((numbers > 0) & (numbers != 1)).any())

@@ -18,7 +18,7 @@ from kinmul.genotypes.packing import pack
 _SLAB_BYTES = 64 << 20  # generous, since a chunk that is taller than a slab is expanded once for each
 _FETCH_CALLS = 1 << 23
 _NEEDED = ("call_genotype", "sample_id", "contig_id", "variant_contig", "variant_position", "variant_allele")
-_DOSAGES = ("call_DS", "call_dosage")
+_DOSAGES = ("call_DS", "call_HDS", "call_dosage")
 _MASK = "call_genotype_mask"
 
 
