@@ -173,3 +173,35 @@ def test_an_unrelated_set_is_not_written_if_an_id_in_it_also_means_a_relative():
     with pytest.raises(Refused, match="'b'"):
         kinship.save_samples(pairs, [0, 1], Path("one"))
     assert not Path("one").exists()
+
+
+@pytest.mark.parametrize(
+    ("fields", "entry", "path"),
+    [
+        ("DS", "0,9", "a.vcf"),
+        ("DS", "0,9", "a.bcf"),
+        ("GT:DS", "0/1:0,9", "a.vcf"),
+        ("DS", "", "a.vcf"),
+        ("GT", "0/65537", "a.vcf"),
+        ("GT", "0/65535", "a.bcf"),
+        ("GT", "0/4294967297", "a.vcf"),
+    ],
+)
+def test_a_value_that_the_parser_would_cut_is_refused(fields, entry, path):
+    with pytest.raises(Refused, match=r"decimal comma|does not list|is damaged"):
+        open_source(one_record(fields, entry, path), missing="pairwise")
+
+
+def test_long_numbers_and_empty_values_in_other_fields_do_no_harm():
+    header = '##FORMAT=<ID=PID,Number=1,Type=String,Description="">\n'
+    for entry in ("0/1:0|1234567", "0/1:"):
+        assert codes(open_source(one_record("GT:PID", entry, header=header))).tolist() == [[1], [2]]
+
+
+def test_a_pvar_and_a_compressed_one_must_agree():
+    pvar = write(DATA, Path("a.pgen")).with_suffix(".pvar")
+    Path("a.pvar.zst").write_bytes(zstandard.compress(b"##source=plink2\n" + pvar.read_bytes()))
+    assert open_source("a.pgen").labels.markers == DATA.markers
+    write(DATA.relabel(3, counted="C"), Path("a.pgen"))
+    with pytest.raises(Refused, match="out of date"):
+        open_source("a.pgen")

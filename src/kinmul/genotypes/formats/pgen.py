@@ -18,14 +18,18 @@ _STEP_CALLS = 1 << 18  # few enough to stay in the cache
 
 def read(path: Path, hard_calls: bool) -> Panel:
     families, samples = read_samples(path.with_suffix(".psam"))
-    pvar = next((p for p in map(path.with_suffix, (".pvar", ".pvar.zst")) if p.is_file()), None)
-    if pvar is None:
+    pvars = [each for each in map(path.with_suffix, (".pvar", ".pvar.zst")) if each.is_file()]
+    if not pvars:
         raise bad_file(path.with_suffix(".pvar"), "no such file")
-    variants = pgenlib.PvarReader(bytes(pvar))
+    variants = pgenlib.PvarReader(bytes(pvars[0]))
+    if pvars[1:] and _markers(variants) != _markers(pgenlib.PvarReader(bytes(pvars[1]))):
+        raise bad_file(
+            pvars[0], f"has other markers than {pvars[1].name}; remove the one that is out of date"
+        )
     with path.open("rb") as file:
         is_bed = file.read(len(bed.MAGIC)) == bed.MAGIC
     if is_bed:  # which does not record its number of samples, and pgenlib would take any that fits
-        markers = [_marker(variants, number) for number in range(variants.get_variant_ct())]
+        markers = _markers(variants)
         if several := [marker for marker in markers if "," in marker.counted]:
             raise bad_file(path, f"is a .bed file, which cannot hold the alleles of {several[0]}")
         return bed.labelled(path, samples, families, markers)
@@ -57,6 +61,10 @@ def _slabs(
         codes, fractional = from_dosages(dosages)
         flaws |= dict.fromkeys(np.flatnonzero(fractional).tolist(), "fractional")
         yield Slab([_marker(variants, number) for number in numbers], pack(codes), flaws)
+
+
+def _markers(variants: pgenlib.PvarReader) -> list[Marker]:
+    return [_marker(variants, number) for number in range(variants.get_variant_ct())]
 
 
 def _marker(variants: pgenlib.PvarReader, number: int) -> Marker:

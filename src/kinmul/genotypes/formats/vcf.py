@@ -4,6 +4,7 @@ This reader goes through a file from its start, and its verdict stands. `vcf_par
 """
 
 import gzip
+import re
 from collections.abc import Generator, Iterator
 from itertools import islice
 from pathlib import Path
@@ -21,6 +22,8 @@ _STEP_CALLS = 1 << 18
 _GZIP = b"\x1f\x8b"
 _BGZF_END = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
 FIXED_COLUMNS = 9
+_OUTLINE = bytes.maketrans(b"123456789/|", b"000000000\t\t")
+_HUGE_ALLELE = re.compile(rb"\t[-+./|\d]*\d{10}")
 
 
 def read(path: Path, hard_calls: bool) -> Panel:
@@ -61,11 +64,25 @@ def _records(path: Path, reader: cyvcf2.VCF) -> Iterator[cyvcf2.Variant]:
                 raise bad_file(path, f"line {number:,} has {columns:,} columns where {expected:,} belong")
             if line.startswith(b"#"):
                 continue
-            if b"\0" in line or (record := next(reader, None)) is None:
+            if is_damaged(line) or (record := next(reader, None)) is None:
                 raise bad_file(path, f"line {number:,} is damaged")
             yield record
     if next(reader, None) is not None:
         raise bad_file(path, "has a header line among its markers")
+
+
+def is_damaged(line: bytes) -> bool:
+    """htslib stops at a NUL, takes an allele's number modulo 2³², and reads an empty dosage as 0."""
+    if b"\0" in line:
+        return True
+    *_, keys, entries = line.rstrip(b"\r\n").split(b"\t", FIXED_COLUMNS)
+    fields, entries = keys.split(b":"), b"\t" + entries
+    if b"GT" in fields:  # the first test is many times as fast as the second
+        return b"\t0000000000" in entries.translate(_OUTLINE) and bool(_HUGE_ALLELE.search(entries))
+    if b"DS" in fields and b"\t\t" in entries.replace(b":", b"\t") + b"\t":
+        at = fields.index(b"DS")
+        return any(entry.split(b":")[at : at + 1] == [b""] for entry in entries[1:].split(b"\t"))
+    return False
 
 
 def slabs_of(
@@ -98,7 +115,10 @@ def _calls(record: cyvcf2.Variant, hard_calls: bool) -> NDArray[np.uint8] | Flaw
         return "multi_allelic"
     fields = record.FORMAT
     if "DS" in fields and not (hard_calls and "GT" in fields):  # where DS has fractions, GT is its rounding
-        codes, fractional = from_dosages(record.format("DS")[None, :, 0].astype(np.float32))
+        dosages = record.format("DS").astype(np.float32)
+        if not np.isnan(dosages[:, 1:]).all():
+            raise ValueError("has more than one DS for a sample; if that is a decimal comma, write a point")
+        codes, fractional = from_dosages(dosages[None, :, 0])
         if fractional[0]:
             return "fractional"
         if "GT" not in fields:
@@ -109,7 +129,9 @@ def _calls(record: cyvcf2.Variant, hard_calls: bool) -> NDArray[np.uint8] | Flaw
         return "fractional"
     # The last column is the phase. Numpy is many times faster with each other column in one piece.
     alleles = np.asfortranarray(record.genotype.array()[:, :-1])[None]
-    if alleles.max() > len(record.ALT) or alleles.min() < NO_COPY:
+    # That array has only 16 bits of an allele's number. htslib stores twice the number from 1, and the phase.
+    largest = record.format("GT", "Integer").max() // 2 - 1
+    if max(largest, alleles.max()) > len(record.ALT) or alleles.min() < NO_COPY:
         raise ValueError("has a call of an allele that it does not list")
     codes, polyploid = from_alleles(alleles)
     return "polyploid" if polyploid[0] else np.asarray(codes[0])

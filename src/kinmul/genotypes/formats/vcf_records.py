@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.genotypes.formats.parts import READ_BYTES, Irregular
-from kinmul.genotypes.formats.vcf import FIXED_COLUMNS
+from kinmul.genotypes.formats.vcf import FIXED_COLUMNS, is_damaged
 
 Alleles = NDArray[np.uint8]  # (records, 2 · samples): 0, 1, ABSENT, or a further allele's number
 ABSENT = 254  # the character "." less the character "0", as a byte
@@ -57,7 +57,7 @@ class Text:
     def check(self, record: bytes) -> None:
         """What htslib lets pass."""
         whole = record.endswith(b"\n") and record.count(b"\t") == self._tabs
-        if not whole or record.startswith(b"#") or b"\0" in record:
+        if not whole or record.startswith(b"#") or is_damaged(record):
             raise Irregular
 
     def shorten(self, record: bytes) -> bytes | None:
