@@ -26,11 +26,12 @@ def verify(tmp_path, monkeypatch):
     return verify
 
 
-def test_a_right_list_passes_with_or_without_its_minimum(verify):
-    assert verify(LINES).pairs == verify(LINES[::-1], min=LEAST).pairs == len(LINES)
+def test_a_right_list_passes_with_its_minimum_and_no_list_without(verify):
+    assert verify(LINES, min=LEAST).pairs == verify(LINES[::-1], min=LEAST).pairs == len(LINES)
     assert verify([], min=TABLE.max() + 1).pairs == 0
-    with pytest.raises(kinmul.Refused, match="--min"):
-        verify([])
+    for lines in ([], LINES, [line for line in LINES if line[2] > LEAST]):
+        with pytest.raises(kinmul.Refused, match="--min"):
+            verify(lines)
 
 
 @pytest.mark.parametrize(

@@ -61,3 +61,12 @@ def test_a_sparse_matrix_without_provenance_is_held_to_the_cutoff_that_is_given(
         kinmul.verify(save(9), "a.bed", min=-0.1)
     with pytest.raises(kinmul.Refused, match="--min"):
         kinmul.verify(save(9), "a.bed")
+
+
+def test_a_matrix_that_has_lost_its_ids_does_not_pass():
+    side = {"digest": kinmul.verify(save_matrix(FAMILIES), "a.bed").digests[0], "sources": ["a.bed"]}
+    Path("m.grm.json").write_text(json.dumps({"method": "gcta", "provenance": {"inputs": [side]}}))
+    assert kinmul.verify("m.grm.bin", "a.bed").provenance_compared
+    Path("m.grm.id").unlink()
+    with pytest.raises(kinmul.Refused, match=r"grm\.id"):
+        kinmul.verify("m.grm.bin", "a.bed")

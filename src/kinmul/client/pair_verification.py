@@ -58,17 +58,18 @@ def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progre
 
 
 def verify_entries(path: Path, a: Source, b: Source, minimum: float | None, progress: Progress | None) -> int:
-    """Returns the number of entries. Without a minimum, the least that is listed is taken for it."""
+    """Returns the number of entries. The list cannot vouch for its own minimum: it may have been cut."""
+    if minimum is None:
+        raise Refused(
+            "bad-input", f"{path} has no provenance; give the least entry that belongs in it as --min"
+        )
     lines = _read(path, a, b, _ENTRY)
-    if minimum is None and not len(lines):
-        raise Refused("bad-input", f"{path} is empty and has no provenance; give its least entry as --min")
-    least = int(lines["VALUE"].min()) if minimum is None else minimum
     for top, left, listed in _by_block(lines, a, b, progress, triangle=False):
         exact = recount.products(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
         at, times, wanted = (
             (listed["row"] - top, listed["column"] - left),
             np.zeros_like(exact),
-            exact >= least,
+            exact >= minimum,
         )
         np.add.at(times, at, 1)
         values = exact.copy()

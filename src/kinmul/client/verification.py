@@ -175,6 +175,8 @@ def _verify_matrix(path: Path, source: Source, cutoff: float | None, progress: P
         raise Corrupt(f"the provenance of {path} is damaged ({error!r})") from None
     if ids := grm_verification.ids_of(path, source.samples):
         _compare_ids(f"the IDs beside {path}", *ids, source, recorded)
+    elif notes and source.labels.samples:
+        raise Refused("bad-input", f"the .grm.id that was written with {path} is absent; fetch it again")
     grm_verification.compare(path, notes, source, cutoff, progress)
     shape = source.samples, source.samples
     return Verified(shape, (digest, digest), bool(notes), None, tolerance=grm_verification.TOLERANCE)
