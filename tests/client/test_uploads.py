@@ -8,6 +8,7 @@ from functools import partial
 
 import httpx
 import numpy as np
+import pandas as pd
 import pytest
 import zstandard
 
@@ -202,3 +203,14 @@ def test_a_completion_without_namings_goes_by_the_first_beginning(client, monkey
     with pytest.raises(kinmul.Refused, match="given to another cohort"):
         service.call(answer, method, path, body.model_copy(update={"namings": None}))
     assert client.cohort("york").id == new.id
+
+
+def test_a_list_of_which_most_is_not_found_is_noted_wherever_it_is_used(client):
+    frame, listed = pd.DataFrame(PROBE, list("abcde")), list("abcstuvwxy")
+    for use in (
+        lambda: client.upload(frame, keep=listed),
+        lambda: client.upload(frame).filter(keep=listed),
+        lambda: kinmul.multiply(frame, frame.copy(), client, keep=listed),
+    ):
+        with pytest.warns(UserWarning, match="lists 10 samples, and only 3"):
+            use()

@@ -1,5 +1,6 @@
 """Commands that upload, list, share and delete cohorts."""
 
+import warnings
 from typing import Annotated
 
 import typer
@@ -10,7 +11,7 @@ from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.genotypes.patterns import in_pattern_order
 from kinmul.genotypes.reading import Reading
-from kinmul.genotypes.sources import read_source
+from kinmul.genotypes.sources import mostly_not_found, read_source
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
 
@@ -52,6 +53,8 @@ def upload(
     client.me()
     with terminal.reading():
         source = read_source(in_pattern_order(files), reading)
+    if keep is not None and (note := mostly_not_found([source])):
+        terminal.note(note)
     with terminal.uploading(source) as progress:
         cohort = client.upload(source, name, shared, progress=progress)
     if json:
@@ -92,7 +95,7 @@ def filter_cohort(
 ) -> None:
     """Store some of a cohort's samples and markers as a new cohort, and print its ID."""
     parent = connect().cohort(which)
-    with bar(f"filter {which}") as progress:
+    with bar(f"filter {which}") as progress, warnings.catch_warnings(record=True) as notes:
         cohort = parent.filter(
             name,
             progress=progress,
@@ -103,6 +106,8 @@ def filter_cohort(
             autosomes=autosomes,
             allow_marker_loss=allow_marker_loss,
         )
+    for note in notes:
+        Terminal().note(str(note.message))
     remark(f"Kept {cohort.shape[0]:,} samples and {cohort.shape[1]:,} markers.")
     if json:
         print_json(cohort.info)

@@ -1,5 +1,6 @@
 """A cohort that the service holds."""
 
+import warnings
 from typing import cast
 
 import numpy as np
@@ -10,7 +11,7 @@ from kinmul.client.service import ServiceConnection, path_of, validated
 from kinmul.client.transfer import Progress
 from kinmul.errors import Unavailable
 from kinmul.genotypes.reading import Missing, Names, Reading
-from kinmul.genotypes.sources import read_source
+from kinmul.genotypes.sources import mostly_not_found, read_source
 from kinmul.protocol import models
 
 TRIES = 20
@@ -89,6 +90,8 @@ class Cohort:
             allow_marker_loss=allow_marker_loss,
         )
         chosen = cast(deriving.StoredSource, read_source(self._open("pairwise"), reading))
+        if keep is not None and (note := mostly_not_found([chosen])):
+            warnings.warn(note, stacklevel=2)
         info = deriving.derive(self._service, chosen, name=name, shared=False, progress=progress)
         return Cohort(self._service, info)
 

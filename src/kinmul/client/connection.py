@@ -2,6 +2,7 @@
 
 import os
 import uuid
+import warnings
 from contextlib import suppress
 from typing import Literal, Self, cast
 
@@ -17,7 +18,7 @@ from kinmul.client.upload import upload
 from kinmul.coding.code import Basis
 from kinmul.errors import Refused
 from kinmul.genotypes.reading import Missing, Names, Reading
-from kinmul.genotypes.sources import Genotypes, read_source
+from kinmul.genotypes.sources import Genotypes, mostly_not_found, read_source
 from kinmul.planning.plan import Scheme
 from kinmul.protocol import models
 from kinmul.reducers.above import least_above
@@ -103,6 +104,8 @@ class Client:
             allow_duplicate_markers=allow_duplicate_markers,
         )
         source = read_source(source, reading)
+        if keep is not None and (note := mostly_not_found([source])):
+            warnings.warn(note, stacklevel=2)
         if isinstance(source, StoredSource):
             info = derive(self._service, source, name=name, shared=shared, progress=progress)
         else:

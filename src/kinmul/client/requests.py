@@ -22,7 +22,7 @@ from kinmul.errors import Refused
 from kinmul.genotypes import files
 from kinmul.genotypes.chunks import chunk_count
 from kinmul.genotypes.reading import Reading
-from kinmul.genotypes.sources import Source
+from kinmul.genotypes.sources import Source, mostly_not_found
 from kinmul.planning.plan import Scheme
 from kinmul.protocol import models
 from kinmul.reducers.above import least_above
@@ -144,7 +144,7 @@ def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor:
     if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
         with monitor.reading():
             sources = read_inputs(a, b, reading)
-        if reading.keep is not None and (note := _mostly_not_found(sources)):
+        if reading.keep is not None and (note := mostly_not_found(sources)):
             monitor.note(note)
         sides = [_unchanged(client, source) or source for source in sources]
     uploaded = iter(_upload(client, [side for side in sides if not isinstance(side, Cohort)], monitor))
@@ -156,16 +156,6 @@ def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor:
             "Nothing checks that they are the same markers, or that they count the same alleles."
         )
     return cohorts
-
-
-def _mostly_not_found(sources: Sequence[Source]) -> str | None:
-    """A list may well cover other cohorts too, so as in plink2 this is not refused."""
-    steps = [[step for step in source.steps if step.step == "keep"][-1] for source in sources]
-    found = sum(step.samples for step in steps)
-    listed = max(step.samples + step.counts.get("samples_not_found", 0) for step in steps)
-    if 2 * found >= listed:
-        return None
-    return f"--keep lists {listed:,} samples, and only {found:,} were found. Check its FIDs and IIDs."
 
 
 def _unchanged(client: Client, source: Source) -> Cohort | None:

@@ -168,6 +168,22 @@ def read_source(genotypes: Genotypes, reading: Reading) -> Source:
     return filter_markers([source], reading)[0]
 
 
+def mostly_not_found(sources: Sequence[Source]) -> str | None:
+    """A list may well cover other cohorts too, so as in plink2 this is not refused."""
+    steps = [[step for step in source.steps if step.step == "keep"][-1] for source in sources]
+    by_family = all(source.labels.families for source in sources)
+    kept = {  # a sample may be in both cohorts
+        ids
+        for labels in (source.labels for source in sources)
+        for ids in zip(labels.samples or (), *[labels.families or ()] * by_family, strict=True)
+    }
+    found = max(len(kept), *(step.samples for step in steps))
+    listed = max(step.samples + step.counts.get("samples_not_found", 0) for step in steps)
+    if 2 * found >= listed:
+        return None
+    return f"--keep lists {listed:,} samples, and only {found:,} were found. Check its FIDs and IIDs."
+
+
 def describe(report: dict[str, int]) -> str:
     return ", ".join(f"{what.replace('_', ' ')} {count:,}" for what, count in report.items())
 
