@@ -1,9 +1,10 @@
 """The ledger and its dumps depend neither on the history of an operator's PostgreSQL nor on its defaults."""
 
 import asyncio
+import contextlib
 import secrets
 import subprocess
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -12,7 +13,7 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from kinmul.config import External
-from kinmul.errors import Refused
+from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import connect, dump, schema
 from kinmul.ops import postgres
 from tests.cluster import wait_until
@@ -57,6 +58,19 @@ async def fill(desk: Desk) -> Desk:
     await desk.enrol_holders()
     await desk.finished(await desk.cohort(name=NAME))
     return desk
+
+
+@contextlib.contextmanager
+def absent_standby(server: Server) -> Iterator[None]:
+    superuser = make_conninfo(connect.dsn(server.config), user=connect.SUPERUSER)
+    with psycopg.connect(superuser, autocommit=True) as connection:
+        try:
+            connection.execute("ALTER SYSTEM SET synchronous_standby_names = absent")
+            connection.execute("SELECT pg_reload_conf()")
+            yield
+        finally:
+            connection.execute("ALTER SYSTEM RESET synchronous_standby_names")
+            connection.execute("SELECT pg_reload_conf()")
 
 
 def restore(desk: Desk, dumped: dump.Dump, files: list[Path] | None = None) -> None:
@@ -156,3 +170,21 @@ async def test_a_call_sees_what_was_committed_while_it_waited_for_its_lock(
     assert sorted(type(outcome).__name__ for outcome in await uploads) == ["Refused", "UploadRecord"]
     with connect.short_connection(database.config) as connection:
         assert connection.execute("SHOW transaction_isolation").fetchone() == ("read committed",)
+
+
+@pytest.mark.usefixtures("long_deadline")
+async def test_a_cancelled_wait_for_a_standby_is_noticed_where_warnings_are_hidden(
+    server: Server, migrated: Opener
+):
+    ledger = (await migrated(Database(server, "UTF8", "client_min_messages=error"))).ledger
+    cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+
+    async def read_until_refused() -> None:
+        while True:  # the server takes a moment to begin waiting for its standby
+            await ledger.identity()
+
+    with absent_standby(server):
+        reading = asyncio.create_task(read_until_refused())
+        await asyncio.to_thread(wait_until, lambda: server.sql(cancel), "a commit to wait")
+        with pytest.raises(Unavailable, match="no standby"):
+            await asyncio.wait_for(reading, 60)

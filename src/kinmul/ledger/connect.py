@@ -32,8 +32,8 @@ _DEADLINES = {
 
 # An operator's server may have other defaults. A statement that follows a lock must see what the lock's last
 # holder committed, which it does only at READ COMMITTED. Dumps and the driver need dates and numbers in a
-# form that reads back the same anywhere.
-SETTINGS = """SET default_transaction_isolation = 'read committed';
+# form that reads back the same anywhere. `confirm` needs to be sent warnings.
+SETTINGS = """SET default_transaction_isolation = 'read committed'; SET client_min_messages = notice;
     SET DateStyle = 'ISO, YMD'; SET IntervalStyle = postgres; SET extra_float_digits = 3"""
 
 # A transactional message is a write that touches no table. Its commit follows, in the log, all that was
