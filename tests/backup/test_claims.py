@@ -36,6 +36,15 @@ class Site:
     desk: Desk
     bucket_of: Config
 
+    @classmethod
+    async def new(cls, server: Server, bucket_of: Config) -> "Site":  # noqa: F811
+        """A new ledger, and the bucket made as good as new."""
+        site = cls(Desk(Database(server)), bucket_of)
+        await site.desk.ledger.migrate()
+        for prefix in (*keys.DATA, keys.LEDGERS, keys.RESTORES):
+            await site.store.delete_prefix(prefix)
+        return site
+
     @property
     def config(self) -> Config:
         return msgspec.structs.replace(self.bucket_of, external=self.desk.server.config.external)
@@ -92,11 +101,7 @@ def buckets(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Config]]:
 @pytest.fixture
 async def sites(server: Server, buckets: list[Config]) -> AsyncIterator[list[Site]]:  # noqa: F811
     """Two new ledgers, each with an empty bucket."""
-    made = [Site(Desk(Database(server)), config) for config in buckets]
-    for site in made:
-        await site.desk.ledger.migrate()
-        for prefix in (*keys.DATA, keys.LEDGERS, keys.RESTORES):
-            await site.store.delete_prefix(prefix)
+    made = [await Site.new(server, config) for config in buckets]
     yield made
     for site in made:
         site.desk.close()
@@ -175,3 +180,19 @@ async def test_a_restore_gives_way_to_a_ledger_that_claims_the_bucket_at_the_sam
     with pytest.raises(Refused, match="new bucket"):
         await copy.restore(await original.back_up(tmp_path))
     assert await copy.objects(cohort) == 0
+
+
+async def test_the_original_does_not_collect_in_the_bucket_of_its_copys_copy(
+    server: Server,  # noqa: F811
+    sites: list[Site],
+    tmp_path: Path,
+):
+    original, copy = sites
+    cohort = await original.upload()
+    await copy.restore(await original.back_up(tmp_path / "original"))
+    archive = await copy.back_up(tmp_path / "copy")
+    sites.append(grandchild := await Site.new(server, copy.bucket_of))
+    await grandchild.restore(archive)
+    with pytest.raises(claims.ForeignBucket):
+        await Site(original.desk, grandchild.bucket_of).delete(cohort)
+    assert await grandchild.objects(cohort) == 2

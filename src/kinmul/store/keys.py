@@ -12,7 +12,7 @@ from kinmul.genotypes import chunks
 STAGING = "staging/"
 PROBES = "probes/"  # a few bytes that show whether the store works
 LEDGERS = "ledgers/"  # a marker for each ledger that has put data into the bucket
-RESTORES = "restores/"  # a marker for each snapshot that was restored into it
+RESTORES = "restores/"  # a marker for the first snapshot of each history that was restored into it
 DATA = ("cohorts/", STAGING, "tables/")
 
 

@@ -132,7 +132,8 @@ async def restore(
     await asyncio.to_thread(dump.require_fresh, config)
     store, report = Store(config), TransferReport(name, len(manifest.objects) + len(manifest.lost))
     await _claim_unused_bucket(config, store, ledger)
-    await claims.note_restore(store, (manifest.history or [name])[-1])  # its folder may have been renamed
+    history = list(dict.fromkeys([*manifest.history, name]))
+    await claims.note_restore(store, history[0])  # every ledger that shares IDs with it knows the first
 
     async def put(key: str) -> None:
         if data := await asyncio.to_thread(archive.read, key):
@@ -147,7 +148,6 @@ async def restore(
             f"{len(report.lost)} of the backup's {len(manifest.objects)} objects are missing or fail their "
             f"hashes, such as {min(report.lost)}. The ledger is unchanged; --despite-damage restores the rest"
         )
-    history = list(dict.fromkeys([*manifest.history, name]))
     await asyncio.to_thread(dump.load, config, rows, manifest.migrations, history)
     await _migrate(config)  # changes nothing, but returns only once the rows are on a standby too
     report.lost = sorted(report.lost + manifest.lost)
