@@ -196,3 +196,19 @@ async def test_the_original_does_not_collect_in_the_bucket_of_its_copys_copy(
     with pytest.raises(claims.ForeignBucket):
         await Site(original.desk, grandchild.bucket_of).delete(cohort)
     assert await grandchild.objects(cohort) == 2
+
+
+async def test_a_database_that_refuses_the_rows_leaves_the_bucket_to_the_next(
+    server: Server,  # noqa: F811
+    sites: list[Site],
+    tmp_path: Path,
+):
+    original, copy = sites
+    cohort = await original.upload()
+    original.desk.server.sql("UPDATE cohorts SET name = 'Łódź'")
+    archive = await original.back_up(tmp_path)
+    sites.append(latin := Site(Desk(Database(server, "LATIN1")), copy.bucket_of))
+    with pytest.raises(Refused, match="has the encoding UTF8"):
+        await latin.restore(archive)
+    await copy.restore(archive)
+    assert await copy.objects(cohort) == 2 and await copy.desk.ledger.cohorts.find("admin", "Łódź")

@@ -109,22 +109,16 @@ def require_fresh(config: Config) -> None:
         _require_fresh(connection)
 
 
+def require_loadable(config: Config, files: Sequence[Path], migrations: Collection[str]) -> None:
+    """Refuses whatever `load` would, by loading the rows and taking them back."""
+    with short_connection(config, _DEADLINE_S) as connection, connection.transaction(force_rollback=True):
+        _fill(connection, files, migrations)
+
+
 def load(config: Config, files: Sequence[Path], migrations: Collection[str], history: Sequence[str]) -> None:
     """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`."""
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
-        connection.execute("LOCK users IN EXCLUSIVE MODE")  # every cohort and job refers to a user
-        _require_fresh(connection)
-        try:
-            if set(migrations) == set(schema.scripts()):
-                _copy_in(connection, files, migrations)
-            else:
-                _copy_in_and_upgrade(connection, files, migrations)
-        except (psycopg.DataError, psycopg.errors.InsufficientPrivilege) as error:
-            raise Refused(
-                "bad-input",
-                f"the database does not take the snapshot's rows: {error.diag.message_primary}. The ledger "
-                "is unchanged. Restore into a database that has the encoding UTF8 and belongs to its user",
-            ) from None
+        _fill(connection, files, migrations)
         connection.execute(garbage.SUM_UP_TOTALS)
         connection.execute(_CONTINUE_AUDIT)
         connection.execute("DELETE FROM snapshots")
@@ -133,6 +127,22 @@ def load(config: Config, files: Sequence[Path], migrations: Collection[str], his
         for table in _tables():
             connection.execute(_on("ANALYZE {}", table))
         connection.execute(_RENEW_PERIODS)
+
+
+def _fill(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
+    connection.execute("LOCK users IN EXCLUSIVE MODE")  # every cohort and job refers to a user
+    _require_fresh(connection)
+    try:
+        if set(migrations) == set(schema.scripts()):
+            _copy_in(connection, files, migrations)
+        else:
+            _copy_in_and_upgrade(connection, files, migrations)
+    except (psycopg.DataError, psycopg.errors.InsufficientPrivilege) as error:
+        raise Refused(
+            "bad-input",
+            f"the database does not take the snapshot's rows: {error.diag.message_primary}. The ledger "
+            "is unchanged. Restore into a database that has the encoding UTF8 and belongs to its user",
+        ) from None
 
 
 def _copy_in(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:

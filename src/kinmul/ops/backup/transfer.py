@@ -129,7 +129,9 @@ async def restore(
             f"{__version__} lacks, {unknown}; upgrade kinmul",
         )
     ledger = await _migrate(config)
-    await asyncio.to_thread(dump.require_fresh, config)
+    await asyncio.to_thread(dump.require_fresh, config)  # without a lock, since the cluster may be in use
+    # A claim is for good, and the remedy for a database that refuses the rows is another database.
+    await asyncio.to_thread(dump.require_loadable, config, rows, manifest.migrations)
     store, report = Store(config), TransferReport(name, len(manifest.objects) + len(manifest.lost))
     await _claim_unused_bucket(config, store, ledger)
     history = list(dict.fromkeys([*manifest.history, name]))
