@@ -12,9 +12,10 @@ import pytest
 
 from kinmul.config import Config
 from kinmul.coordinator import bucket, maintenance
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.ledger.cohorts import PackedLabels
+from kinmul.ledger.ownership import JobProgress
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
 from kinmul.ops.backup.archive import Archive
@@ -22,7 +23,7 @@ from kinmul.planning.plan import CohortFacts
 from kinmul.store import claims, keys
 from kinmul.store.client import Store
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
-from tests.ledger.desk import Desk, Server
+from tests.ledger.desk import Desk, Server, verified
 from tests.ledger.test_own_postgresql import Database
 from tests.store.rig import Stores
 
@@ -53,9 +54,9 @@ class Site:
     def store(self) -> Store:
         return Store(self.config)
 
-    async def upload(self) -> str:
+    async def upload(self, key: str | None = None) -> str:
         cohorts, digest = self.desk.ledger.cohorts, chunks.digest(CHUNK)
-        upload = await cohorts.begin("admin", secrets.token_hex(4), 8, 40, 80)
+        upload = await cohorts.begin("admin", key or secrets.token_hex(4), 8, 40, 80)
         index = chunks.write_index(8, 40, [digest])
         for data in CHUNK, index:
             await self.store.put(keys.cohort_chunk(upload.id, chunks.digest(data)), data)
@@ -212,3 +213,29 @@ async def test_a_database_that_refuses_the_rows_leaves_the_bucket_to_the_next(
         await latin.restore(archive)
     await copy.restore(archive)
     assert await copy.objects(cohort) == 2 and await copy.desk.ledger.cohorts.find("admin", "Łódź")
+
+
+async def test_what_a_failed_restore_of_another_snapshot_wrote_is_deleted(sites: list[Site], tmp_path: Path):
+    original, copy = sites
+    kept, ledger = await original.upload(), original.desk.ledger
+    await ledger.cohorts.begin("admin", "unfinished", 8, 40, 80)
+    job = await original.desk.job((await ledger.cohorts.find("admin", kept))[kept].facts, user="admin")
+    earlier = await original.back_up(tmp_path / "earlier")
+
+    resumed, unknown = await original.upload("unfinished"), await original.upload()
+    rotten = await original.upload()
+    await original.desk.enrol_holders()
+    [claim], tile = await original.desk.claim(), verified(0, chunks.digest(CHUNK))
+    await original.store.put(keys.table_tile(job.id, tile.digest), CHUNK)
+    await ledger.ownership.commit(job.id, claim.epoch, [tile], JobProgress(), finished=False)
+    await original.desk.archive()
+    later = await original.back_up(tmp_path / "later")
+    (tmp_path / "later" / "objects" / keys.cohort_chunk(rotten, chunks.digest(CHUNK))).write_bytes(b"rot")
+
+    with pytest.raises(Corrupt):
+        await copy.restore(later)
+    assert await copy.store.keys(f"tables/{job.id}/")
+    await copy.restore(earlier)
+    assert await copy.desk.tombstones() == {f"staging/{kept}", f"cohorts/{unknown}", f"cohorts/{rotten}"}
+    await maintenance.empty_prefixes(copy.desk.ledger, copy.store)
+    assert [await copy.objects(each) for each in (kept, resumed, unknown, rotten)] == [2, 2, 0, 0]

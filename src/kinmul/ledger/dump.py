@@ -49,6 +49,14 @@ WHERE expires_at IS NOT NULL AND NOT deleted;
 UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging'
 """
 
+# A known prefix may be written to again, as by a queued job, and gets its tombstone when its owner goes.
+_DISCARD_UNKNOWN = """
+INSERT INTO tombstones SELECT prefix FROM unnest(%s::text[]) AS prefix
+WHERE NOT EXISTS (SELECT FROM cohorts WHERE id = split_part(prefix, '/', 2))
+    AND NOT EXISTS (SELECT FROM jobs WHERE id = split_part(prefix, '/', 2))
+ON CONFLICT DO NOTHING
+"""
+
 _CONTENTS = """
 SELECT (SELECT count(*) - 1 FROM users), (SELECT count(*) FROM cohorts), (SELECT count(*) FROM jobs)
 """
@@ -115,8 +123,17 @@ def require_loadable(config: Config, files: Sequence[Path], migrations: Collecti
         _fill(connection, files, migrations)
 
 
-def load(config: Config, files: Sequence[Path], migrations: Collection[str], history: Sequence[str]) -> None:
-    """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`."""
+def load(
+    config: Config,
+    files: Sequence[Path],
+    migrations: Collection[str],
+    history: Sequence[str],
+    left_over: Collection[str] = (),
+) -> None:
+    """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`.
+
+    `left_over` are prefixes that an unfinished restore of another snapshot may have written to.
+    """
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
         _fill(connection, files, migrations)
         connection.execute(garbage.SUM_UP_TOTALS)
@@ -127,6 +144,7 @@ def load(config: Config, files: Sequence[Path], migrations: Collection[str], his
         for table in _tables():
             connection.execute(_on("ANALYZE {}", table))
         connection.execute(_RENEW_PERIODS)
+        connection.execute(_DISCARD_UNKNOWN, [list(left_over)])
 
 
 def _fill(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:

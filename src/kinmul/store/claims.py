@@ -7,11 +7,13 @@ ledgers know the same IDs, so neither may ever collect in the other's bucket.
 Markers are only ever added, each under a key of its own, so a late PUT changes nothing.
 """
 
+import contextlib
 from collections.abc import Collection
 
 from kinmul.errors import Corrupt, Unavailable
+from kinmul.genotypes.chunks import digest
 from kinmul.store.client import Store
-from kinmul.store.keys import DATA, LEDGERS, RESTORES
+from kinmul.store.keys import DATA, LEDGERS, RESTORES, digest_of, prefix_of
 
 
 class ForeignBucket(Unavailable):
@@ -24,6 +26,21 @@ async def claim(store: Store, ledger: str) -> None:
 
 async def note_restore(store: Store, snapshot: str) -> None:
     await _mark(store, RESTORES + snapshot)
+
+
+async def note_prefixes(store: Store, keys: Collection[str]) -> set[str]:
+    """Records where a restore is about to write. Returns where else earlier attempts may have written.
+
+    A listing would not do: a ledger that is back on an old disk is fresh too, and its data must stay.
+    """
+    own, earlier = set(map(prefix_of, keys)), set[str]()
+    for key in await store.keys(RESTORES):
+        if expected := digest_of(key):
+            with contextlib.suppress(Corrupt):  # a damaged list must not stop the restore
+                earlier.update((await store.get_checked(key, expected)).decode().split())
+    if listed := "\n".join(sorted(own)).encode():
+        await store.put(RESTORES + digest(listed), listed)
+    return earlier - own
 
 
 async def is_used_by_another(store: Store, ledger: str) -> bool:

@@ -136,6 +136,7 @@ async def restore(
     await _claim_unused_bucket(config, store, ledger)
     history = list(dict.fromkeys([*manifest.history, name]))
     await claims.note_restore(store, history[0])  # every ledger that shares IDs with it knows the first
+    left_over = await claims.note_prefixes(store, manifest.objects)
 
     async def put(key: str) -> None:
         if data := await asyncio.to_thread(archive.read, key):
@@ -150,7 +151,7 @@ async def restore(
             f"{len(report.lost)} of the backup's {len(manifest.objects)} objects are missing or fail their "
             f"hashes, such as {min(report.lost)}. The ledger is unchanged; --despite-damage restores the rest"
         )
-    await asyncio.to_thread(dump.load, config, rows, manifest.migrations, history)
+    await asyncio.to_thread(dump.load, config, rows, manifest.migrations, history, left_over)
     await _migrate(config)  # changes nothing, but returns only once the rows are on a standby too
     report.lost = sorted(report.lost + manifest.lost)
     return report
