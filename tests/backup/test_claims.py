@@ -12,14 +12,17 @@ import pytest
 
 from kinmul.config import Config
 from kinmul.coordinator import bucket, maintenance
+from kinmul.coordinator.archive.archiver import Archiver
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes import chunks
+from kinmul.ledger import dump
 from kinmul.ledger.cohorts import PackedLabels
 from kinmul.ledger.ownership import JobProgress
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
 from kinmul.ops.backup.archive import Archive
 from kinmul.planning.plan import CohortFacts
+from kinmul.protocol.tiles import Copied, Copy
 from kinmul.store import claims, keys
 from kinmul.store.client import Store
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
@@ -66,6 +69,20 @@ class Site:
         await cohorts.complete("admin", facts, PackedLabels({}, b"", b""), None, False)
         return upload.id
 
+    async def unarchived_table(self) -> str:
+        await self.desk.furnish()
+        await self.desk.enrol_holders()
+        return await self.desk.done()
+
+    def unarchived(self) -> int:
+        return len(self.desk.server.sql("SELECT tile FROM unarchived_tiles"))
+
+    def load_rows_of(self, original: "Site", folder: Path) -> None:
+        """A restore of the ledger alone."""
+        dump.begin_snapshot(original.config, "first")
+        dumped = dump.write(original.config, folder)
+        dump.load(self.config, dumped.files, dumped.migrations, dumped.history)
+
     async def start(self) -> None:
         await maintenance.claim_bucket(SimpleNamespace(ledger=self.desk.ledger, store=self.store))
 
@@ -88,6 +105,30 @@ class Site:
 
     async def findings(self) -> str:
         return " ".join(await asyncio.to_thread(doctor._bucket, self.config))
+
+
+class Holders:
+    """The pool and the engine of an archiver. Its workers say that they have copied whatever is asked."""
+
+    def __init__(self, site: Site) -> None:
+        self.asked = 0
+        self.sessions = {
+            name: SimpleNamespace(member=SimpleNamespace(actor=name), answering=True, releases=[])
+            for name in ("maker", "checker")
+        }
+        self.archiver = Archiver(site.config, site.desk.ledger, self, self, lambda: None)
+        self.archiver._running = True
+
+    async def call(self, actor: str, method: str, request: bytes) -> bytes:
+        tiles = msgspec.msgpack.decode(request, type=Copy).tiles
+        self.asked += len(tiles)
+        return msgspec.msgpack.encode(Copied(stored=tuple(range(len(tiles)))))
+
+    async def copy_backlog(self) -> None:
+        await self.archiver._read_backlog()
+        self.archiver._plan()
+        while self.archiver._tasks:
+            await asyncio.wait(self.archiver._tasks)
 
 
 @pytest.fixture(scope="module")
@@ -239,3 +280,23 @@ async def test_what_a_failed_restore_of_another_snapshot_wrote_is_deleted(sites:
     assert await copy.desk.tombstones() == {f"staging/{kept}", f"cohorts/{unknown}", f"cohorts/{rotten}"}
     await maintenance.empty_prefixes(copy.desk.ledger, copy.store)
     assert [await copy.objects(each) for each in (kept, resumed, unknown, rotten)] == [2, 2, 0, 0]
+
+
+@pytest.mark.parametrize("first", ["recording", "reader"])
+async def test_an_archiver_that_outlives_a_restore_has_its_tiles_copied_again(
+    sites: list[Site], tmp_path: Path, first: str
+):
+    original, copy = sites
+    job, holders = await original.unarchived_table(), Holders(original)
+    copy.load_rows_of(original, tmp_path)
+    await holders.copy_backlog()
+    holders.archiver._ledger, holders.asked = copy.desk.ledger, 0
+    if first == "reader":
+        placed = await copy.desk.ledger.tables.locate("ann", job, [0])
+        assert not await holders.archiver.archive([placed[0].unarchived], 0, 0)
+    await holders.archiver._record()
+    assert copy.unarchived() == 4 and not any(each.releases for each in holders.sessions.values())
+
+    await holders.copy_backlog()
+    await holders.archiver._record()
+    assert copy.unarchived() == 0 and holders.asked >= 4

@@ -8,6 +8,7 @@ from kinmul.config import Config
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.ownership import FINISH, LOCK_JOB
+from kinmul.ledger.schema import LEDGER_NAME
 
 TILES_AT_ONCE = 1024  # that one call returns, shared among the tables
 FEWEST_OF_A_TABLE = 16
@@ -20,6 +21,7 @@ class UnarchivedTile(msgspec.Struct, frozen=True):
     digest: str
     size_bytes: int
     holders: tuple[str, ...]
+    ledger: str = ""  # that it was read from. A restored one has the same tiles, but another store
 
 
 class UnarchivedTable(msgspec.Struct, frozen=True):
@@ -38,7 +40,8 @@ WITH behind AS (SELECT id, computed FROM jobs WHERE {_BEHIND} ORDER BY accepted_
 share AS (SELECT greatest({FEWEST_OF_A_TABLE}, {TILES_AT_ONCE} / greatest(1, count(*))) AS most FROM behind)
 SELECT id, computed AS awaited, page.* FROM behind, share, LATERAL (
     SELECT coalesce(json_agg(found), '[]') AS tiles, count(*) = most AS more FROM (
-        SELECT job_id AS table_id, tile, epoch, digest, size_bytes, holders FROM unarchived_tiles
+        SELECT job_id AS table_id, tile, epoch, digest, size_bytes, holders, {LEDGER_NAME} AS ledger
+        FROM unarchived_tiles
         WHERE job_id = id AND tile > coalesce((%(after)s::jsonb ->> id)::int, -1)
             AND id <> ALL (%(skip)s::text[])
         ORDER BY tile LIMIT most) AS found) AS page
@@ -50,6 +53,7 @@ _ARCHIVED = f"""
 WITH archived AS (
     DELETE FROM unarchived_tiles WHERE job_id = %(id)s AND tile = ANY (%(tiles)s::int[])
         AND epoch = (%(epochs)s::int[])[array_position(%(tiles)s::int[], tile)]
+        AND {LEDGER_NAME} = (%(ledgers)s::text[])[array_position(%(tiles)s::int[], tile)]
     RETURNING tile, size_bytes
 ), found AS (
     UPDATE tiles SET good = true
@@ -60,7 +64,8 @@ UPDATE jobs SET no_room = NULL, (tiles_unarchived, unarchived_bytes) = (
 WHERE id = %(id)s AND EXISTS (SELECT FROM archived);
 UPDATE jobs SET error = NULL WHERE id = %(id)s AND state = 'done' AND error IS NOT NULL
     AND NOT EXISTS (SELECT FROM tiles WHERE job_id = %(id)s AND NOT good);
-{FINISH}
+{FINISH};
+SELECT {LEDGER_NAME} AS ledger
 """
 
 _REFUSED = f"UPDATE jobs SET no_room = %(reason)s WHERE id = %(id)s AND {_BEHIND} AND no_room IS NULL"
@@ -80,10 +85,14 @@ class Archive:
         sql = "SELECT FROM cohorts WHERE state = 'staging' AND touched_at > now() - interval '2 s' LIMIT 1"
         return bool(await self._database.run(sql, confirm=False))
 
-    async def archived(self, table_id: str, tiles: Sequence[UnarchivedTile]) -> None:
-        """Records that the store has confirmed these tiles. A job that waited only for them is then done."""
+    async def archived(self, table_id: str, tiles: Sequence[UnarchivedTile]) -> list[UnarchivedTile]:
+        """Records that the store has confirmed these tiles. A job that waited only for them is then done.
+
+        It ignores those that were read from another ledger, and returns the rest.
+        """
         values = {"id": table_id, "tiles": [t.tile for t in tiles], "epochs": [t.epoch for t in tiles]}
-        await self._database.run(_ARCHIVED, values)
+        [row] = await self._database.run(_ARCHIVED, values | {"ledgers": [t.ledger for t in tiles]})
+        return [tile for tile in tiles if tile.ledger == row["ledger"]]
 
     async def refused(self, table_id: str, reason: str) -> None:
         """The store is full. The tiles stay on the workers, and no job starts or ends until it takes them."""

@@ -19,11 +19,13 @@ _WHOLE_TABLES = "SET LOCAL enable_seqscan = on;"
 _APPLIED = f"""{_LOCK}
     CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, applied_at timestamptz DEFAULT now());
     SELECT name FROM migrations"""
-_IDENTITY = """SELECT to_char(applied_at AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24MISS.US"Z"') AS name,
+LEDGER_NAME = """(SELECT to_char(applied_at AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24MISS.US"Z"')
+    FROM migrations ORDER BY name LIMIT 1)"""
+_IDENTITY = f"""SELECT {LEDGER_NAME} AS name,
         ARRAY(SELECT name FROM snapshots) AS snapshots,
         EXISTS (SELECT FROM snapshots WHERE NOT own) AS restored,
         EXISTS (SELECT FROM cohorts WHERE state = 'ready') OR EXISTS (SELECT FROM jobs) AS has_data
-    FROM migrations ORDER BY migrations.name LIMIT 1"""
+    FROM migrations LIMIT 1"""
 
 _TABLE_CHANGE = re.compile(
     r"^(?:CREATE TABLE (\w+)|DROP TABLE (\w+)|ALTER TABLE (\w+) RENAME TO (\w+))", re.MULTILINE

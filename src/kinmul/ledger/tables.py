@@ -9,6 +9,7 @@ from kinmul.ledger.archive import UnarchivedTile
 from kinmul.ledger.audit import log_read
 from kinmul.ledger.database import Database
 from kinmul.ledger.ownership import LOCK_JOB
+from kinmul.ledger.schema import LEDGER_NAME
 from kinmul.ledger.sharing import is_shared
 from kinmul.planning.plan import Plan
 
@@ -117,8 +118,8 @@ class Tables:
     async def locate(self, user: str, job_id: str, tiles: list[int]) -> dict[int, StoredTile]:
         """Those of the tiles that the table has, if it is done and the user may read it."""
         sql = f"""{_LOGGED} SELECT {_STORED}, t.repairing, t.no_room, t.tiles_unarchived, (
-                SELECT to_jsonb(u) || jsonb_build_object('table_id', u.job_id) FROM unarchived_tiles u
-                WHERE u.job_id = t.id AND u.tile = tiles.tile) AS unarchived
+                SELECT to_jsonb(u) || jsonb_build_object('table_id', u.job_id, 'ledger', {LEDGER_NAME})
+                FROM unarchived_tiles u WHERE u.job_id = t.id AND u.tile = tiles.tile) AS unarchived
             FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN tiles ON job_id = t.id
             WHERE {_READABLE} AND tile = ANY (%(tiles)s::int[])"""
         found = await self._database.read(StoredTile, sql, {"user": user, "id": job_id, "tiles": tiles})

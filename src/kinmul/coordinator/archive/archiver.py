@@ -153,9 +153,9 @@ class Archiver:
     async def _record(self) -> None:
         for table_id, table in list(self._backlog.tables.items()):
             if stored := [entry for entry in table.values() if entry.stored]:
-                await self._ledger.archive.archived(table_id, [entry.tile for entry in stored])
+                recorded = await self._ledger.archive.archived(table_id, [entry.tile for entry in stored])
                 self._backlog.forget(stored)
-                self._release_tiles(table_id, stored)
+                self._release_tiles(table_id, recorded)
         while self._refusals:
             await self._ledger.archive.refused(*self._refusals.popitem())
         lost: dict[str, list[Entry]] = defaultdict(list)
@@ -174,11 +174,11 @@ class Archiver:
             entry.reported_lost = True
         self._reopened()
 
-    def _release_tiles(self, table_id: str, entries: list[Entry]) -> None:
+    def _release_tiles(self, table_id: str, tiles: list[UnarchivedTile]) -> None:
         digests: dict[str, list[str]] = defaultdict(list)
-        for entry in entries:
-            for name in entry.tile.holders:
-                digests[name].append(entry.tile.digest)
+        for tile in tiles:
+            for name in tile.holders:
+                digests[name].append(tile.digest)
         for name, own in digests.items():
             if (session := self._pool.sessions.get(name)) and session.answering:
                 session.releases.append(Release(table_id, tuple(own)))

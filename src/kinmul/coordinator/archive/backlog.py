@@ -71,7 +71,8 @@ class Backlog:
 
     def add(self, tile: UnarchivedTile) -> Entry:
         table = self.tables.setdefault(tile.table_id, {})
-        if tile.tile not in table or table[tile.tile].tile.epoch < tile.epoch:
+        known = table.get(tile.tile)
+        if not known or known.tile.epoch < tile.epoch or known.tile.ledger != tile.ledger:
             table[tile.tile] = Entry(tile)
         return table[tile.tile]
 
