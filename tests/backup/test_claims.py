@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -13,6 +14,7 @@ import pytest
 from kinmul.config import Config
 from kinmul.coordinator import bucket, maintenance
 from kinmul.coordinator.archive.archiver import Archiver
+from kinmul.coordinator.examiner import Examiner
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.ledger import dump
@@ -116,7 +118,7 @@ class Holders:
             name: SimpleNamespace(member=SimpleNamespace(actor=name), answering=True, releases=[])
             for name in ("maker", "checker")
         }
-        self.archiver = Archiver(site.config, site.desk.ledger, self, self, lambda: None)
+        self.archiver = Archiver(site.config, site.desk.ledger, site.store, self, self, lambda: None)
         self.archiver._running = True
 
     async def call(self, actor: str, method: str, request: bytes) -> bytes:
@@ -300,3 +302,20 @@ async def test_an_archiver_that_outlives_a_restore_has_its_tiles_copied_again(
     await holders.copy_backlog()
     await holders.archiver._record()
     assert copy.unarchived() == 0 and holders.asked >= 4
+
+
+async def test_no_tile_is_archived_to_or_missed_in_the_others_bucket(sites: list[Site], tmp_path: Path):
+    original, copy = sites
+    job, ledger = await original.unarchived_table(), copy.desk.ledger
+    await original.start()
+    copy.load_rows_of(original, tmp_path)
+    holders = Holders(Site(copy.desk, original.bucket_of))
+    await holders.copy_backlog()
+    await holders.archiver._record()
+    assert (holders.asked, copy.unarchived()) == (0, 4)
+
+    await copy.desk.archive()
+    service = Mock(ledger=ledger, store=original.store, examiner=Examiner(original.store))
+    with pytest.raises(claims.ForeignBucket):
+        await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
+    assert copy.desk.server.sql("SELECT good FROM tiles") == [True] * 4

@@ -6,8 +6,9 @@ from pathlib import Path
 import pytest
 
 from kinmul.genotypes.chunks import digest
+from kinmul.ledger import dump
 from kinmul.protocol.tiles import Copied, Copy
-from kinmul.store import keys
+from kinmul.store import claims, keys
 from kinmul.store.client import Store
 from kinmul.worker.archiving import Copier
 from kinmul.worker.tile_files import TileFiles
@@ -49,3 +50,18 @@ async def test_a_tile_that_was_archived_to_another_store_is_copied_again(cluster
         assert await copier.answer(request) == Copied(stored=(0,))
         assert await store.get(key := keys.table_tile("job", digest(tile))) == tile
         assert await store.has(key)
+
+
+def test_nothing_is_confirmed_into_a_bucket_that_has_become_a_restored_copys(cluster: Cluster):
+    api, calls = Caller(cluster), genotypes(2, 40, 30)
+    upload, digests = api.stage(calls)
+    dump.begin_snapshot(cluster.config, "first")
+    in_store(cluster, lambda store: claims.note_restore(store, "first"))
+    empty_prefix(cluster, keys.LEDGERS)
+    in_store(cluster, lambda store: claims.claim(store, "the copy"))
+    try:
+        answer = api.send("POST", f"/uploads/{upload}/complete", digests=digests)
+        assert "belongs to another ledger" in answer.text
+    finally:
+        empty_prefix(cluster, keys.RESTORES)
+    api.ask("POST", f"/uploads/{upload}/complete", digests=digests)

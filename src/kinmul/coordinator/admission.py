@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 import kinmul
-from kinmul.coordinator import labels
+from kinmul.coordinator import bucket, labels
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
 from kinmul.errors import Refused, Unavailable
@@ -159,6 +159,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     pool = service.runner.census()
     plan, cost = await service.aside(_plan, request, pool)
     if plan.marker_counts:
+        await bucket.require_own(service.ledger, service.store)
         await service.store.put(keys.cohort_chunk(plan.a.id, plan.marker_counts), counts)
     rate = pool.rate
     work = Work(

@@ -1,4 +1,4 @@
-"""Whether the ledger and the bucket belong together. Whatever begins or deletes data asks here first."""
+"""Whether the ledger and the bucket belong together. Whatever confirms or deletes data asks here first."""
 
 from kinmul.ledger import Ledger
 from kinmul.ledger.schema import Identity

@@ -139,7 +139,7 @@ async def examine(service: Service, placed: StoredTile) -> models.Verdict:
         verdict = models.Verdict(
             outcome="intact", message=f"the store has a sound copy of tile {placed.tile}"
         )
-    elif lost := await service.ledger.tables.reopen(placed):
+    elif lost := await _reopen(service, placed):
         verdict = models.Verdict(outcome="lost", message=lost)
     else:
         service.runner.wake()
@@ -148,3 +148,9 @@ async def examine(service: Service, placed: StoredTile) -> models.Verdict:
         log.warning("the store lost a tile: %s", verdict.message, extra={"job": placed.table_id})
     service.metrics.chunk_checks.labels(verdict.outcome).inc()
     return verdict
+
+
+async def _reopen(service: Service, placed: StoredTile) -> str | None:
+    if placed.good:  # that another ledger's bucket lacks it says nothing
+        await bucket.require_own(service.ledger, service.store)
+    return await service.ledger.tables.reopen(placed)

@@ -54,7 +54,7 @@ class Runner:
         self.confirmer = Confirmer(self._pool, engine, store, stores)
         self.selector = Selector(self._pool, engine)
         self.deriver = Deriver(self._pool, engine, ledger.members)
-        self.archiver = Archiver(config, ledger, self._pool, engine, self.wake)
+        self.archiver = Archiver(config, ledger, store, self._pool, engine, self.wake)
         self.relay = Relay(self._pool, engine)
         self.readers = Readers(config)
         self._owned: dict[str, tuple[OwnedJob, asyncio.Task[None]]] = {}

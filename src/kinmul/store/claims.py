@@ -61,7 +61,7 @@ async def require_own(store: Store, ledger: str, snapshots: Collection[str], *, 
         why = "this ledger was restored into another bucket" if restored else "that one is a restored copy"
         raise ForeignBucket(
             f"the bucket belongs to another ledger ({markers[0]}), and {why}. Each could delete the other's "
-            "cohorts and tables, so this one deletes nothing there and takes no uploads. Configure the "
+            "cohorts and tables, so this one stores and deletes nothing there. Configure the "
             "bucket and the ledger that belong together, or restore a backup into a new pair"
         )
 

@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 import msgspec
 
 from kinmul.config import Config
+from kinmul.coordinator import bucket
 from kinmul.coordinator.archive.backlog import Backlog, Call, Entry
 from kinmul.coordinator.archive.losses import Losses
 from kinmul.coordinator.pool import Pool
@@ -22,6 +23,7 @@ from kinmul.errors import KinmulError, Refused, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.archive import TILES_AT_ONCE, UnarchivedTile
 from kinmul.protocol.tiles import Copied, Copy, Release
+from kinmul.store.client import Store
 
 log = logging.getLogger(__name__)
 
@@ -41,9 +43,17 @@ def streams_for(config: Config) -> int:
 
 class Archiver:
     def __init__(
-        self, config: Config, ledger: Ledger, pool: Pool, engine: Engine, reopened: Callable[[], None]
+        self,
+        config: Config,
+        ledger: Ledger,
+        store: Store,
+        pool: Pool,
+        engine: Engine,
+        reopened: Callable[[], None],
     ) -> None:
         self._ledger, self._pool, self._engine, self._reopened = ledger, pool, engine, reopened
+        self._store = store
+        self._bucket_owner: str | None = None  # the ledger that was last found to belong with the bucket
         self._backlog = Backlog(streams_for(config))
         self._after: dict[str, int] = {}  # by table, the last tile that was read from the ledger
         self._lost: list[Entry] = []
@@ -135,6 +145,8 @@ class Archiver:
             Copy(tuple((t.table_id, t.digest, t.epoch) for t in tiles), call.awaited)
         )
         try:
+            if any(tile.ledger != self._bucket_owner for tile in tiles):
+                self._bucket_owner = (await bucket.require_own(self._ledger, self._store)).name
             actor = self._pool.sessions[call.holder].member.actor
             answer = _decode_answer(await self._engine.call(actor, "archive", request))
         except (KeyError, KinmulError, msgspec.DecodeError) as error:

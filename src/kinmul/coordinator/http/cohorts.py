@@ -87,7 +87,7 @@ async def upload_urls(
             )
         sizes.append((keys.staged(upload.id, index), size))
     await service.upload_guard.require_safe(service.config)
-    await _claim_bucket(service)
+    await claim_bucket_once(service)
     urls = service.store.upload_urls(sizes, models.URL_LIFE_S)
     return models.Urls(urls=urls, authority=service.config.external.store_authority)
 
@@ -102,6 +102,7 @@ async def confirm_arrived(upload_id: Reference, asked: models.Arrived, user: Cal
     digests = {each.chunk: each.digest for each in asked.chunks}
     _require_chunks(upload, digests)
     if upload.state == "staging" and await _reserve(service, user.name, upload, digests):
+        await claim_bucket_once(service)
         earlier = await _own(service, user.name, asked.earlier)
         requests = [
             Confirm(upload.id, upload.samples, upload.markers, *each, earlier) for each in digests.items()
@@ -221,8 +222,11 @@ def _require_chunks(upload: UploadRecord, numbers: Iterable[int]) -> None:
         raise Refused("bad-input", f"the upload has {chunks:,} chunks, so there is no chunk {last:,}")
 
 
-async def _claim_bucket(service: Service) -> None:
-    """All data begins with a signed upload or a restore, so a cluster that is only started claims nothing."""
+async def claim_bucket_once(service: Service) -> None:
+    """Before chunks are staged. Nothing is promised yet, so an earlier answer will do until `_confirm`.
+
+    All data begins with an upload or a restore, so a cluster that is only started claims nothing.
+    """
     if not service.bucket_claimed.is_set():
         await bucket.claim(service.ledger, service.store)
         service.bucket_claimed.set()
@@ -261,6 +265,7 @@ async def _reserve(service: Service, user: str, upload: UploadRecord, digests: d
 async def _confirm(
     service: Service, user: str, upload: UploadRecord, asked: completion.CheckedCompletion
 ) -> CohortRecord:
+    await bucket.claim(service.ledger, service.store)
     shape, earlier = (upload.samples, upload.markers), await _own(service, user, asked.earlier)
     try:
         facts = await service.runner.confirmer.confirm(upload.id, *shape, asked.digests, user, earlier)

@@ -4,7 +4,7 @@ import numpy as np
 from fastapi import APIRouter
 
 from kinmul.coordinator.deriving import refuse_too_many_markers
-from kinmul.coordinator.http.cohorts import find_upload, read_cohort
+from kinmul.coordinator.http.cohorts import claim_bucket_once, find_upload, read_cohort
 from kinmul.coordinator.service import Caller, Reference, Served
 from kinmul.errors import Refused
 from kinmul.genotypes.chunks import chunk_count, chunk_rows
@@ -46,6 +46,8 @@ async def derive_chunks(
     parent = (await read_cohort(service, user.name, upload.parent)).facts
     refuse_too_many_markers(parent)
     requests = await service.aside(_requests, upload, parent, asked)
+    if upload.state == "staging":
+        await claim_bucket_once(service)
     digests = await service.runner.deriver.derive(user.name, requests, stage=upload.state == "staging")
     return models.DerivedChunks(digests=digests)
 
