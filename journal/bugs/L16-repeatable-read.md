@@ -11,3 +11,5 @@ Status: fixed. Found by the review.
 **Cost.** None.
 
 **Test.** `test_a_call_sees_what_was_committed_while_it_waited_for_its_lock` in `tests/ledger/test_own_postgresql.py`, for REPEATABLE READ and SERIALIZABLE.
+
+The first case was run again after the fix. Both the reused table and the quota were right under REPEATABLE READ.

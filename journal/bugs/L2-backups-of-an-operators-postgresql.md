@@ -11,3 +11,5 @@ Status: fixed. Found by the review.
 **Cost.** Snapshots are now always UTF-8. A restore reads the rows once more to see that, and a short connection takes one more round trip.
 
 **Test.** `tests/ledger/test_own_postgresql.py` dumps and loads databases that were moved, have another encoding or style, or hold a foreign table. It also holds the list of tables against the catalogue, so that a new table cannot be left out of backups unseen.
+
+The first case was run again after the fix, and the moved, the LATIN1 and the SQL_ASCII database were each backed up and restored. Its script was changed to restore into a new store, since the surviving bucket is now refused (L5).
