@@ -11,3 +11,5 @@ Status: fixed. Found by a tester.
 **Cost.** Three statements also read one row of `migrations`. That was not timed.
 
 **Test.** `test_an_archiver_that_outlives_a_restore_has_its_tiles_copied_again` in `tests/backup/test_claims.py`.
+
+The first case was run again after the fix, and the table was exact.
