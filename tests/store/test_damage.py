@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import socket
 import sqlite3
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import psutil
@@ -22,6 +23,7 @@ from tests.store.rig import Stores, chunk, fill, unreadable, until
 NAME = "store-0"
 ENTRY_BYTES = 17  # of an index
 FRAME_BYTES = 4096 + 24  # one page in SQLite's write-ahead log
+FIVE_OBJECTS = (1, 100), (2, 104), (3, 108), (2, 0), (4, 300), (5, 100)  # keys and sizes; 0 deletes
 
 
 @pytest.fixture(scope="module")
@@ -151,12 +153,13 @@ async def test_an_index_that_rots_under_a_running_node_is_rebuilt_before_a_compa
     assert await unreadable(store, kept) == []
 
 
-def write_volume(path: Path) -> tuple[bytes, bytes]:
-    """Five objects, of which the second is deleted."""
+def write_volume(
+    path: Path, records: Sequence[tuple[int, int]] = FIVE_OBJECTS, filling: bytes = b"\xee"
+) -> tuple[bytes, bytes]:
     volume, index = bytearray(b"\3" + bytes(7)), b""
-    for key, size in (1, 100), (2, 104), (3, 108), (2, 0), (4, 300), (5, 100):
+    for key, size in records:
         index += struct.pack(">QIBi", key, len(volume) // 8, 0, size or -1)
-        body = struct.pack(">I", size - 12) + b"\xee" * (size - 4) if size else b""
+        body = struct.pack(">I", size - 12) + (filling * size)[: size - 4] if size else b""
         volume += struct.pack(">IQi", 7, key, size) + body + bytes(12)
         volume += bytes(8 - len(volume) % 8)
     path.write_bytes(volume)
@@ -184,6 +187,18 @@ def test_rot_in_a_record_costs_a_sound_index_no_other_object(tmp_path: Path) -> 
             volume.with_suffix(".idx").write_bytes(index)
             volumes.rebuild(volume, lambda key: key in (1, 3, 4, 5))
             assert volumes.indexed(volume) >= {1, 3, 4, 5}, (at, bit)
+
+
+def test_no_flipped_bit_in_any_header_costs_another_object(tmp_path: Path) -> None:
+    """Records of 128 bytes, so that a rotted size leads to a later one, or to zeros like a deletion's."""
+    records = [(1, 96), (2, 96), (3, 96), (4, 96), (5, 96), (4, 0), (6, 96), (7, 200), (6, 0), (8, 96)]
+    sound, index = write_volume(volume := tmp_path / "1.dat", records, b"\xee" * 8 + bytes(16))
+    named = {1, 2, 3, 5, 7, 8}
+    for key, offset, *_ in struct.iter_unpack(">QIBi", index):
+        for at, bit in itertools.product(range(8 * offset + 4, 8 * offset + 20), range(8)):
+            volume.write_bytes(flipped(sound, at, 1 << bit))
+            wrong = volumes.disagreements(volume, named.__contains__)
+            assert not wrong & (named - {key}), (key, at, bit)
 
 
 def test_an_unsigned_form_is_not_written_to_disk(stores: Stores) -> None:

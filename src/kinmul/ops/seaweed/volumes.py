@@ -8,7 +8,8 @@ Compaction copies only what the index lists. `weed fix` would rebuild it, but st
 import bisect
 import os
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -79,31 +80,61 @@ def _live(entries: Iterable[Entry]) -> dict[int, Entry]:
 
 def _records(volume: Path, index: list[Entry], is_named: Callable[[int], bool]) -> list[Entry]:
     """What the index should say. The volume can rot too, and there the index is believed."""
-    listed = {entry.offset: entry for entry in index}
-    offsets, records = sorted(listed), []
     with volume.open("rb", buffering=0) as file:
-        end, at, sound = os.fstat(file.fileno()).st_size, _SUPERBLOCK_BYTES, 0
-        while at < end:
-            if record := _record(file.fileno(), at, end):
-                records.append(record)
-                sound, at = at, at + ((max(0, record.size) + _FRAME_BYTES) // _ALIGNMENT + 1) * _ALIGNMENT
-                continue
-            # The size that led here may be what has rotted, so go on from the last record that was read.
-            if (following := bisect.bisect_right(offsets, sound)) == len(offsets):
-                break  # a crash has cut the last write short
-            if offsets[following] == at:
-                records.append(listed[at])
-                sound = at
-            else:
-                at = offsets[following]
-    keys = {record.key for record in records}
+        end = os.fstat(file.fileno()).st_size
+        read = cache(lambda at: _record(file.fileno(), at, end))
+        # What the index and a header both say is certain, and nothing that only one of them says can undo it.
+        certain = {entry.offset: entry for entry in index if read(entry.offset) == entry}
+        listed = {entry.offset: entry for entry in index} | certain
+        records = list(_walk(read, end, listed, sorted(certain)))
+    written = {record.key for record in records if record.size > 0}
+    held = {entry.key for entry in certain.values() if entry.size > 0}
 
-    def settled(record: Entry) -> Entry:
+    def settled(record: Entry) -> Entry | None:
         """If they differ about a record's key, the names tell which of the two has rotted."""
-        other = listed.get(record.offset, record)
-        return other if other.key not in keys and is_named(other.key) else record
+        if record.offset in certain:
+            return record
+        choices = [record, other := listed.get(record.offset, record)]
+        deletes_nothing = record.size == other.size == _DELETED and record.key not in written
+        if deletes_nothing or (other.key not in written and is_named(other.key)):
+            choices.reverse()
+        # Keys are consecutive, so a rotted one is often a neighbour's.
+        return next((each for each in choices if not (each.key in held and is_named(each.key))), None)
 
-    return list(map(settled, records))
+    return [record for record in map(settled, records) if record]
+
+
+def _walk(
+    read: Callable[[int], Entry | None], end: int, listed: dict[int, Entry], certain: list[int]
+) -> Iterator[Entry]:
+    """From record to record by their sizes. It visits each of the `certain` offsets, whatever a size says."""
+
+    def has_rotted_size(record: Entry) -> bool:
+        after, following = _after(record), bisect.bisect_right(certain, record.offset)
+        if following < len(certain) and certain[following] < after:
+            return True
+        if (other := listed.get(record.offset, record)).size == record.size:
+            return False
+        is_deletion = (other.key, other.size) == (record.key, _DELETED)
+        return is_deletion or not (after >= end or after in listed or read(after))
+
+    offsets, at, sound = sorted(listed), _SUPERBLOCK_BYTES, 0
+    while at < end:
+        if (record := read(at)) and not has_rotted_size(record):
+            yield record
+            sound, at = at, _after(record)
+            continue
+        # The size that led here may be what has rotted, so go on from the last record that was read.
+        if (following := bisect.bisect_right(offsets, sound)) == len(offsets):
+            break  # a crash has cut the last write short
+        if offsets[following] == at:
+            yield listed[at]
+            sound = at
+        at = offsets[following]
+
+
+def _after(record: Entry) -> int:
+    return record.offset + ((max(0, record.size) + _FRAME_BYTES) // _ALIGNMENT + 1) * _ALIGNMENT
 
 
 def _record(descriptor: int, at: int, end: int) -> Entry | None:
