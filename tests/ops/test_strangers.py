@@ -15,6 +15,7 @@ import msgspec
 import psutil
 import pytest
 
+import kinmul
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
 from kinmul.ops import layout, ports
@@ -154,4 +155,25 @@ def test_half_sent_requests_leave_descriptors_for_jobs_and_users(cluster, role):
             return False
 
         wait_until(answers, "an answer to a later caller", 60)
+        assert multiplies(cluster)
+
+
+@pytest.mark.parametrize("request_", ["GET /v1/service", "POST /v1/jobs"], ids=["idle", "busy"])
+def test_one_users_connections_leave_descriptors_for_the_others(cluster, request_):
+    """The POST's body never comes."""
+    [node] = cluster.config.nodes_of("coordinator")
+    server, method = listener_of(cluster, node.port), request_.split()[0]
+    with kinmul.connect(cluster.url, cluster.token) as admin:
+        token = admin.add_user(f"eve-{method.lower()}")
+    head = f"{request_} HTTP/1.1\r\nHost: kinmul\r\nAuthorization: Bearer {token}\r\n"
+    head += "Content-Length: 1\r\nExpect: 100-continue\r\n" * (method == "POST")
+    limits = server.rlimit(resource.RLIMIT_NOFILE)
+    with contextlib.ExitStack() as held:
+        held.callback(server.rlimit, resource.RLIMIT_NOFILE, limits)
+        server.rlimit(resource.RLIMIT_NOFILE, (FILES, limits[1]))
+        for _ in range(FILES):
+            connection = held.enter_context(socket.create_connection((node.host, node.port), timeout=30))
+            connection.sendall(f"{head}\r\n".encode())
+            with contextlib.suppress(ConnectionError):
+                connection.recv(4096)
         assert multiplies(cluster)

@@ -15,7 +15,7 @@ from kinmul.config import Config, Node
 from kinmul.coordinator import maintenance
 from kinmul.coordinator.examiner import Examiner
 from kinmul.coordinator.http import app
-from kinmul.coordinator.http.gate import VOUCH
+from kinmul.coordinator.http.gate import SERVING
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
 from kinmul.coordinator.watchdog import noted_crash
@@ -36,10 +36,10 @@ class _Server(uvicorn.Server):
         yield
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
-        """Listens through a `Listener`, so that callers without a token cannot use up the descriptors."""
+        """Listens through a `Listener`, so that no caller can use up the descriptors."""
         await super().startup(sockets=[])
         config, self._listener = self.config, Listener()
-        state = {VOUCH: self._listener.vouch_for}
+        state = {SERVING: self._listener.serving}
         protocol = partial(H11Protocol, config, self.server_state, state)  # h11 bounds a request's headers
         self._listener.start(config.host, config.port, protocol, config.ssl, reserved=True)
 

@@ -1,4 +1,4 @@
-"""Accepting connections so that callers without a credential can hold only a bounded number of them.
+"""Accepting connections so that neither one user nor the callers without a credential can hold all of them.
 
 The event loop's own servers accept until the process has no descriptor left, and show a connection to nobody
 before its TLS handshake has ended.
@@ -11,13 +11,17 @@ import resource
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from typing import Any
+
+from kinmul.errors import Unavailable
 
 BACKLOG = 2048
 # Connections that have shown no credential yet. Each holds up to 64 kB of headers, and TLS's buffers.
 MOST_ANONYMOUS = 2048
-ANONYMOUS_SHARE = 4  # they get at most a quarter of the process's descriptors
+MOST_PER_USER = 4096  # twice the requests that a user may have open
+SHARE = 4  # the anonymous get at most a quarter of the process's descriptors, and so does each user
 GRACE_S = 1.0  # for showing a credential, however many others wait
 
 
@@ -26,6 +30,8 @@ class Listener:
 
     def __init__(self) -> None:
         self._anonymous: dict[tuple[Any, ...], tuple[socket.socket, float]] = {}  # by peer, oldest first
+        self._idle: defaultdict[str, dict[tuple[Any, ...], socket.socket]] = defaultdict(dict)  # by user too
+        self._busy: Counter[str] = Counter()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def start(
@@ -57,6 +63,33 @@ class Listener:
         """Call it with a connection's remote address once that has shown a credential."""
         self._anonymous.pop(tuple(peer or ())[:2], None)
 
+    @contextlib.contextmanager
+    def serving(self, peer: tuple[Any, ...] | None, user: str) -> Iterator[None]:
+        """In place of `vouch_for`, around each request. It charges the connection to the user.
+
+        If the user has too many, the one that has been idle for longest is closed, or else this is refused.
+        """
+        if self._busy[user] >= (most := _bound(MOST_PER_USER)):
+            raise Unavailable(f"a user may have {most:,} busy connections to this server; retry shortly")
+        connection, idle = self._take(address := tuple(peer or ())[:2]), self._idle[user]
+        if len(idle) + self._busy[user] >= most:
+            for ended in [each for each, held in idle.items() if held.fileno() < 0]:
+                del idle[ended]
+        while len(idle) + self._busy[user] >= most:
+            _hang_up(idle.pop(next(iter(idle))))
+        self._busy[user] += 1
+        try:
+            yield
+        finally:
+            self._busy[user] -= 1
+            if connection and connection.fileno() >= 0:
+                idle[address] = connection
+
+    def _take(self, address: tuple[Any, ...]) -> socket.socket | None:
+        """A proxy's connection serves one user after another, and an address can be used again."""
+        known = [idle.pop(address) for idle in self._idle.values() if address in idle]
+        return self._anonymous.pop(address)[0] if address in self._anonymous else next(iter(known), None)
+
     async def close(self) -> None:
         """Stops listening. Connections that were handed to their protocols are the server's to close."""
         for task in self._tasks:
@@ -86,19 +119,27 @@ class Listener:
                 self._keep(asyncio.create_task(_hand_over(connection, protocol, tls)))
 
     async def _make_room(self) -> None:
-        most = min(MOST_ANONYMOUS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // ANONYMOUS_SHARE)
+        most = _bound(MOST_ANONYMOUS)
         while len(self._anonymous) > most:
             peer, (connection, since) = next(iter(self._anonymous.items()))
             if connection.fileno() >= 0 and time.monotonic() < since + GRACE_S:
                 await asyncio.sleep(0.02)
                 continue
             del self._anonymous[peer]
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)  # its transport then closes it
+            _hang_up(connection)
 
     def _keep(self, task: asyncio.Task[None]) -> None:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+
+
+def _bound(most: int) -> int:
+    return min(most, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // SHARE)
+
+
+def _hang_up(connection: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)  # its transport then closes it
 
 
 async def _hand_over(

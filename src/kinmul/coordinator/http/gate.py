@@ -31,7 +31,7 @@ LABELS_BYTES = 128 * MIB  # the body that completes an upload: about three milli
 CHOICE_BYTES = 4 * MIB  # a body that chooses samples or markers of a stored cohort
 BODY_DEADLINE_S = 120
 REQUESTS_PER_USER = 2048
-VOUCH = "vouch"  # in a request's state: what to call with the caller's address once its token is accepted
+SERVING = "serving"  # in a request's state: `Listener.serving`, which charges a connection to its user
 
 _OPEN = ("/", "/healthz", "/openapi.json", "/pool/certificate")  # the last checks the pool's key itself
 _COMPLETION = re.compile("POST /v1/uploads/[^/]+/complete")
@@ -120,9 +120,9 @@ class RequestGate:
             return
         request = Request(scope, receive)
         request.state.user = user = await self._user_of(request)
-        if vouch := scope["state"].get(VOUCH):
-            vouch(scope["client"])
         with self._requests.holding(user.name, 1), ExitStack() as held:
+            if serving := scope["state"].get(SERVING):
+                held.enter_context(serving(scope["client"], user.name))
             unread = [await self._body_of(request, user, held)]
 
             async def replay() -> Message:
