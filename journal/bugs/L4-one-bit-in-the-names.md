@@ -10,7 +10,7 @@ that the walk was cut short.
 **Fix.** Before it purges, the node reads every row (`ops/seaweed/names.py`). It requires a sound B-tree, rows in order, the right hash of each
 directory, entries that can be decoded, a row for every folder, and bytes in a volume for every name. It makes a missing folder again. After any other
 fault it purges nothing, and says why in its log and in the note that `kinmul doctor` reads. Rows that have vanished without a trace, as when an older
-file is put back, are not noticed by this check.
+file is put back, are not noticed by this check; see [N40](N40-the-names-go-back.md).
 
 **Cost.** Each erasure reads all names once more, and holds their keys in memory. While the names are in doubt, bytes that a crash left nameless stay
 on the disk. kinmul now depends on how SeaweedFS encodes a row.

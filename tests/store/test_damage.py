@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import shutil
 import socket
 import sqlite3
 import struct
@@ -13,8 +14,11 @@ from pathlib import Path
 import psutil
 import pytest
 
+from kinmul.config import StoreSettings
 from kinmul.errors import Unavailable
 from kinmul.ops.seaweed import names, volumes
+from kinmul.ops.seaweed.disk import Disk
+from kinmul.ops.seaweed.progress import Progress
 from kinmul.store import durability
 from kinmul.store.client import Store
 from tests.cluster import wait_until
@@ -111,6 +115,57 @@ async def test_nothing_is_erased_by_names_that_are_in_doubt_and_doctor_says_so(s
     erase(stores)
     assert await unreadable(Store(stores.config), objects) == []
     assert await asyncio.to_thread(durability.problems, stores.config) == []
+
+
+async def test_nothing_is_erased_by_an_older_copy_of_the_names(stores: Stores, tmp_path: Path) -> None:
+    def start_on(copy: Path) -> None:
+        stores.kill(NAME)
+        for path in data_of(stores).glob("names.sqlite*"):
+            path.unlink()
+        shutil.copy(copy, data_of(stores) / "names.sqlite")
+        stores.start(NAME)
+
+    def repeated() -> int:
+        count = data_of(stores) / "volumes" / "names-count"
+        return int.from_bytes(count.read_bytes()) if count.exists() else 0
+
+    change_names(stores, "VACUUM INTO ?", str(old := tmp_path / "old"))
+    with contextlib.closing(sqlite3.connect(old)) as database:
+        [(copied,)] = database.execute("PRAGMA user_version")
+    objects = await fill(Store(stores.config), "newer", 5)
+    wait_until(lambda: repeated() > copied, "the node to count the change")
+    change_names(stores, "VACUUM INTO ?", str(right := tmp_path / "right"))
+    start_on(old)
+    erase(stores)
+    assert stores.holdings(NAME, objects) == set(objects)
+    [problem] = await asyncio.to_thread(durability.problems, stores.config)
+    assert "went back to an earlier state" in problem
+    start_on(right)
+    assert await unreadable(Store(stores.config), objects) == []
+    wait_until(lambda: change_names(stores, "PRAGMA user_version") == [(repeated(),)], "the counts to agree")
+    (data_of(stores) / "volumes" / "names-went-back").unlink()
+    erase(stores)
+    assert await asyncio.to_thread(durability.problems, stores.config) == []
+
+
+@pytest.mark.parametrize("rots", [False, True])
+def test_rows_that_sqlite_drops_after_a_flipped_bit_in_its_log_are_missed(tmp_path: Path, rots: bool) -> None:
+    (tmp_path / "running" / "data" / "volumes").mkdir(parents=True)
+    running = Disk(tmp_path / "running", StoreSettings())
+    with contextlib.closing(sqlite3.connect(running.names, isolation_level=None)) as filer:
+        filer.executescript("PRAGMA journal_mode=WAL; CREATE TABLE names (name)")
+        counting = Progress(running)
+        for name in "abc":
+            filer.execute("INSERT INTO names VALUES (?)", name)
+            counting.advance()
+        killed = Disk(shutil.copytree(running.directory, tmp_path / "killed"), StoreSettings())
+    if rots:
+        log = Path(f"{killed.names}-wal")
+        log.write_bytes(flipped(log.read_bytes(), log.stat().st_size - 3 * FRAME_BYTES))
+    progress = Progress(killed)
+    assert progress.went_back() == rots
+    progress.advance()  # which makes the counts equal again
+    assert Progress(killed).went_back() == rots
 
 
 async def test_no_flipped_bit_in_a_row_hides_an_objects_bytes_unnoticed(

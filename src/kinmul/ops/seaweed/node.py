@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import re
+import sqlite3
 import threading
 import time
 from collections.abc import Callable
@@ -20,7 +21,7 @@ from kinmul.ledger import room
 from kinmul.ops import history
 from kinmul.ops.children import Children, require_alive, tail
 from kinmul.ops.polling import Poll
-from kinmul.ops.seaweed import names, volumes
+from kinmul.ops.seaweed import names, progress, volumes
 from kinmul.ops.seaweed.disk import Disk
 from kinmul.ops.seaweed.programs import Seaweed
 from kinmul.ops.seaweed.survey import EVERY_S, Survey
@@ -223,6 +224,8 @@ class Upkeep:
         self._period_s = config.policy.erase_within_s / 2  # nameless bytes are spared for the other half
         has_ledger = config.external.ledger_dsn or config.nodes_of("ledger")
         self._short_of_room = Poll(self._report_room, 1) if has_ledger else None
+        self._progress = progress.Progress(disk)
+        Poll(self._progress.advance, progress.EVERY_S)
 
     def run(self) -> None:
         if not self._erased.exists():
@@ -315,9 +318,12 @@ class Upkeep:
         if found.damage:
             return {"": f"{self._disk.names} is damaged ({found.damage})"}
         try:
+            if self._progress.went_back():
+                lack = f"{self._disk.names} went back to an earlier state, and lacks the newer objects"
+                return {"": f"{lack} (delete {self._progress.alarm} to give them up)"}
             held = {number: volumes.indexed(path) for number, path in volumes.of(self._disk.volumes).items()}
-        except OSError as error:
-            return {"": f"an index cannot be read ({error})"}
+        except (OSError, sqlite3.DatabaseError) as error:
+            return {"": f"an index, or the count of the names, cannot be read ({error})"}
         return {f"{path}/": f"the folder {path} has lost its row" for path in found.lost_folders} | {
             path: f"the name {path} leads to bytes that no volume holds"
             for (volume, key), path in found.needles.items()
