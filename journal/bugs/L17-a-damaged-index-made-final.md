@@ -15,3 +15,4 @@ when an index is rebuilt under a running node. kinmul now depends on the formats
 
 **Test.** In `tests/store/test_damage.py`: `test_damaged_indexes_are_rebuilt_at_the_start`,
 `test_an_index_that_rots_under_a_running_node_is_rebuilt_before_a_compaction`, and two tests that flip bits in an index and in a record.
+The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.

@@ -16,3 +16,5 @@ before it erases ([L4](L4-one-bit-in-the-names.md)).
 obstore asks for 1,000 keys each time, and 3,000 small writes took over three minutes on a busy machine.
 
 **Test.** `tests/store/test_damage.py::test_a_write_is_not_confirmed_without_its_folder`.
+The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.
+The first case was played again with the final fix: four tables were archived, and all outlasted the erasure.

@@ -17,3 +17,4 @@ on the disk. kinmul now depends on how SeaweedFS encodes a row.
 
 **Test.** In `tests/store/test_damage.py`: `test_folders_whose_rows_are_lost_are_made_again`,
 `test_nothing_is_erased_by_names_that_are_in_doubt_and_doctor_says_so` and `test_no_flipped_bit_in_a_row_hides_an_objects_bytes_unnoticed`.
+The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.

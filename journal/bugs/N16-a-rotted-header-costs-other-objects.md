@@ -16,3 +16,5 @@ record that is less certain can replace or delete it while it has a name.
 **Test.** `tests/store/test_damage.py::test_no_flipped_bit_in_any_header_costs_another_object`, which failed without the fix. Once, by hand, every bit
 of the keys and sizes in the headers of three real volumes was flipped (13,824), and every bit of their indexes (14,688). None cost another object;
 before the fix one did.
+The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.
+The first case now costs only the rotted object, 1 of 160.

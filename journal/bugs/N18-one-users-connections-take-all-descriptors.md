@@ -14,3 +14,4 @@ together can still take all descriptors of a coordinator that has few.
 **Cost.** A coordinator that may open fewer than 8,192 files now allows a user fewer than 2,048 open requests.
 
 **Test.** `tests/ops/test_strangers.py::test_one_users_connections_leave_descriptors_for_the_others`, with idle and with busy connections.
+The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.

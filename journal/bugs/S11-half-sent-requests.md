@@ -17,3 +17,4 @@ closed comes.
 
 **Test.** `tests/ops/test_strangers.py::test_half_sent_requests_leave_descriptors_for_jobs_and_users` and
 `tests/coordinator/test_watchdog.py::test_a_step_is_not_blamed_when_the_process_has_no_descriptor_left`.
+The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.

@@ -19,3 +19,4 @@ store, and the token of a user who calls a cluster that `up` does not run.
 starts directly in a folder such as `/tmp`, or in another account's.
 
 **Test.** The first six tests of `tests/ops/test_strangers.py`. That the Ceph node uses `ports.is_own` has no test of its own.
+The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.

@@ -12,3 +12,4 @@ memory that each takes, are still not bounded.
 **Cost.** None is known.
 
 **Test.** `tests/store/test_damage.py::test_an_unsigned_form_is_not_written_to_disk`.
+The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.
