@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 39
+## Open: 42
 
 | | bug | found by |
 | --- | --- | --- |
@@ -13,6 +13,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
 | N2 | [Deleted genotypes stay in blocks that Ceph's index has taken](N2-deleted-genotypes-stay-in-cephs-index-files.md) | a tester |
 | N12 | [One store node's hung disk stops the replicated store](N12-a-store-nodes-hung-disk-stops-the-store.md) | a tester |
+| N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
+| N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
+| N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
@@ -47,7 +50,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
 
-## Settled: 42
+## Settled: 62
 
 | | bug | found by |
 | --- | --- | --- |
@@ -82,8 +85,28 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | L17 | [The erasure makes damage to a volume's index final](L17-a-damaged-index-made-final.md) | the review |
 | N1 | [With very unequal store disks, some objects get only two copies](N1-unequal-disks-get-two-copies.md) | a tester |
 | N3 | [A gateway that was frozen for two minutes leaves objects in no listing](N3-a-frozen-gateway-leaves-unlisted-objects.md) | a tester |
+| N4 | [A restore that stops at damage leaves genotypes that nobody can erase](N4-failed-restore-leaves-genotypes.md) | a tester |
+| N5 | [An abandoned upload takes its name from a newer cohort](N5-an-abandoned-upload-takes-a-name.md) | a tester |
+| N6 | [Counted alleles without the other alleles are thrown away](N6-counted-alleles-are-dropped.md) | a tester |
+| N7 | [`--keep` with FIDs keeps strangers from a cohort that has no FIDs](N7-keep-ignores-families-for-a-vcf.md) | a tester |
+| N8 | [Four more labelled inputs are misread](N8-four-frames-are-misread.md) | a tester |
 | N9 | [Reads of an object whose three copies are rotten block a gateway](N9-a-rotten-object-blocks-gateways.md) | the review |
 | N10 | [A dead store node held requests up for over 10 s](N10-a-dead-store-node-holds-requests-too-long.md) | the review |
+| N11 | [Three uncommon inputs are not refused](N11-three-files-are-not-refused.md) | a tester |
+| N13 | [A ledger deletes cohorts in the bucket of its copy's copy](N13-original-collects-in-its-grandchilds-bucket.md) | a tester |
+| N14 | [A ledger on its copy's bucket confirms cohorts and tables there](N14-stray-ledger-confirms-data.md) | a tester |
+| N15 | [After a restore, a surviving coordinator calls a table archived from memory](N15-archiver-vouches-from-memory.md) | a tester |
+| N16 | [One flipped bit in a volume makes the node replace a sound index](N16-a-rotted-header-costs-other-objects.md) | a tester |
+| N18 | [One user's idle connections take all of a coordinator's descriptors](N18-one-users-connections-take-all-descriptors.md) | a tester |
+| N20 | [A site without ALT is paired with a deletion on the other strand](N20-a-deletion-on-the-other-strand.md) | a tester |
+| N21 | [An ID with a space is cut for the other cohort](N21-a-spaced-id-is-cut-for-the-other-cohort.md) | a tester |
+| N22 | [`verify` passes a cut list, and a matrix without its IDs](N22-verify-passes-a-cut-list.md) | a tester |
+| N23 | [No note although most of a `--keep` list is not found](N23-no-note-for-samples-not-found.md) | a tester |
+| N24 | [Values that the parser cuts, and a stale `.pvar`](N24-values-that-the-parser-cuts.md) | the review |
+| N30 | [A restore that the database refuses has already claimed the bucket](N30-refused-restore-keeps-the-bucket.md) | the review |
+| N31 | [A PostgreSQL that hides warnings has an unreplicated commit confirmed](N31-hidden-warning-confirms-an-unreplicated-commit.md) | the review |
+| N40 | [The erasure destroys the objects that an earlier state of `names.sqlite` lacks](N40-the-names-go-back.md) | the review |
+| N50 | [Making a lost node's copies again fills the other disks until their OSDs abort](N50-refilling-fills-the-other-disks.md) | a tester |
 | H18 | [A ledger node never starts again beside its orphaned PostgreSQL](H18-an-orphaned-postgresql.md) | the review |
 | S1 | [A revoked token works on a resumed machine](S1-a-revoked-token-after-a-pause.md) | the review |
 | S2 | [Another account on the machine gets the administrator's token](S2-another-account-on-the-machine.md) | the review |
