@@ -8,6 +8,6 @@ Status: fixed. Found by the review.
 
 **Fix.** The ledger has a table `machines`, which says where each worker last ran and outlasts its leaving. `Pool.machines` is the one set that the scheduler, the deriver and the selector go by. Only `kinmul workers forget` shrinks it, which now also takes a worker that has left or a machine's name; a running job then goes on, even if it had a slot there. `kinmul up` forgets the nodes that a smaller `--worker-nodes` takes away. `kinmul doctor` names the machines that have left when only one remains.
 
-**Cost.** A pool that shrinks to one machine runs no job until a second is back or the others are forgotten. There is a migration, and each coordinator reads one more small table when it reads the workers. The table starts from the workers that are listed at the upgrade, and backups leave it out as they do the workers, so a machine that is away at an upgrade or a restore counts only from its next start.
+**Cost.** A pool that shrinks to one machine runs no job until a second is back or the others are forgotten. There is a migration, and each coordinator reads one more small table when it reads the workers. [N45](N45-the-first-machine-after-an-upgrade-checks-itself.md) says how the table begins after an upgrade or a restore.
 
 **Test.** `coordinator/test_last_machine.py`, and one test each in `coordinator/test_agreeing.py` and `scheduling/test_checkers.py`. The stand-in for the pool in `test_agreeing.py` gained the attribute `machines`.

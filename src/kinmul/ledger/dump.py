@@ -11,7 +11,7 @@ from psycopg import sql
 
 from kinmul.config import MIB, Config
 from kinmul.errors import Refused
-from kinmul.ledger import garbage, schema
+from kinmul.ledger import garbage, members, schema
 from kinmul.ledger.connect import short_connection
 
 Connection = psycopg.Connection[Any]
@@ -138,6 +138,7 @@ def load(
         _fill(connection, files, migrations)
         connection.execute(garbage.SUM_UP_TOTALS)
         connection.execute(_CONTINUE_AUDIT)
+        connection.execute(members.known_machines(config).encode())
         connection.execute("DELETE FROM snapshots")
         inherit = "INSERT INTO snapshots (name, own) VALUES (%s, false)"
         connection.cursor().executemany(inherit, [[name] for name in history])

@@ -9,7 +9,7 @@ from kinmul.ledger.database import Database
 from kinmul.ledger.erasure import Erasure
 from kinmul.ledger.garbage import Garbage
 from kinmul.ledger.jobs import Jobs
-from kinmul.ledger.members import Members
+from kinmul.ledger.members import Members, known_machines
 from kinmul.ledger.ownership import Ownership
 from kinmul.ledger.sharing import Sharing
 from kinmul.ledger.tables import Tables
@@ -31,9 +31,10 @@ class Ledger:
         self.ownership = Ownership(self._running, config)
         self.archive = Archive(self._requests)
         self.members = Members(self._running)
+        self._sequels = {"097_machines.sql": known_machines(config)}
 
     async def migrate(self) -> None:
-        await schema.migrate(self._requests)
+        await schema.migrate(self._requests, self._sequels)
 
     async def identity(self) -> schema.Identity:
         return await schema.identity(self._requests)

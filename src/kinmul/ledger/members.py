@@ -7,6 +7,7 @@ Otherwise the last machine would take itself for the whole pool, and check its o
 from collections.abc import Collection, Sequence
 
 import msgspec
+from psycopg import sql
 from psycopg.rows import dict_row
 
 from kinmul.config import Config
@@ -37,6 +38,32 @@ WITH {FRESH}, named AS (SELECT worker FROM ({_NAMED}) AS found WHERE {IS_FRESH})
 DELETE FROM machines WHERE worker IN (SELECT worker FROM named)
     AND (SELECT count(*) FROM unlisted) >= 0  -- so that the tables are locked in the order of a registration
 """
+
+# A job's record names its workers, but not their machines. So they stand on a made-up one until they register
+# again. That is needless if all were of one node, as the default names show: HOST-MARK, and then -SLOT.
+# PostgreSQL takes no field from JSON that has a NUL anywhere, as an error's text might.
+_OF_LAST_JOBS = r"""
+WITH recent AS (SELECT progress FROM jobs WHERE progress IS NOT NULL AND state = 'done'
+        ORDER BY accepted_at DESC LIMIT 20),
+    named AS (SELECT DISTINCT worker FROM recent, json_array_elements_text(
+        replace(progress::text, E'\\u0000', E'\\u0020')::json -> 'workers') AS listed (worker))
+INSERT INTO machines SELECT worker, 'earlier-machines' FROM named
+WHERE (SELECT count(DISTINCT regexp_replace(worker, '(-[0-9a-f]{6})-[0-9]+$', E'\\1')) FROM named) > 1
+ORDER BY worker ON CONFLICT DO NOTHING;
+"""
+
+
+def known_machines(config: Config) -> str:
+    """SQL that remembers the machines of a pool whose workers this ledger has not seen register.
+
+    It is for an upgrade and a restore, after which the first machine to start would seem to be the only one.
+    """
+    rows = [
+        f"({sql.quote(worker)}, {sql.quote(node.name)})"
+        for node in config.nodes_of("worker")
+        for worker in node.worker_names
+    ]
+    return f"INSERT INTO machines VALUES {', '.join(rows)} ON CONFLICT DO NOTHING;" if rows else _OF_LAST_JOBS
 
 
 class Members:

@@ -2,7 +2,7 @@
 
 import contextlib
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from importlib.resources import files
 
 import msgspec
@@ -65,8 +65,11 @@ def tables(migrations: Iterable[str]) -> list[str]:
     return names
 
 
-async def migrate(database: Database) -> None:
-    """Safe when several coordinators start at once: a script and its record are one transaction."""
+async def migrate(database: Database, sequels: Mapping[str, str]) -> None:
+    """Safe when several coordinators start at once: a script and its record are one transaction.
+
+    `sequels` depend on the configuration. Each is part of the transaction of the script that it is named for.
+    """
     known = scripts()
     applied = {row["name"] for row in await database.run(_APPLIED)}
     if unknown := sorted(applied - set(known)):
@@ -75,7 +78,8 @@ async def migrate(database: Database) -> None:
         if name not in applied:
             with contextlib.suppress(UniqueViolation):  # another coordinator was first
                 record = f"INSERT INTO migrations VALUES ({sql.quote(name)});"
-                await database.run(f"{_LOCK} {_WHOLE_TABLES} {record}\n{script}", deadline_s=MIGRATION_S)
+                whole = f"{_LOCK} {_WHOLE_TABLES} {record}\n{script}{sequels.get(name, '')}"
+                await database.run(whole, deadline_s=MIGRATION_S)
 
 
 async def identity(database: Database) -> Identity:

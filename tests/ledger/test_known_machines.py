@@ -1,0 +1,60 @@
+"""Where the configuration lists no workers, an upgraded or restored ledger goes by those of its last jobs."""
+
+import msgspec
+import pytest
+
+from kinmul.ledger import dump
+from kinmul.ledger.ownership import JobProgress
+from kinmul.protocol.members import Member
+from tests.ledger.desk import TILES
+
+ONE_NODE = ["york-0a1b2c-0", "york-0a1b2c-1"]
+TWO_NODES = [*ONE_NODE, "leeds-3d4e5f"]
+
+
+async def upgrade(desk, _):
+    desk.server.sql("DELETE FROM members")  # all were stopped cleanly
+    desk.server.sql("DROP TABLE machines; DELETE FROM migrations WHERE name = '097_machines.sql'")
+    await desk.ledger.migrate()
+
+
+async def restore(desk, folder):
+    written = dump.write(desk.server.config, folder)
+    desk.server.sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+    await desk.ledger.migrate()
+    dump.load(desk.server.config, written.files, written.migrations, [])
+
+
+async def ran_on(desk, workers):
+    await desk.job()
+    [claim] = await desk.claim()
+    progress = JobProgress(workers, slow_because="a NUL, \0, and its spelling, \\u0000")
+    await desk.ledger.ownership.commit(claim.job_id, claim.epoch, TILES, progress, finished=True)
+
+
+async def start(ledger, workers, machine):
+    blank = {field.name: field.type() for field in msgspec.structs.fields(Member) if field.required}
+    await ledger.members.register([Member(**blank | {"name": name, "machine": machine}) for name in workers])
+
+
+@pytest.mark.parametrize("change", [upgrade, restore])
+@pytest.mark.parametrize("ending", ["returns", "is forgotten"])
+async def test_a_machine_that_has_not_started_since_still_counts(desk, ledger, tmp_path, change, ending):
+    await ran_on(desk, TWO_NODES)
+    await change(desk, tmp_path)
+    await start(ledger, ONE_NODE, "york")
+    assert await ledger.members.machines() == {"york", "earlier-machines"}
+    if ending == "returns":
+        await start(ledger, TWO_NODES[2:], "york")  # the two nodes were on one machine after all
+    else:
+        assert await ledger.members.forget("earlier-machines")
+    await ledger.migrate()
+    assert await ledger.members.machines() == {"york"}
+
+
+@pytest.mark.parametrize("change", [upgrade, restore])
+async def test_a_pool_of_one_node_waits_for_no_other(desk, ledger, tmp_path, change):
+    await ran_on(desk, ONE_NODE)
+    await change(desk, tmp_path)
+    await start(ledger, ["hull-6a7b8c-0", "hull-6a7b8c-1"], "hull")
+    assert await ledger.members.machines() == {"hull"}
