@@ -11,7 +11,7 @@ from functools import cache, partial
 
 import numpy as np
 
-from kinmul.client.service import ServiceConnection, validated
+from kinmul.client.service import ServiceConnection, earlier_version, validated
 from kinmul.client.transfer import Progress
 from kinmul.client.upload import CONFIRMED_BYTES_S, abandon, labels_of
 from kinmul.errors import Corrupt, Refused
@@ -21,7 +21,7 @@ from kinmul.genotypes.packing import MISSING
 from kinmul.genotypes.reading import Missing
 from kinmul.genotypes.sources import Source, refuse_missing
 from kinmul.kernel import Packed
-from kinmul.protocol import count_sums, models, numbers
+from kinmul.protocol import count_sums, models, numbers, receipts
 from kinmul.protocol.numbers import Numbers
 
 BATCH = 64  # chunks in one request. It is all that is done again if a coordinator fails
@@ -137,6 +137,9 @@ def derive(
             elif refusal.reason != "bad-input" or tries >= TRIES:
                 abandon(service, upload)
                 raise
+        except Corrupt:
+            abandon(service, upload)
+            raise
     return upload.cohort
 
 
@@ -144,14 +147,29 @@ def _make_chunks(
     service: ServiceConnection, source: StoredSource, upload: models.Upload, progress: Progress | None
 ) -> list[str]:
     step, digests = chunks.chunk_rows(source.markers), list[str]()
-    columns, swapped = numbers.to_text(source.columns), numbers.to_text(np.flatnonzero(source.swapped))
+    parent, turned = source.parent, np.flatnonzero(source.swapped)
+    columns, swapped = numbers.to_text(source.columns), numbers.to_text(turned)
+    markers = receipts.of_markers(parent.digest, parent.markers, source.columns, turned)
     for first in range(0, upload.chunks, BATCH):
         rows = source.rows[first * step : (first + BATCH) * step]
         asked = models.Derivation(
             first_chunk=first, rows=numbers.to_text(rows), columns=columns, swapped=swapped
         )
-        path, work_s = f"/uploads/{upload.id}/derive", _work_s(source.parent, rows)
-        digests += service.call(models.DerivedChunks, "POST", path, asked, work_s=work_s).digests
+        path, work_s = f"/uploads/{upload.id}/derive", _work_s(parent, rows)
+        made = service.call(
+            models.DerivedChunks, "POST", path, asked, query={"receipts": True}, work_s=work_s
+        )
+        if made.receipts is None:
+            raise earlier_version("receipts")
+        parts = [rows[at : at + step] for at in range(0, len(rows), step)]
+        if len(made.digests) != len(parts) or made.receipts != [
+            receipts.receipt(markers, first + at, part, made.digests[at]) for at, part in enumerate(parts)
+        ]:
+            raise Corrupt(
+                f"the workers did not take what was chosen from cohort {parent.id}, so nothing was stored; "
+                "try again, and tell the operator, since a coordinator's memory may be faulty"
+            )
+        digests += made.digests
         if progress:
             progress(len(digests), upload.chunks)
     return digests

@@ -41,6 +41,14 @@ def validated(model: type[Asked], **fields: object) -> Asked:
         raise Refused("bad-input", "; ".join(faults)) from None
 
 
+def earlier_version(lacking: str) -> Refused:
+    return Refused(
+        "bad-input",
+        f"the service's answer has no {lacking!r}, which this client needs, so it probably runs an earlier "
+        "version of kinmul; ask its operator to upgrade it, or use a client of its version",
+    )
+
+
 def fresh_key() -> dict[str, str]:
     return {"key": uuid.uuid4().hex}
 
@@ -151,7 +159,12 @@ class ServiceConnection:
                 response = self.http.request(method, f"{url}/v1{path}", **options)
             if not response.is_success:
                 raise _error(response, RefusedOnRepeat if len(tries) > 1 else Refused)
-            return cast(T, _reader(cast(Any, answer)).validate_json(response.content or b"null"))
+            try:
+                return cast(T, _reader(cast(Any, answer)).validate_json(response.content or b"null"))
+            except ValidationError as error:
+                if missing := [each["loc"][-1] for each in error.errors() if each["type"] == "missing"]:
+                    raise earlier_version(str(missing[0])) from None
+                raise
 
         timeout_s = min(timeout_s, self.timeout_s + 4 * work_s)
         return self.connections.calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s)

@@ -86,22 +86,22 @@ class Deriver:
         return total
 
     async def derive(self, user: str, requests: Sequence[Derive], *, stage: bool = True) -> list[str]:
-        """Stages these chunks, and returns their digests. Completing the upload checks what was staged.
+        """Stages these chunks, and returns the workers' answers. The completion checks what was staged.
 
         An upload that is complete needs only the digests, and its staging area has been deleted.
         """
-        digests: dict[int, str] = {}
+        agreed: dict[int, str] = {}
 
         async def derive_one(request: Derive) -> None:
-            def with_digests(made: Iterable[bytes]) -> Derive:
+            def with_answers(made: Iterable[bytes]) -> Derive:
                 return msgspec.structs.replace(request, stage_if=tuple(made) if stage else ())
 
             timeout_s = _timeout_s(request.parent, numbers.expand(request.rows, request.parent.samples))
-            digests[request.index] = (await self._agreed("derive", with_digests, timeout_s)).decode()
+            agreed[request.index] = (await self._agreed("derive", with_answers, timeout_s)).decode()
 
         async with self._user_turns[user]:
             await self._for_each(derive_one, requests)
-        return [digests[request.index] for request in requests]
+        return [agreed[request.index] for request in requests]
 
     async def _for_each(self, work: Callable[[T], Awaitable[None]], items: Sequence[T]) -> None:
         """A few at a time, so that no request waits at a worker for so long that it looks late."""

@@ -183,7 +183,10 @@ class CountCalls(Message, frozen=True):
 
 
 class Derive(Message, frozen=True):
-    """Make a chunk of an upload from these samples and markers of its parent, and answer with its digest."""
+    """Make a chunk of an upload from these samples and markers of its parent.
+
+    The answer is its digest, a space, and its receipt (`protocol/receipts.py`).
+    """
 
     upload: str
     index: int
@@ -191,7 +194,7 @@ class Derive(Message, frozen=True):
     rows: bytes
     columns: bytes
     swapped: bytes  # the places among `columns` of the markers that are to count their other allele
-    stage_if: tuple[bytes, ...] = ()  # the digests that other workers have answered
+    stage_if: tuple[bytes, ...] = ()  # what other workers have answered
 
 
 class Adopt(Message, frozen=True):

@@ -17,7 +17,7 @@ from kinmul.genotypes import chunks
 from kinmul.genotypes.packing import count_by_marker, take_markers
 from kinmul.kernel import Packed
 from kinmul.planning.plan import CohortFacts
-from kinmul.protocol import count_sums, numbers
+from kinmul.protocol import count_sums, numbers, receipts
 from kinmul.protocol.tasks import CountCalls, Derive
 from kinmul.store import keys
 from kinmul.worker.context import Equipment
@@ -53,7 +53,7 @@ class Derivations:
             return counts.tobytes()
 
     async def derive(self, request: Derive) -> bytes:
-        """The new chunk's digest. The chunk is staged only if another machine has already made the same."""
+        """The new chunk's digest and its receipt. It is staged only if another machine has said the same."""
         parent, effort = request.parent, Effort(time.time())
         async with self._turns:
             columns = numbers.expand(request.columns, parent.markers)
@@ -63,11 +63,15 @@ class Derivations:
                 take = partial(take_markers, rows, parent.markers, columns, swapped)
                 parts.append(await self._threads.run(effort, take))
             packed = np.concatenate(parts).tobytes()
-            digest = chunks.digest(packed).encode()
-            if digest in request.stage_if:
+            digest, chosen = chunks.digest(packed), numbers.expand(request.rows, parent.samples)
+            markers = await asyncio.to_thread(
+                receipts.of_markers, parent.digest, parent.markers, columns, swapped
+            )
+            answer = f"{digest} {receipts.receipt(markers, request.index, chosen, digest)}".encode()
+            if answer in request.stage_if:
                 stored = await asyncio.to_thread(chunks.compress, packed, len(columns))
                 await self._equipment.store.put(keys.staged(request.upload, request.index), stored)
-            return digest
+            return answer
 
     def _count_twice(self, rows: Packed, markers: int) -> NDArray[np.int64]:
         """Counts with two separate pieces of code, which must agree.

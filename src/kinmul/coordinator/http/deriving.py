@@ -32,13 +32,14 @@ async def count_calls(
     return models.Counts(counts=text, checksum=f"{count_sums.total(checksums):016x}")
 
 
-@router.post("/uploads/{upload_id}/derive")
+@router.post("/uploads/{upload_id}/derive", response_model_exclude_none=True)
 async def derive_chunks(
-    upload_id: Reference, asked: models.Derivation, user: Caller, service: Served
+    upload_id: Reference, asked: models.Derivation, user: Caller, service: Served, receipts: bool = False
 ) -> models.DerivedChunks:
     """Has workers make chunks of an upload from its parent, in place of your sending them.
 
-    Two machines must agree on each. Complete the upload with the digests that this returns.
+    Two machines must agree on each. Complete the upload with the digests that this returns. By the
+    `receipts` you can first test that the workers were asked for what you chose.
     """
     upload = await find_upload(service, user.name, upload_id)
     if upload.parent is None:
@@ -48,8 +49,11 @@ async def derive_chunks(
     requests = await service.aside(_requests, upload, parent, asked)
     if upload.state == "staging":
         await claim_bucket_once(service)
-    digests = await service.runner.deriver.derive(user.name, requests, stage=upload.state == "staging")
-    return models.DerivedChunks(digests=digests)
+    answers = await service.runner.deriver.derive(user.name, requests, stage=upload.state == "staging")
+    parts = [answer.partition(" ") for answer in answers]
+    return models.DerivedChunks(
+        digests=[part[0] for part in parts], receipts=[part[2] for part in parts] if receipts else None
+    )
 
 
 def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivation) -> list[Derive]:
