@@ -61,6 +61,13 @@ SAFEGUARDS = {
         "coordinator/test_agreeing.py::test_one_machines_word_is_never_enough_while_the_pool_has_another",
         "DID NOT RAISE",
     ),
+    "a spoiled tile is made elsewhere": Sabotage(
+        "scheduling/judging.py",
+        "tile.spoiled[source.slot] += 1",
+        "pass",
+        "coordinator/test_vouchers.py::test_a_checker_that_spoils_vouchers_does_not_stop_a_job_on_two_machines",
+        "entries of",
+    ),
     "parts of a VCF join up": Sabotage(
         "genotypes/formats/isolated.py",
         "(end and start.offset != end.offset)",

@@ -10,7 +10,7 @@ from kinmul.coordinator.watchdog import Watchdog
 from kinmul.ledger.ownership import Claim
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
-from kinmul.protocol.tasks import Check, Multiply, Outcome
+from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome
 from kinmul.protocol.vouchers import voucher
 from tests.scheduling.examples import cohort, pool
 
@@ -19,10 +19,10 @@ def named(tile):
     return {"digest": f"bytes of {tile}", "size": 100 + tile, "entries_hash": f"entries of {tile}"}
 
 
-async def run(faulty, spoil):
-    """Six tiles on four machines. `spoil` changes each passed check for which `faulty(checker, maker)`."""
-    views = pool(4)
-    plan = planner.plan(Request(a=cohort(16), b=cohort(24, name="b"), scheme="uncoded"), views)
+async def run(faulty, spoil, views=None, code=None):
+    """`spoil` changes each passed check for which `faulty(checker, maker)`. By default, on four machines."""
+    views, code = views or pool(4), code or {"scheme": "uncoded"}
+    plan = planner.plan(Request(a=cohort(16), b=cohort(24, name="b"), **code), views)
     plan = replace(plan, block_shape=(8, 8))
     sessions = {
         view.name: Mock(member=Mock(host="h", port=1), tenants={}, releases=[], backlog_s=lambda _: 0)
@@ -39,12 +39,17 @@ async def run(faulty, spoil):
             for task in assignment.tasks:
                 done = Outcome("job", 1, task.id, "done")
                 if isinstance(task, Multiply):
-                    tile = plan.tile_at(task.stripe, task.point)
-                    made[task.id] = name, assignment.key, voucher(assignment.key, tile, **named(tile))
+                    made[task.id] = name, assignment.key
                     owner.reported(name, done)
+                elif isinstance(task, Decode):
+                    if len(used := [each.task for each in task.replies if each.task in made]) >= plan.needed:
+                        made[task.id] = name, assignment.key
+                        owner.reported(name, replace(done, used=tuple(used[: plan.needed])))
                 elif isinstance(task, Check) and task.source.task in made:
-                    maker, key, vouched = made[task.source.task]
-                    done = replace(done, voucher=vouched, **named(task.tile))
+                    maker, key = made[task.source.task]
+                    done = replace(
+                        done, voucher=voucher(key, task.tile, **named(task.tile)), **named(task.tile)
+                    )
                     if faulty(name, maker):
                         done, struck = spoil(done, task.tile, assignment.key, key), struck + 1
                     owner.reported(name, done)
@@ -84,3 +89,28 @@ async def test_one_checkers_word_commits_nothing_and_gets_no_maker_blamed(lie):
 async def test_a_maker_whose_vouchers_are_wrong_does_not_stop_the_job():
     job = await run(lambda _, maker: maker == "w1", lambda outcome, *_: replace(outcome, voucher="wrong"))
     assert set(job.quarantined) <= {"w1"}
+
+
+CODES = {
+    "uncoded": {"scheme": "uncoded"},
+    "systematic": {"p": 1, "q": 2},
+    "textbook": {"p": 1, "q": 2, "basis": "monomial"},
+}
+
+
+def misvouch(outcome, *_):
+    return replace(outcome, voucher="wrong")
+
+
+@pytest.mark.parametrize("code", CODES)
+@pytest.mark.parametrize("per_machine", [1, 2])
+async def test_a_machine_whose_vouchers_are_wrong_does_not_stop_a_job_on_two(code, per_machine):
+    views = pool(2 * per_machine, per_machine=per_machine)
+    faulty = {view.name for view in views[per_machine:]}
+    job = await run(lambda _, maker: maker in faulty, misvouch, views, CODES[code])
+    assert set(job.quarantined) <= faulty
+
+
+async def test_a_checker_that_spoils_vouchers_does_not_stop_a_job_on_two_machines():
+    job = await run(lambda checker, _: checker == "w1", misvouch, pool(2))
+    assert not job.quarantined

@@ -40,7 +40,7 @@ class Judging:
             state.drop(run, "failed")
             tile.failures[run.slot] += 1
             tile.setbacks += 1
-        self._weigh_faults(candidate, run, outcome)
+        self._weigh_faults(tile, candidate, run, outcome)
         if isinstance(task, Decode):
             self._decoded(candidate, outcome)
         elif isinstance(task, Check):
@@ -48,7 +48,7 @@ class Judging:
         else:
             self._audited(tile, candidate, run.slot, outcome)
 
-    def _weigh_faults(self, candidate: Candidate, run: Run, outcome: Outcome) -> None:
+    def _weigh_faults(self, tile: Tile, candidate: Candidate, run: Run, outcome: Outcome) -> None:
         sources = {each.task.id: each for each in (candidate.maker, *candidate.maker.needs)}
         silent = sum(fault.kind == "silent" for fault in outcome.faults)
         for fault in outcome.faults:
@@ -63,6 +63,8 @@ class Judging:
                 continue
             self._state.drop(source, "lost")
             if fault.kind == "spoiled":
+                if source is candidate.maker:
+                    tile.spoiled[source.slot] += 1
                 self._complain(candidate.verdicts.domain(run.slot), source.slot, fault.detail)
             elif fault.kind == "silent" and source.slot.state is SlotState.PROMPT:
                 source.slot.state = SlotState.LAGGING

@@ -170,6 +170,13 @@ class Products:
             free = (slot for slot in slots if slot not in busy and state.has_room_to_repeat(slot))
             return (slot for slot in free if slot.takes_work(state.now))
 
+        def drawbacks(slot: Slot) -> tuple[bool, bool, bool, bool, int]:
+            cold = slot.outranked and slot not in warm
+            return slot in failed, not slot.is_prompt(state.now), slot.outranked, cold, len(slot.products)
+
+        for tile in stripe.tiles.values():
+            if tile.spoiled and tile.point == point:
+                return state.next_maker(tile, sorted(able(state.slots), key=drawbacks))
         for tier in warm, members:
             free = (slot for slot in able(tier) if not (slot.outranked or slot in failed))
             if prompt := [slot for slot in free if slot.is_prompt(state.now)]:
@@ -177,11 +184,6 @@ class Products:
         others = list(able(state.slots))
         if not others and state.reserve:
             return state.recruit(state.reserve[0])
-
-        def drawbacks(slot: Slot) -> tuple[bool, bool, bool, bool, int]:
-            cold = slot.outranked and slot not in warm
-            return slot in failed, not slot.is_prompt(state.now), slot.outranked, cold, len(slot.products)
-
         return min(others, key=drawbacks, default=None)
 
     def _issue(self, slot: Slot, stripe: Stripe, point: int, priority: int) -> None:

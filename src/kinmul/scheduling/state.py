@@ -3,7 +3,7 @@
 import itertools
 import statistics
 from collections import Counter, deque
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -143,6 +143,16 @@ class Tile:
     failures: Counter[Slot] = field(default_factory=Counter)  # of each worker at it
     repeated: bool = False
     setbacks: int = 0
+    spoiled: Counter[Slot] = field(default_factory=Counter)  # attempts of each maker that came out so
+
+    def times_spoiled(self, worker: Slot | WorkerView) -> tuple[int, int]:
+        """As made on that worker's machine, and as made by the worker itself.
+
+        On two machines nobody can be blamed for it, since only one of them checks. But once the other
+        makes the tile, the two have changed roles, and whichever is at fault no longer does what it fails at.
+        """
+        near = [(slot, count) for slot, count in self.spoiled.items() if slot.machine == worker.machine]
+        return sum(count for _, count in near), sum(count for slot, count in near if slot.name == worker.name)
 
 
 @dataclass(slots=True, eq=False)
@@ -223,6 +233,12 @@ class JobState:
     def spares(self, group: Group | None) -> list[Slot]:
         """The members that hold every block of the group. With a single block, that is all of them."""
         return group.present(self.plan.needed if self.plan.needed > 1 else 0) if group else []
+
+    def next_maker(self, tile: Tile, able: Iterable[Slot]) -> Slot | None:
+        """For a tile that has been spoiled: one of these or of the reserve, from where it was least often."""
+        workers: list[Slot | WorkerView] = [*able, *self.reserve]
+        best = min(workers, key=tile.times_spoiled, default=None)
+        return self.recruit(best) if isinstance(best, WorkerView) else best
 
     def enlist(self, worker: WorkerView) -> Slot:
         state = SlotState.LAGGING if worker.slow else SlotState.PROMPT

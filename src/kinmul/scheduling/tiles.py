@@ -150,6 +150,11 @@ class Tiles:
 
     def _decoder(self, stripe: Stripe, tile: Tile, answered: list[Run], busy: set[Slot]) -> Slot | None:
         """A worker that has replied is a suspect anyway, so choosing one leaves more machines to check."""
+        state = self._state
+        if tile.spoiled:
+            free = [slot for slot in state.slots if slot not in busy and slot.takes_work(state.now)]
+            free.sort(key=lambda slot: (tile.failures[slot], len(slot.tile_tasks)))
+            return state.next_maker(tile, filter(state.has_room_for_tile_task, free))
         repliers = [run.slot for run in answered[: self._plan.needed]]
         turn = tile.index % len(repliers)
         for tier in repliers[turn:] + repliers[:turn], self._state.slots:
