@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A pool that has only one machine after an upgrade or a restore, and lacks some of those workers, runs no job until `kinmul workers forget earlier-machines`. `kinmul doctor` says so. Nothing is known of a machine that the configuration does not list and that had no part in those jobs, so it counts only from its next start, as in a new cluster.
 
-**Test.** `coordinator/test_last_machine.py` upgrades a cluster whose workers are listed. `ledger/test_known_machines.py` upgrades and restores a ledger whose workers are not.
+**Test.** `coordinator/test_last_machine.py` upgrades a cluster whose workers are listed. `ledger/test_known_machines.py` upgrades and restores a ledger whose workers are not. The first file passed 3 of 3 finished runs, and the second its one; there was no time for more.

@@ -8,6 +8,8 @@ Status: fixed. Found by the review, after the test had failed in CI.
 
 **Fix.** It reads both tables and runs 30 jobs instead of 10. It allows for the probes and polls, which grow with time and not with the number of jobs.
 
+**The independent check.** Somebody who had not written the change found the new test stricter on assignments: it saw 432 bytes without a fault, and failed at 5,715 to 23,900 bytes with injected pile-ups. But it was looser on the worker's own IPv4 port, where 100 bytes had been allowed. So a second assertion now allows only probes there. Each connection with new bytes must hold exactly one probe, whose size the test takes from a real one, and their number is bounded by `PROBE_S` and the size of the pool. One more small job runs before the pause, so that the worker has time to answer the upload's offers of its chunks, which would otherwise be repeated. These additions have not been checked independently.
+
 **Cost.** None.
 
-**Test.** The test itself.
+**Test.** The test itself. With the second assertion it passed 7 of 7 runs on a heavily loaded machine, and 1 of 1 on two busy cores. It failed when a single request for a piece, of 233 bytes, was injected.
