@@ -78,3 +78,16 @@ No Ceph node was cut off or given an old disk in C. The checker cannot play flip
 | P47 the audit log has everything | held | held 5724 | held 2120 | held 3978 |  |
 | P48 what is deleted leaves the store | held | - | held 2 | held 2 | the bucket's listing only, not the disks (see N2 and N3) |
 | P49 every port wants a credential | held | - | held 5 | held 11 | S3 gateway, ledger, API; not Ray, etcd or TLS |
+
+## After the first fixes
+
+Run D was at 1baf4b3, on the replicated layout with 8 workers and seed 7104: 49 faults, 6,466 calls, 958 jobs and 1,783 reads compared.
+
+```sh
+run.py --seed 7104 --replicated --workers 8 --seconds 0 --episodes one_node_away/store/old,one_node_away/store/cut,takeover,store_again,holders,drill,storm
+```
+
+P3, P10 and P28 were not observed, and the episodes that show H1 to H4, L11 and N12 were not played. The other 46 promises held, P15, P20, P21, P38 and P39 among them.
+
+The checker first called P27 broken once. The restored cluster had a filtered copy whose parent was deleted at 360.5 s, but its backup had ended at 359.1 s.
+The checker now holds a restored cluster only to the deletions before its backup. Nobody else has looked at that change yet.

@@ -545,7 +545,13 @@ def progress(h):
 
 def on_deleted(h):
     calls = (call for call in h.uses() if call["outcome"] not in UNKNOWN and not h.repeats_key(call))
-    return [call for call in calls if any(h.surely_deleted(id, call) for id in h.subjects(call))]
+    backups = [each for each in h.by_op["command"] if each["words"][0] == "backup" and each["code"] == 0]
+
+    def as_of(call):
+        """A restored cluster knows only of the deletions before its backup, which is the last one."""
+        return backups[-1] if call["due"] == "restored" else call
+
+    return [call for call in calls if any(h.surely_deleted(id, as_of(call)) for id in h.subjects(call))]
 
 
 @promise(27, "deleting and cancelling stay done")
