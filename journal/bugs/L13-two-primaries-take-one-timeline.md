@@ -13,5 +13,6 @@ It first writes a history file without entries for each number that it skips, wh
 
 **Cost.** A failover waits for the supervisors' next poll, which comes every 0.3 s, and for one sync on each. Each supervisor reads one more prefix from etcd at every poll. A ledger's folder has a new file, `timeline`.
 During an upgrade, an upgraded node can be promoted only once a majority are upgraded, so upgrade the standbys first.
+A node that cannot write that file, as on a full disk, does not count towards the majority. After a number was skipped, Patroni, to judge by its source, writes its history to etcd anew every second, until the next failover.
 
-**Test.** `tests/ops/postgres_ha/test_timelines.py`.
+**Test.** `tests/ops/postgres_ha/test_timelines.py`, in which both primaries took timeline 3 without the fix. `test_claims.py` beside it takes a claim step by step, without nodes.
