@@ -11,3 +11,4 @@ Status: fixed. Found by the review.
 **Cost.** That PostgreSQL recovers as after a crash.
 
 **Test.** `test_a_node_ends_the_postgresql_that_outlived_its_supervisor_and_patroni` in `tests/ops/postgres_ha/test_failover.py`.
+It fails without the fix. Repeated on a loaded machine, it passed 9 times of 9, three of them on two busy cores.

@@ -20,3 +20,4 @@ A node's folder may now hold `draft-*` and `replacement`.
 
 **Test.** In `tests/ops/postgres_ha/test_copying.py`, `test_the_primarys_disk_may_be_lost_while_both_standbys_copy_it`,
 `test_a_former_primary_still_votes_after_a_copy_that_failed` and `test_a_swap_that_was_cut_short_is_finished`.
+Repeated on a loaded machine, the first passed 10 times of 10, three of them on two busy cores. The second passed 8 times of 9, two of them on two busy cores; its failure is [N35](N35-a-diverged-standby-never-votes.md).

@@ -16,3 +16,5 @@ During an upgrade, an upgraded node can be promoted only once a majority are upg
 A node that cannot write that file, as on a full disk, does not count towards the majority. After a number was skipped, Patroni, to judge by its source, writes its history to etcd anew every second, until the next failover.
 
 **Test.** `tests/ops/postgres_ha/test_timelines.py`, in which both primaries took timeline 3 without the fix. `test_claims.py` beside it takes a claim step by step, without nodes.
+Repeated on a loaded machine, the first passed 9 times of 10, three of them on two busy cores. In the other run a supervisor died while the test held it frozen, in the second in which the shell
+that had started the run ended. A stopped `sleep` under such a shell died of SIGHUP, so that is taken to be the cause.

@@ -13,3 +13,4 @@ A copy that an earlier version had already torn is not recognised: empty that no
 **Cost.** None beyond that of L1.
 
 **Test.** `test_a_copy_that_was_not_synced_is_not_trusted` in `tests/ops/postgres_ha/test_copying.py`.
+Repeated on a loaded machine, it passed 8 times of 8, two of them on two busy cores.

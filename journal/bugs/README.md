@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 43
+## Open: 44
 
 | | bug | found by |
 | --- | --- | --- |
@@ -15,6 +15,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N12 | [One store node's hung disk stops the replicated store](N12-a-store-nodes-hung-disk-stops-the-store.md) | a tester |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
+| N35 | [A diverged standby stays with a former candidate, and never votes](N35-a-diverged-standby-never-votes.md) | a tester |
 | N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
 | N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |

@@ -15,3 +15,4 @@ shares and groups were already confirmed.
 on one machine. With an operator's PostgreSQL it makes one more query, which is such a commit if that server has synchronous standbys.
 
 **Test.** `test_a_deposed_primary_does_not_vouch_for_a_revoked_token` in `tests/ledger/test_replication.py`.
+Repeated on a loaded machine, it passed 9 times of 9, three of them on two busy cores.
