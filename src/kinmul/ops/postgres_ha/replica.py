@@ -25,6 +25,7 @@ _MAX_EXITS = 5  # of Patroni, without catching up in between; it exits if etcd f
 _POLL_S = 0.5  # the limits below count polls, so that time spent frozen is not held against a node
 _LEADERLESS_POLLS = 20  # an election takes about 5
 _STALLED_POLLS = 60
+_MISDIRECTED_POLLS = 20  # a sound standby turns to a new leader within one
 _RETRY_POLLS = 20  # between attempts to copy the data from the same primary
 _NO_TARGET = (0, 0)
 
@@ -45,7 +46,7 @@ class Replica:
         witness = self._etcd, server.directory, self._name
         threading.Thread(target=timelines.witness, args=witness, daemon=True).start()
         self._target = _NO_TARGET  # where the primary's log ended at some moment since we started
-        self._replayed = self._stalls = self._exits = self._leaderless = 0
+        self._replayed = self._stalls = self._exits = self._leaderless = self._misdirected = 0
         self._source: Node | None = None  # the primary whose data is to be copied next
         self._retry_in: dict[str, int] = {}  # polls until we may copy from that primary
 
@@ -75,7 +76,7 @@ class Replica:
             log.info("this disk is as the last run left it, so it counts at once")
             self._stopped.unlink()
             self._suspect.unlink(missing_ok=True)
-        self._target, self._stalls = _NO_TARGET, 0
+        self._target, self._stalls, self._misdirected = _NO_TARGET, 0, 0
         with contextlib.suppress(Unavailable):
             if self._etcd.swap({patroni.LEADER_KEY: self._name}, {patroni.LEADER_KEY: None}):
                 log.info("this node was the primary; letting the others elect one")
@@ -160,6 +161,8 @@ class Replica:
                 self._track_progress()
                 if self._stalls > _STALLED_POLLS and self._find_source():
                     return "this standby cannot follow the primary; copying its data anew"
+            if self._misdirected > _MISDIRECTED_POLLS:  # as when its log has diverged; it could not vote
+                return "this standby stays connected to a node that it no longer follows; restarting it"
             if (stopping := stopping + 1 if server.says("stopping") else 0) > _STALLED_POLLS:
                 return "PostgreSQL hangs while shutting down; killing it"
         self._exits += 1
@@ -189,6 +192,7 @@ class Replica:
         if progress is None or patroni.leader(self._etcd) != leader:
             self._track_without_primary()
             return
+        self._misdirected = 0
         if self._target[0] != progress.end[0]:
             self._target, self._stalls = progress.end, 0
         if leader == self._name or progress.replayed >= self._target[1]:
@@ -209,8 +213,10 @@ class Replica:
 
     def _track_without_primary(self) -> None:
         config, self._stalls = self._server.config, 0
-        own = positions.standby(config, self._server.node) if self._suspect.exists() else None
-        if own and own.position[0] == self._target[0] and own.position >= self._target:
+        own = positions.standby(config, self._server.node)
+        self._misdirected = self._misdirected + 1 if own and len(own.sources) > 1 else 0
+        level = own and own.position[0] == self._target[0] and own.position >= self._target
+        if level and self._suspect.exists():
             log.info("caught up with where the primary's log ended when this node started")
             self._suspect.unlink()
         # No Patroni stands for election from behind the last timeline in etcd. That is right while the disk
