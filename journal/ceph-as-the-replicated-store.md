@@ -121,3 +121,20 @@ A review also removed the rule for emptied nodes, the rule for old disks and the
 
 `.ci/run` took 30 minutes at `b3cba68`, on a host that took a quarter of the CPU. Of 3,658 tests one failed, the single store on a filling disk, which then passed 25 of 25.
 The tests that need the whole machine passed separately.
+
+## On one machine, after the review
+
+`tests/store/test_on_machines.py` gives each store node a network namespace and a disk, with TLS. On a machine with a load of about 100 on 32 cores, in two runs, the longest time
+from an upload's start until its table was archived was 7 and 9 s with a node cut off, **20 and 34 s with the link between two nodes cut**, 30 and 36 s through a power cut of all three,
+and 7 and 10 s with a node emptied.
+
+| test | runs, all on a busy machine | failed |
+| --- | --- | --- |
+| `test_on_machines.py` | 5 | 0 |
+| `test_everything_goes_on_without_any_one_node`, `test_frozen_gateway.py` | 10 each, 4 and 3 of them on two busy cores | 0 |
+| the rotten object, the refill that does not fit, the write that got no answer | 10 each | 0 |
+| unequal disks, full replicas, a deletion on a filled disk | 7 each | 0 |
+| erasure, `in a deletion` | 7 | 0 |
+
+One more run of the erasure test, and one of the paused worker's, had two busy cores that the machine's other work also used. Their clusters did not start within 300 s, so they showed nothing.
+We stopped the remaining runs on those cores.
