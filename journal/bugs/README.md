@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 44
+## Open: 43
 
 | | bug | found by |
 | --- | --- | --- |
@@ -15,7 +15,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N12 | [One store node's hung disk stops the replicated store](N12-a-store-nodes-hung-disk-stops-the-store.md) | a tester |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
-| N35 | [A diverged standby stays with a former candidate, and never votes](N35-a-diverged-standby-never-votes.md) | a tester |
 | N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
 | N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
@@ -52,7 +51,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
 
-## Settled: 66
+## Settled: 67
 
 | | bug | found by |
 | --- | --- | --- |
@@ -107,6 +106,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N24 | [Values that the parser cuts, and a stale `.pvar`](N24-values-that-the-parser-cuts.md) | the review |
 | N30 | [A restore that the database refuses has already claimed the bucket](N30-refused-restore-keeps-the-bucket.md) | the review |
 | N31 | [A PostgreSQL that hides warnings has an unreplicated commit confirmed](N31-hidden-warning-confirms-an-unreplicated-commit.md) | the review |
+| N35 | [A diverged standby stays with a former candidate, and never votes](N35-a-diverged-standby-never-votes.md) | a tester |
 | N40 | [The erasure destroys the objects that an earlier state of `names.sqlite` lacks](N40-the-names-go-back.md) | the review |
 | N45 | [After an upgrade or a restore, the first machine to start checks itself](N45-the-first-machine-after-an-upgrade-checks-itself.md) | a tester |
 | N46 | [One flipped bit in a coordinator gives a filtered cohort with another person's genotypes](N46-a-coordinator-changes-what-a-filter-chose.md) | a tester |
