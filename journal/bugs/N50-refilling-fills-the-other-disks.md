@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** The quota limits only clients. After `store.repair_after_s` Ceph makes the missing copies whatever the room.
 
-**Fix.** With four nodes or more, the leading node sets Ceph's flag `noout` unless each running OSD has room for all the missing copies.
+**Fix.** With four nodes or more, the leading node sets Ceph's flag `noout` unless each running OSD has room for all the missing copies. Another tester then showed that a second, frozen node made the sum too small for a moment, which cleared the flag. So nothing counts as fitting while a placement group goes unreported; `tests/store/test_rules.py` holds that.
 
 **Cost.** That bound is the worst case, so a store that is more than about half full stays degraded until the node is replaced or data is deleted. An operator's own `noout` may be cleared. An operator's `osd out` is not checked; docs/store.md gives the condition.
 

@@ -92,3 +92,8 @@ def test_missing_copies_fit_only_if_any_one_node_could_take_them_all() -> None:
         return rules.missing_copies_fit({n: replace(r, capacity_bytes=capacity) for n, r in reports.items()})
 
     assert [fit(3999), fit(4000)] == [False, True]
+
+
+def test_missing_copies_are_not_thought_to_fit_while_some_groups_go_unreported() -> None:
+    some = all_groups("active+undersized", (0, 1))[:25]
+    assert not rules.missing_copies_fit({A: replace(running(some), capacity_bytes=3000)})

@@ -141,6 +141,8 @@ def room(reports: Reports) -> tuple[int, int, int]:
 def missing_copies_fit(reports: Reports) -> bool:
     """Whether every running OSD has room for all the copies that are missing, wherever Ceph puts them."""
     known = groups(reports)
+    if len(known) < sum(POOLS.values()):  # nobody reports those that a frozen OSD leads
+        return False
     short = [group for group in known if len(group.acting) < COPIES]
     if not short:
         return True
@@ -177,7 +179,7 @@ def problems(nodes: Sequence[Node], reports: Reports) -> Iterator[str]:
             f"{sum(group.degraded for group in unclean):,} copies of objects are missing, and {len(unclean)} "
             f"placement groups are degraded; take no other node away until all have {COPIES} copies again"
         )
-    if len(nodes) > COPIES and not missing_copies_fit(reports):
+    if len(nodes) > COPIES and not stopped and not missing_copies_fit(reports):
         yield "the other nodes may lack the room for the missing copies; replace the node, or delete data"
     if any(group.states & {"recovery_toofull", "backfill_toofull"} for group in known):
         yield "a node has no room for the copies that it lacks; delete data, or give it a larger disk"
