@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 43
+## Open: 44
 
 | | bug | found by |
 | --- | --- | --- |
@@ -17,6 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
 | N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
+| N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
