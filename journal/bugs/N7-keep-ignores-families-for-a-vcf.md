@@ -10,6 +10,6 @@ Status: fixed. Found by a tester.
 VCF. But an IID in several families is then refused, and so is a list of which some fitting lines name the other cohort's samples and some do not. If all of
 them do, it is taken for the same people in both, since it would otherwise keep nobody.
 
-**Cost.** Some lists that were meant rightly are refused until their FIDs are written as 0.
+**Cost.** Some lists that were meant rightly are refused until their FIDs are written as 0. And a `.fam` in which only some FIDs are 0 now keeps only those people from a VCF, as plink2 does; it kept all before.
 
 **Test.** `test_a_line_for_a_family_keeps_no_stranger_from_a_cohort_without_families` in `tests/genotypes/test_doubtful_inputs.py`.

@@ -52,7 +52,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
 
-## Settled: 67
+## Settled: 68
 
 | | bug | found by |
 | --- | --- | --- |
@@ -114,6 +114,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N47 | [The client raises a raw error against an earlier service](N47-a-raw-error-against-an-earlier-service.md) | a tester |
 | N48 | [On two machines, a maker whose vouchers are always bad is retried without end](N48-bad-vouchers-on-two-machines.md) | a tester |
 | N50 | [Making a lost node's copies again fills the other disks until their OSDs abort](N50-refilling-fills-the-other-disks.md) | a tester |
+| N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a tester |
 | H18 | [A ledger node never starts again beside its orphaned PostgreSQL](H18-an-orphaned-postgresql.md) | the review |
 | S1 | [A revoked token works on a resumed machine](S1-a-revoked-token-after-a-pause.md) | the review |
 | S2 | [Another account on the machine gets the administrator's token](S2-another-account-on-the-machine.md) | the review |

@@ -205,3 +205,10 @@ def test_a_pvar_and_a_compressed_one_must_agree():
     write(DATA.relabel(3, counted="C"), Path("a.pgen"))
     with pytest.raises(Refused, match="out of date"):
         open_source("a.pgen")
+
+
+def test_rows_with_a_level_of_markers_are_markers():
+    index = pd.MultiIndex.from_tuples([(f"rs{i}", "ACGTAC"[i]) for i in range(6)], names=["snp", "allele"])
+    frame = pd.DataFrame(np.ones((6, 4), int), index, list("abcd"))
+    [source] = open_inputs(frame)
+    assert source.labels.samples == list("abcd")

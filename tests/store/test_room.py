@@ -88,6 +88,13 @@ async def test_a_lost_nodes_copies_are_made_again_only_once_they_fit(tmp_path: P
     with Stores.of(tmp_path, 4, f"store.capacity_bytes={60 * MIB}", "store.repair_after_s=20") as stores:
         store, (*staying, lost) = Store(stores.config), stores.names
         most, rest = await fill_to_the_brim(store)
+
+        async def exceeds_one_node() -> bool:  # a new bucket's quota is raised only after a moment
+            with contextlib.suppress(Refused):
+                most.update(await fill(store, "kept", 1, MIB))
+            return len(most | rest) > 60
+
+        await until(exceeds_one_node)
         stores.kill(lost)
         wait_until(lambda: "may lack the room" in "".join(stores.problems()), "the doctor to say so")
         await asyncio.sleep(30)

@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 _SAMPLE_AXIS = re.compile(r"(sample|individual|ind|subject|person|people|iid)s?([_ ]?(id|name)s?)?", re.I)
 _FAMILY_LEVEL = re.compile(r"(fid|fam|family|families|pedigree)([_ ]?(id|name)s?)?", re.I)
 _MARKER_AXIS = re.compile(r"(marker|variant|snp|site|locus|loci|rsid|sid)s?([_ ]?(id|name)s?)?", re.I)
+# Beside other levels, "site" and "SID" can be said of people.
+_MARKER_LEVEL = re.compile(r"(marker|variant|snp|rsid)s?([_ ]?(id|name)s?)?", re.I)
 _MARKER_NAME = re.compile(r"(rs|snp|marker|variant)_?\d+(_\w+)?|(chr)?(\d\d?|X|Y|MT?):\d+([:_].*)?", re.I)
 _PEDIGREE_COLUMNS = {"FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"}  # of PLINK's .raw files
 
@@ -83,9 +85,9 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
 
 
 def _axis_name(levels: Sequence[Hashable]) -> str:
-    """That of the level which holds the samples, if any does, and otherwise of the last."""
+    """That of the level which holds the samples, or else the markers, and otherwise of the last."""
     names = [str(level).removeprefix("#") for level in levels]
-    return next(filter(_SAMPLE_AXIS.fullmatch, names), names[-1])
+    return [*filter(_SAMPLE_AXIS.fullmatch, names), *filter(_MARKER_LEVEL.fullmatch, names), names[-1]][0]
 
 
 def _family_and_sample(levels: Sequence[Hashable]) -> tuple[int, int]:
