@@ -32,6 +32,9 @@ async def count_calls(
     return models.Counts(counts=text, checksum=f"{count_sums.total(checksums):016x}")
 
 
+# With `receipts`, a caller can catch a coordinator that changed its choice; the cost was not measured. It is
+# off so that older callers get the answer that they know. Turn it on in any new caller, as our client does.
+# See journal/bugs/N46-a-coordinator-changes-what-a-filter-chose.md.
 @router.post("/uploads/{upload_id}/derive", response_model_exclude_none=True)
 async def derive_chunks(
     upload_id: Reference, asked: models.Derivation, user: Caller, service: Served, receipts: bool = False
