@@ -130,7 +130,7 @@ and 7 and 10 s with a node emptied.
 
 | test | runs, all on a busy machine | failed |
 | --- | --- | --- |
-| `test_on_machines.py` | 5 | 0 |
+| `test_on_machines.py` | 9 | 0 |
 | `test_everything_goes_on_without_any_one_node`, `test_frozen_gateway.py` | 10 each, 4 and 3 of them on two busy cores | 0 |
 | the rotten object, the refill that does not fit, the write that got no answer | 10 each | 0 |
 | unequal disks, full replicas, a deletion on a filled disk | 7 each | 0 |
@@ -138,3 +138,4 @@ and 7 and 10 s with a node emptied.
 
 One more run of the erasure test, and one of the paused worker's, had two busy cores that the machine's other work also used. Their clusters did not start within 300 s, so they showed nothing.
 We stopped the remaining runs on those cores.
+The erasure test's cluster did not start on two busy cores of a quieter machine either. Ceph served there, and gave no OSD up, but the head's driver exited again and again. We have not looked into why.

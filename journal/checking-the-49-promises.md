@@ -91,3 +91,11 @@ P3, P10 and P28 were not observed, and the episodes that show H1 to H4, L11 and 
 
 The checker first called P27 broken once. The restored cluster had a filtered copy whose parent was deleted at 360.5 s, but its backup had ended at 359.1 s.
 The checker now holds a restored cluster only to the deletions before its backup. Nobody else has looked at that change yet.
+
+Run E was at b4ef831, after the fixes of the testers' finds, on the default layout with 12 workers and seed 7105: 42 faults, 4,149 calls, 616 jobs and 1,157 reads compared.
+
+```sh
+run.py --seed 7105 --workers 12 --seconds 0 --episodes spares/processes,power_cut,only_disk_emptied,storm
+```
+
+P7 was broken, by L11. P10, P18, P24 and P34 were not observed, and the other 44 held.
