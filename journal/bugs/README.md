@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 44
+## Open: 43
 
 | | bug | found by |
 | --- | --- | --- |
@@ -17,7 +17,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
 | N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
-| N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
@@ -52,7 +51,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
 
-## Settled: 68
+## Settled: 69
 
 | | bug | found by |
 | --- | --- | --- |
@@ -114,6 +113,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N47 | [The client raises a raw error against an earlier service](N47-a-raw-error-against-an-earlier-service.md) | a tester |
 | N48 | [On two machines, a maker whose vouchers are always bad is retried without end](N48-bad-vouchers-on-two-machines.md) | a tester |
 | N50 | [Making a lost node's copies again fills the other disks until their OSDs abort](N50-refilling-fills-the-other-disks.md) | a tester |
+| N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
 | N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a tester |
 | H18 | [A ledger node never starts again beside its orphaned PostgreSQL](H18-an-orphaned-postgresql.md) | the review |
 | S1 | [A revoked token works on a resumed machine](S1-a-revoked-token-after-a-pause.md) | the review |

@@ -1,8 +1,9 @@
-"""Where the configuration lists no workers, an upgraded or restored ledger goes by those of its last jobs."""
+"""An upgraded or restored ledger goes by the configuration's workers, and by those of its last jobs."""
 
 import msgspec
 import pytest
 
+from kinmul.config import Node
 from kinmul.ledger import dump
 from kinmul.ledger.ownership import JobProgress
 from kinmul.protocol.members import Member
@@ -58,3 +59,29 @@ async def test_a_pool_of_one_node_waits_for_no_other(desk, ledger, tmp_path, cha
     await change(desk, tmp_path)
     await start(ledger, ["hull-6a7b8c-0", "hull-6a7b8c-1"], "hull")
     assert await ledger.members.machines() == {"hull"}
+
+
+@pytest.mark.parametrize("change", [upgrade, restore])
+@pytest.mark.parametrize(
+    ("other", "remembered"), [("leeds-3d4e5f-0", {"earlier-machines"}), ("worker-001-0", set())]
+)
+async def test_beside_listed_workers_one_that_joined_counts_and_one_that_was_taken_away_does_not(
+    desk, tmp_path, monkeypatch, change, other, remembered
+):
+    listed = Node(name="worker-000", role="worker", host="127.0.0.1", port=0, workers=2)
+    config = desk.server.config
+    monkeypatch.setattr(desk.server, "config", msgspec.structs.replace(config, nodes=(*config.nodes, listed)))
+    desk.ledger = desk.open()
+    await ran_on(desk, [*listed.worker_names, other])
+    await change(desk, tmp_path)
+    assert await desk.ledger.members.machines() == {"worker-000", *remembered}
+
+
+@pytest.mark.parametrize("change", [upgrade, restore])
+async def test_the_workers_of_a_job_that_was_still_running_count_too(desk, ledger, tmp_path, change):
+    await desk.job()
+    [claim] = await desk.claim()
+    await ledger.ownership.commit(claim.job_id, claim.epoch, [], JobProgress(TWO_NODES), finished=False)
+    await change(desk, tmp_path)
+    await start(ledger, ONE_NODE, "york")
+    assert await ledger.members.machines() == {"york", "earlier-machines"}

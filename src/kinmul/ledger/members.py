@@ -40,17 +40,20 @@ DELETE FROM machines WHERE worker IN (SELECT worker FROM named)
 """
 
 # A job's record names its workers, but not their machines. So they stand on a made-up one until they register
-# again. That is needless if all were of one node, as the default names show: HOST-MARK, and then -SLOT.
-# PostgreSQL takes no field from JSON that has a NUL anywhere, as an error's text might.
+# again. PostgreSQL takes no field from JSON that has a NUL anywhere, as an error's text might.
 _OF_LAST_JOBS = r"""
-WITH recent AS (SELECT progress FROM jobs WHERE progress IS NOT NULL AND state = 'done'
-        ORDER BY accepted_at DESC LIMIT 20),
+WITH recent AS (SELECT progress FROM jobs WHERE progress IS NOT NULL ORDER BY accepted_at DESC LIMIT 20),
     named AS (SELECT DISTINCT worker FROM recent, json_array_elements_text(
         replace(progress::text, E'\\u0000', E'\\u0020')::json -> 'workers') AS listed (worker))
 INSERT INTO machines SELECT worker, 'earlier-machines' FROM named
-WHERE (SELECT count(DISTINCT regexp_replace(worker, '(-[0-9a-f]{6})-[0-9]+$', E'\\1')) FROM named) > 1
-ORDER BY worker ON CONFLICT DO NOTHING;
+WHERE {} ORDER BY worker ON CONFLICT DO NOTHING;
 """
+# Default names are HOST-MARK, and then -SLOT. A pool that had only one node has no other to wait for.
+_ON_SEVERAL_NODES = (
+    r"(SELECT count(DISTINCT regexp_replace(worker, '(-[0-9a-f]{6})-[0-9]+$', E'\\1')) FROM named) > 1"
+)
+# `kinmul up` names its own workers like this. One that it no longer lists was taken away on purpose.
+_JOINED = "worker !~ '^worker-[0-9]{3,}(-[0-9]+)?$'"
 
 
 def known_machines(config: Config) -> str:
@@ -63,7 +66,10 @@ def known_machines(config: Config) -> str:
         for node in config.nodes_of("worker")
         for worker in node.worker_names
     ]
-    return f"INSERT INTO machines VALUES {', '.join(rows)} ON CONFLICT DO NOTHING;" if rows else _OF_LAST_JOBS
+    if not rows:
+        return _OF_LAST_JOBS.format(_ON_SEVERAL_NODES)
+    listed = f"INSERT INTO machines VALUES {', '.join(rows)} ON CONFLICT DO NOTHING;"
+    return listed + _OF_LAST_JOBS.format(_JOINED)
 
 
 class Members:
