@@ -35,6 +35,7 @@ LONGEST = (
     "scheduling/test_simulated.py",
     "coordinator/test_carrying_on.py",
     "store/test_replicated.py",
+    "store/test_erasing.py",
     "history/test_unarchived.py",
     "worker/test_rot.py",
     "ceph/test_rgw.py",

@@ -1,13 +1,13 @@
 # N12: One store node's hung disk stops the replicated store
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** One Ceph node's filesystem stopped taking writes while its processes ran on. A small upload got no answer in 100 s, and under load took 111 s. With the same node frozen it took 9.4 s. Nothing was lost.
 
 **Cause.** Ceph gives an OSD up only when it misses heartbeats, and one whose disk hangs goes on answering them. Every write waits for it.
 
-**Fix.** None has been tried yet. The node already syncs a file every second, and could stop its daemons while that hangs.
+**Fix.** The node already syncs a file every second. When that has taken 5 s, it freezes its daemons until the write ends (`ops/ceph/hanging.py`). To the others it is then a silent node, which Ceph gives up. It does so only if two other nodes say that their own disks are prompt, since on shared storage all are slow together and none gains by leaving. `doctor` names the disk.
 
-**Test.** `tests/cases/hung_store_disk_stops_the_store.py`, which is expected to fail.
+**Cost.** Requests wait for those 5 s, and then for the usual 3 to 7 s. A sound disk that takes over 5 s for one small write now costs the store such a failover. A disk that hangs for reads only, or only in some of its blocks, is not noticed.
 
-**For users.** Uploads and archiving stop while one store node's disk hangs. Stop that node.
+**Test.** `tests/store/test_hung_disk.py`, and one rule in `tests/store/test_rules.py`.

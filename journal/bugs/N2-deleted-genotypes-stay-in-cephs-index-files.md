@@ -1,13 +1,13 @@
 # N2: Deleted genotypes stay in blocks that Ceph's index has taken
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** A cohort of 23 MB was deleted, and two Ceph nodes were restarted before their next erasure. After `policy.erase_within_s` and several erasures, each still held about 280 kB of it. The node that was not restarted held none.
 
-**Cause.** This is inferred from the sizes. Erasing cuts out only free blocks. A starting OSD gives the lowest free blocks to the files of its index, which do not fill them.
+**Cause.** Erasing cuts out only free blocks. An OSD gives free blocks to the files of its index, which do not fill them.
 
-**Fix.** None has been tried yet. The index could get a file of its own, so that it never takes a block that held genotypes.
+**Fix.** The index has a sparse file of its own, `block.db`, so it never takes a block that held genotypes. That file's free space is cut out too.
 
-**Test.** `tests/cases/deleted_genotypes_stay_after_a_restart.py`, which is expected to fail.
+**Cost.** This is a change of format. A node that was formatted earlier goes on with one file, and keeps the bug until it is emptied and refilled. No node of fe26d86 is one of those. The new file has 4% of the other's size, and 512 MiB at least. An index that outgrew it would spill over among the objects; that takes millions of very small objects, and was not tried. An erasure lists two files, and so takes a little longer.
 
-**For users.** Parts of deleted genotypes can outlast `policy.erase_within_s` on the replicated store's disks. Encrypt those disks, or empty the nodes one at a time.
+**Test.** `test_what_was_deleted_before_a_restart_is_erased` in `tests/store/test_erasing.py`. The test of a raised capacity now expects the size of both files.

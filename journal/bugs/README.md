@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 43
+## Open: 41
 
 | | bug | found by |
 | --- | --- | --- |
@@ -11,8 +11,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | L10 | [A node that was briefly on an old disk causes lasting loss](L10-a-node-that-was-briefly-on-an-old-disk-causes-lasting-loss.md) | the review |
 | L11 | [The only ledger or store answers from an old or a new disk](L11-the-only-ledger-or-store-answers-from-an-old-or-a-new-disk.md) | the review |
 | L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
-| N2 | [Deleted genotypes stay in blocks that Ceph's index has taken](N2-deleted-genotypes-stay-in-cephs-index-files.md) | a tester |
-| N12 | [One store node's hung disk stops the replicated store](N12-a-store-nodes-hung-disk-stops-the-store.md) | a tester |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
@@ -51,7 +49,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
 
-## Settled: 69
+## Settled: 72
 
 | | bug | found by |
 | --- | --- | --- |
@@ -85,6 +83,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | L16 | [A PostgreSQL that defaults to REPEATABLE READ loses a done job's table](L16-repeatable-read.md) | the review |
 | L17 | [The erasure makes damage to a volume's index final](L17-a-damaged-index-made-final.md) | the review |
 | N1 | [With very unequal store disks, some objects get only two copies](N1-unequal-disks-get-two-copies.md) | a tester |
+| N2 | [Deleted genotypes stay in blocks that Ceph's index has taken](N2-deleted-genotypes-stay-in-cephs-index-files.md) | a tester |
 | N3 | [A gateway that was frozen for two minutes leaves objects in no listing](N3-a-frozen-gateway-leaves-unlisted-objects.md) | a tester |
 | N4 | [A restore that stops at damage leaves genotypes that nobody can erase](N4-failed-restore-leaves-genotypes.md) | a tester |
 | N5 | [An abandoned upload takes its name from a newer cohort](N5-an-abandoned-upload-takes-a-name.md) | a tester |
@@ -94,6 +93,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N9 | [Reads of an object whose three copies are rotten block a gateway](N9-a-rotten-object-blocks-gateways.md) | the review |
 | N10 | [A dead store node held requests up for over 10 s](N10-a-dead-store-node-holds-requests-too-long.md) | the review |
 | N11 | [Three uncommon inputs are not refused](N11-three-files-are-not-refused.md) | a tester |
+| N12 | [One store node's hung disk stops the replicated store](N12-a-store-nodes-hung-disk-stops-the-store.md) | a tester |
 | N13 | [A ledger deletes cohorts in the bucket of its copy's copy](N13-original-collects-in-its-grandchilds-bucket.md) | a tester |
 | N14 | [A ledger on its copy's bucket confirms cohorts and tables there](N14-stray-ledger-confirms-data.md) | a tester |
 | N15 | [After a restore, a surviving coordinator calls a table archived from memory](N15-archiver-vouches-from-memory.md) | a tester |
@@ -115,6 +115,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N50 | [Making a lost node's copies again fills the other disks until their OSDs abort](N50-refilling-fills-the-other-disks.md) | a tester |
 | N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
 | N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a tester |
+| N53 | [One unfound object stops the replicated store's erasure](N53-an-unfound-object-stops-the-erasure.md) | a tester |
 | H18 | [A ledger node never starts again beside its orphaned PostgreSQL](H18-an-orphaned-postgresql.md) | the review |
 | S1 | [A revoked token works on a resumed machine](S1-a-revoked-token-after-a-pause.md) | the review |
 | S2 | [Another account on the machine gets the administrator's token](S2-another-account-on-the-machine.md) | the review |

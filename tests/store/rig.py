@@ -33,6 +33,7 @@ from tests.cluster import (
     tree,
     wait_until,
 )
+from tests.store.images import mounted
 from tests.waiting import timed_out
 
 DEADLINE_S = 90
@@ -220,6 +221,16 @@ class Stores:
         return {key for key, data in objects.items() if data[:64] in content}
 
 
+@contextlib.contextmanager
+def on_disks(stores: Stores, sizes: list[int]) -> Iterator[Stores]:
+    with contextlib.ExitStack() as stack:
+        for name, size in zip(stores.names, sizes, strict=True):
+            (disk := stores.root / f"disk-of-{name}").mkdir()
+            (folder := stack.enter_context(mounted(disk, "ext4", size)).point / name).mkdir()
+            (stores.root / name).symlink_to(folder)
+        yield stack.enter_context(stores)
+
+
 def short_of_copies(stores: Stores, objects: dict[str, bytes], *names: str) -> set[str]:
     """Those that are on fewer than three of these nodes' disks, or of all."""
     held = [stores.holdings(name, objects) for name in names or stores.names]
@@ -227,7 +238,7 @@ def short_of_copies(stores: Stores, objects: dict[str, bytes], *names: str) -> s
 
 
 def _object_files(directory: Path) -> list[Path]:
-    return [*directory.glob("data/volumes/*"), *directory.glob("data/osd/block")]
+    return [*directory.glob("data/volumes/*"), *directory.glob("data/osd/block*")]
 
 
 def written(path: Path) -> Iterator[tuple[int, bytes]]:

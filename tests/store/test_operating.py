@@ -192,7 +192,10 @@ async def test_a_raised_capacity_takes_effect_when_the_nodes_have_been_restarted
         assert await unreadable(store, objects) == []
         for name in stores.names:
             counters = json.loads(stores.ceph(name, "daemon", "run/osd.socket", "perf", "dump", "osd"))
-            assert counters["osd"]["stat_bytes"] == (tmp_path / name / "data/osd/block").stat().st_size > 1e9
+            block, index = ((tmp_path / name / "data/osd" / f).stat().st_size for f in ("block", "block.db"))
+            assert (
+                counters["osd"]["stat_bytes"] == block + index - 8192 and block > 1e9
+            )  # less its two labels
 
 
 async def test_erasing_under_load_and_kills_removes_what_was_deleted_and_nothing_else(tmp_path: Path) -> None:

@@ -4,7 +4,6 @@ import json
 import shutil
 import subprocess
 from collections import Counter
-from collections.abc import Iterator
 from pathlib import Path
 
 import httpx
@@ -19,7 +18,7 @@ from kinmul.store import durability, keys
 from kinmul.store.client import Store
 from tests.cluster import wait_until
 from tests.store.images import mounted
-from tests.store.rig import Stores, fill, short_of_copies, unreadable, until
+from tests.store.rig import Stores, fill, on_disks, short_of_copies, unreadable, until
 
 NAME = "store-0"
 
@@ -200,16 +199,6 @@ async def test_the_ledger_hears_how_much_unequal_disks_can_hold_in_three_copies(
 async def test_every_object_has_three_copies_though_one_disk_is_far_smaller(tmp_path: Path) -> None:
     with on_disks(Stores.of(tmp_path, 3), [16_384 * MIB, 16_384 * MIB, 1152 * MIB]) as stores:
         assert short_of_copies(stores, await fill(Store(stores.config), "unequal", 100, 5000)) == set()
-
-
-@contextlib.contextmanager
-def on_disks(stores: Stores, sizes: list[int]) -> Iterator[Stores]:
-    with contextlib.ExitStack() as stack:
-        for name, size in zip(stores.names, sizes, strict=True):
-            (disk := stores.root / f"disk-of-{name}").mkdir()
-            (folder := stack.enter_context(mounted(disk, "ext4", size)).point / name).mkdir()
-            (stores.root / name).symlink_to(folder)
-        yield stack.enter_context(stores)
 
 
 async def test_deleted_objects_give_their_space_back(tmp_path: Path) -> None:

@@ -97,3 +97,10 @@ def test_missing_copies_fit_only_if_any_one_node_could_take_them_all() -> None:
 def test_missing_copies_are_not_thought_to_fit_while_some_groups_go_unreported() -> None:
     some = all_groups("active+undersized", (0, 1))[:25]
     assert not rules.missing_copies_fit({A: replace(running(some), capacity_bytes=3000)})
+
+
+def test_a_node_with_a_hung_disk_steps_aside_only_for_two_with_prompt_ones() -> None:
+    prompt, slow = Report(disk_wait_s=0.5), Report(disk_wait_s=4)
+    assert rules.can_spare_a_node({A: prompt, B: prompt})
+    assert not rules.can_spare_a_node({A: prompt, B: slow})
+    assert not rules.can_spare_a_node({A: prompt})

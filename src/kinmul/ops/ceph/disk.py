@@ -1,4 +1,4 @@
-"""A Ceph node's folder. The OSD's disk is one sparse file in it, so that no privilege is needed."""
+"""A Ceph node's folder. The OSD's disks are two sparse files in it, so that no privilege is needed."""
 
 import contextlib
 import ctypes
@@ -21,6 +21,7 @@ log = logging.getLogger(__name__)
 # An OSD that is 95% full answers neither writes nor deletions, so the bucket's quota must come well before.
 OBJECTS_SHARE = 0.8
 DATABASE_BYTES = 512 * MIB  # of an empty OSD: its index, and the logs of that
+INDEX_SHARE = 0.04  # of the objects' file, as Ceph advises
 RESERVE_BYTES = 256 * MIB  # on the filesystem, for the monitor and the logs
 OFFLINE_S = 600
 _TOOL = ("ceph-bluestore-tool", "--path=data/osd", "--no-mon-config")
@@ -44,6 +45,8 @@ class Disk:
     def __init__(self, config: Config, node: Node, directory: Path) -> None:
         self._config, self._node, self._directory = config, node, directory
         self.monitor, self.osd, self._block = Path("data/monitor"), Path("data/osd"), Path("data/osd/block")
+        # The index does not fill the blocks that it takes. Among the objects, it would keep deleted bytes.
+        self._index = Path("data/osd/block.db")
         self._count, self._room, self._erased = Path("data/count"), Path("data/room"), Path("erased")
         self.osd.parent.mkdir(exist_ok=True)
         disks.sync(directory, directory.parent)
@@ -91,8 +94,13 @@ class Disk:
 
     def format_osd(self, ceph: Ceph) -> None:
         def fill(folder: Path) -> None:
-            with (folder / "block").open("wb") as block:
-                block.truncate(self._wanted_size() or _whole_mib(0.9 * self._free() - RESERVE_BYTES))
+            size = self._wanted_size() or _whole_mib(0.9 * self._free() - RESERVE_BYTES)
+            with (
+                (folder / self._block.name).open("wb") as block,
+                (folder / self._index.name).open("wb") as index,
+            ):
+                block.truncate(size)
+                index.truncate(_whole_mib(INDEX_SHARE * size))
             ceph.format_osd(folder)
 
         if self.osd.exists() and not self._block.exists():
@@ -106,6 +114,8 @@ class Disk:
             write_private(growing, "")
             os.truncate(self._block, self._wanted_size())
         if growing.exists():
+            if self._index.exists():
+                os.truncate(self._index, _whole_mib(INDEX_SHARE * self._block.stat().st_size))
             ceph.run([*_TOOL, "bluefs-bdev-expand"], timeout_s=OFFLINE_S)
             growing.unlink()
 
@@ -131,18 +141,20 @@ class Disk:
 
     def erase(self, ceph: Ceph) -> None:
         """Ceph only marks deleted bytes as free, so they are cut out of its file. Stop the OSD first."""
-        changed_at = self._block.stat().st_mtime_ns
-        listing = ceph.output_of([*_TOOL, "free-dump", "--allocator=block"], OFFLINE_S)
-        if self._block.stat().st_mtime_ns != changed_at:  # what it lists as free may then be in use
-            raise CommandFailed("this version of ceph-bluestore-tool writes to the disk that it looks at")
-        free = msgspec.json.decode(listing.removeprefix(b"block:"), type=_Free)
-        with self._block.open("r+b") as block:
-            for extent in free.extents:
-                offset, length = int(extent.offset, 16), int(extent.length, 16)
-                if _fallocate(block.fileno(), _PUNCH_HOLE, offset, length):
-                    raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(self._block))
-            os.fsync(block.fileno())
+        for allocator, file in self._files().items():
+            changed_at = self._changed_at()
+            listing = ceph.output_of([*_TOOL, "free-dump", f"--allocator={allocator}"], OFFLINE_S)
+            if self._changed_at() != changed_at:  # what it lists as free may then be in use
+                raise CommandFailed("this version of ceph-bluestore-tool writes to the disk that it looks at")
+            _cut_out(msgspec.json.decode(listing.removeprefix(f"{allocator}:".encode()), type=_Free), file)
         self._erased.touch()
+
+    def _files(self) -> dict[str, Path]:
+        """By the names of their allocators. The first nodes on Ceph had no file for the index."""
+        return {"block": self._block} | ({"bluefs-db": self._index} if self._index.exists() else {})
+
+    def _changed_at(self) -> list[int]:
+        return [file.stat().st_mtime_ns for file in self._files().values()]
 
     def _last_count(self) -> int:
         return history.last_count(self._config, self._node, self._directory)
@@ -152,10 +164,18 @@ class Disk:
         return capacity and _whole_mib(capacity / OBJECTS_SHARE + DATABASE_BYTES + MIB)
 
     def _allocated(self) -> int:
-        return self._block.stat().st_blocks * 512
+        return sum(file.stat().st_blocks * 512 for file in self._files().values())
 
     def _free(self) -> int:
         return shutil.disk_usage(".").free
+
+
+def _cut_out(free: _Free, file: Path) -> None:
+    with file.open("r+b") as block:
+        for extent in free.extents:
+            if _fallocate(block.fileno(), _PUNCH_HOLE, int(extent.offset, 16), int(extent.length, 16)):
+                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(file))
+        os.fsync(block.fileno())
 
 
 def _number_in(file: Path) -> int:

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 
 from kinmul.config import Config, Node
 from kinmul.ledger import room
-from kinmul.ops import credentials, history, ports
-from kinmul.ops.ceph import bucket, reports, rules
+from kinmul.ops import configure, credentials, history, ports
+from kinmul.ops.ceph import bucket, hanging, reports, rules
 from kinmul.ops.ceph.disk import Disk
 from kinmul.ops.ceph.programs import COPIES, RUN, Ceph, CommandFailed, has_monitor, number
 from kinmul.ops.ceph.reports import Report
@@ -67,6 +67,7 @@ class Supervisor:
         self._room: tuple[int, int, int] | None = None
         own = credentials.issue(config, node, RUN, "ceph")
         self._survey = reports.Survey(self._peers, own)
+        self._watch = hanging.Watch(self._ceph.signal_daemons, self._survey.reports)
         reports.serve(node, own, self._report)
         Poll(self._count_while_current, COUNT_S)
         if config.external.ledger_dsn or config.nodes_of("ledger"):
@@ -133,7 +134,7 @@ class Supervisor:
         """Other threads call this too."""
         disk_bytes, capacity_bytes = self._disk.capacity()
         return replace(
-            reports.of_daemons(),
+            Report() if self._watch.frozen else reports.of_daemons(),
             in_use=self._disk.in_use,
             waiting_for=self._waiting_for,
             empty=self._disk.is_empty,
@@ -141,6 +142,7 @@ class Supervisor:
             capacity_bytes=capacity_bytes,
             erasing=self._erasing,
             unerased_s=self._unerased_s(),
+            disk_wait_s=self._watch.waited_s,
         )
 
     def _look(self) -> dict[Node, Report]:
@@ -153,8 +155,12 @@ class Supervisor:
         return seen
 
     def _count_while_current(self) -> None:
-        if not (self._empty or self._old):
-            self._count()
+        with self._watch.writing():
+            if self._empty or self._old:
+                with contextlib.suppress(OSError):
+                    configure.write_private(RUN / "probe", "")
+            else:
+                self._count()
 
     def _count(self) -> None:
         with contextlib.suppress(OSError):  # a full disk must not take the node down

@@ -4,6 +4,7 @@ Every path is relative to the node's folder, where they all run. A socket's path
 """
 
 import base64
+import contextlib
 import hmac
 import json
 import logging
@@ -79,6 +80,7 @@ _SETTINGS: dict[str, object] = {
     "osd_memory_target": GIB,
     "bdev_aio_max_queue_depth": 128,  # at 1024, some thirty nodes use up a machine's fs.aio-max-nr
     "bluestore_prefer_deferred_size_hdd": 0,  # or small objects pass through a log, which is not erased
+    "bluestore_volume_selection_policy": "fit_to_fast",  # the index stays in its own file until that is full
     "bluestore_rocksdb_options_annex": f"write_buffer_size={32 * MIB},max_total_wal_size={64 * MIB}",
     "rgw_enable_apis": "s3",
     "rgw_thread_pool_size": 64,
@@ -164,6 +166,13 @@ class Ceph:
 
     def stop(self, part: str) -> None:
         self._children.stop(self._running.pop(part)[0])
+
+    def signal_daemons(self, number: signal.Signals) -> None:
+        """Any thread may call this."""
+        for child, _ in list(self._running.values()):
+            if child.process.returncode is None:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(child.process.pid, number)
 
     def pause(self, seconds: float) -> None:
         self._children.pause(seconds)

@@ -50,6 +50,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     capacity_bytes: int = 0  # that it can hold as things are
     erasing: bool = False  # it has stopped its OSD for that, or is about to
     unerased_s: float = 0  # since it last erased
+    disk_wait_s: float = 0  # for a write that has not yet ended
 
     @property
     def votes(self) -> bool:
@@ -65,12 +66,14 @@ def of_daemons() -> Report:
         return report
     held = _ask("osd", "dump_pgstate_history").get("pgs", [])
     groups = (_group(each["pg"]) for each in held if "/Primary" in each["currently"])
-    used = _ask("osd", "perf dump", logger="osd", counter="stat_bytes_used").get("osd", {})
+    objects = _ask("osd", "perf dump", logger="bluestore", counter="bluestore_allocated").get("bluestore", {})
+    index = _ask("osd", "perf dump", logger="bluefs").get("bluefs", {})
+    used = objects.get("bluestore_allocated"), index.get("db_used_bytes"), index.get("slow_used_bytes")
     return msgspec.structs.replace(
         report,
         osd_epoch=osd["newest_map"],
         groups=tuple(filter(None, groups)),
-        used_bytes=used.get("stat_bytes_used", 0),
+        used_bytes=sum(filter(None, used)),
     )
 
 

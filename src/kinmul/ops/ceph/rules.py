@@ -17,6 +17,8 @@ POOLS = {
     "default.rgw.buckets.data": 32,
 }
 
+HUNG_AFTER_S, SLOW_AFTER_S = 5, 2.5  # for one small write to a node's disk
+
 Reports = Mapping[Node, Report]
 
 
@@ -48,9 +50,9 @@ def _unanswered(reports: Reports) -> list[Group]:
 
 
 def only_lack_a_node(node: Node, reports: Reports) -> bool:
-    """Whether all is served, and whatever is degraded is so because an OSD is away and not catching up."""
-    waiting = {"active", "undersized", "degraded"}
-    settled = all("clean" in g.states or {"undersized"} <= g.states <= waiting for g in groups(reports))
+    """Whether all is served, and no OSD is catching up: one is away, or what is missing is unfound."""
+    waiting, done = {"active", "undersized", "degraded"}, {"clean", "recovery_unfound", "backfill_unfound"}
+    settled = all(g.states & done or {"undersized"} <= g.states <= waiting for g in groups(reports))
     return settled and has_peered(node, reports)
 
 
@@ -58,6 +60,11 @@ def has_peered(node: Node, reports: Reports) -> bool:
     """Whether this node's OSD is up, and every placement group has gone on since it is."""
     since = reports[node].osd_epoch
     return since > 0 and all_groups_are("active", reports, since)
+
+
+def can_spare_a_node(others: Reports) -> bool:
+    """Whether two others have prompt disks. If all are slow, as on shared storage, none gains by leaving."""
+    return sum(report.disk_wait_s < SLOW_AFTER_S for report in others.values()) >= COPIES - 1
 
 
 def has_waited_longest(node: Node, reports: Reports) -> bool:
@@ -157,6 +164,8 @@ def problems(nodes: Sequence[Node], reports: Reports) -> Iterator[str]:
     for node in nodes:
         if not (report := reports.get(node)):
             yield f"{node.name} does not answer; start it, on an empty folder if its disk is lost"
+        elif report.disk_wait_s >= HUNG_AFTER_S:
+            yield f"the disk of {node.name} has not finished a write in {report.disk_wait_s:.0f} s; check it"
         elif report.waiting_for:
             yield f"{node.name} waits for {report.waiting_for}"
         elif has_monitor(node) and not report.votes:
