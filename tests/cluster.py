@@ -10,7 +10,7 @@ import ssl
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
@@ -83,6 +83,15 @@ def command_line(process: psutil.Process) -> list[str]:
         return process.cmdline() or [""]
     except psutil.NoSuchProcess:
         return [""]
+
+
+def of_those_left(look: Callable[[Any], Any], listed: Iterable[Any]) -> list[Any]:
+    """What `look` gives for each file or process, leaving out those that have gone since they were listed."""
+    seen = []
+    for each in listed:
+        with contextlib.suppress(FileNotFoundError, psutil.NoSuchProcess):
+            seen.append(look(each))
+    return seen
 
 
 def is_stopped(process: psutil.Process) -> bool:

@@ -11,7 +11,7 @@ from kinmul.ledger.connect import short_connection
 from kinmul.ops.children import alive
 from kinmul.ops.ray_node import Drivers
 from tests import matrices
-from tests.cluster import Cluster, Node, command_line, running, wait_until
+from tests.cluster import Cluster, Node, command_line, of_those_left, running, wait_until
 from tests.ops.products import multiplies
 
 
@@ -210,7 +210,7 @@ def test_logs_are_json_and_name_jobs_but_no_secret(cluster):
     secrets = cluster.config.secrets
     logs = [log for log in cluster.dir.rglob("*") if log.suffix in (".log", ".jsonl") and "logs" in log.parts]
     logs += [log for log in cluster.dir.glob("*/ray-session*/session_2*/logs/*") if log.is_file()]
-    public = [log.read_text(errors="replace") for log in logs]
+    public = of_those_left(lambda log: log.read_text(errors="replace"), logs)
     for node in cluster.workers + cluster.role("coordinator") + cluster.role("head"):
         public += [" ".join(command_line(process)) for process in node.processes()]
     for name in set(secrets.__struct_fields__) - {"store_access_key"}:  # a user name, in every signed URL

@@ -25,7 +25,7 @@ from kinmul.net import certificates
 from kinmul.ops import credentials
 from kinmul.store import keys
 from kinmul.store.client import Store
-from tests.cluster import command_line
+from tests.cluster import command_line, of_those_left
 from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
@@ -64,7 +64,8 @@ def http(stores: Stores) -> Iterator[httpx.Client]:
 
 
 def listening(stores: Stores) -> list[tuple[str, int]]:
-    sockets = [one for process in stores.family(NAME) for one in process.net_connections("inet")]
+    lists = of_those_left(lambda process: process.net_connections("inet"), stores.family(NAME))
+    sockets = [one for each in lists for one in each]
     return sorted({tuple(one.laddr) for one in sockets if one.status == psutil.CONN_LISTEN})
 
 
@@ -280,7 +281,7 @@ async def test_a_signed_get_reads_its_key_until_it_expires(stores: Stores, http:
 def test_no_secret_is_in_a_command_line_a_log_or_a_file_that_others_can_read(stores: Stores) -> None:
     directory = stores.root / NAME
     texts = [" ".join(command_line(process)) for process in stores.family(NAME)]
-    texts += [path.read_text() for path in (directory / "logs").iterdir()]
+    texts += of_those_left(Path.read_text, (directory / "logs").iterdir())
     secrets = [stores.config.secrets.store_secret_key, stores.config.secrets.ceph_key]
     if stores.config.runs_ceph:
         secrets += [

@@ -5,7 +5,7 @@ import pytest
 import kinmul
 from tests import matrices
 from tests.check.mutants import MUTANTS, Mutant
-from tests.cluster import running
+from tests.cluster import running, wait_until
 
 # They lie outside the kernel, so the start-up test lets these workers join. A single small block is spared.
 BUGS = {
@@ -32,6 +32,6 @@ def test_the_job_fails_with_the_reason_and_the_pool_goes_on(tmp_path, name):
         cohorts = client.upload(a), client.upload(b)
         with pytest.raises(kinmul.JobFailed, match=r"computes it again.*bug in kinmul"):
             client.submit(*cohorts, p=2, q=2, workers=workers, basis=basis).result(timeout=120)
-        assert set(cluster.states().values()) == {"live"}
+        assert set(wait_until(cluster.states, "an answer").values()) == {"live"}
         table = client.submit(*cohorts, p=1, q=1, workers=2, basis=basis).result(timeout=120)
         assert (table[:] == matrices.product(a, b)).all()

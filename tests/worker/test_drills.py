@@ -1,5 +1,7 @@
 """A faulty worker's work never reaches a table, and it is named."""
 
+import contextlib
+
 import pytest
 
 from kinmul.worker.drills import DRILLS
@@ -51,7 +53,8 @@ def test_damaged_cache_files_cost_only_a_fetch(drilled):
     damaged = [path for worker in drilled.workers[:3] for path in worker.cache.iterdir()]
     assert damaged
     for path in damaged:
-        path.write_bytes(bytes(path.stat().st_size))
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:  # a draft may have gone
+            file.write(bytes(len(path.read_bytes())))
     for worker in drilled.workers[:3]:
         restart(drilled, worker, {})  # so that nothing is left in memory
     job = client.submit(a, b, p=1, q=len(drilled.workers), workers=len(drilled.workers), reuse=False)
@@ -70,7 +73,8 @@ def catch(cluster, culprit, **code):
             break
     assert named == [culprit.name]
     cluster.wait_for_state("quarantined", culprit)
-    assert [name for name, state in cluster.states().items() if state == "quarantined"] == [culprit.name]
+    states = wait_until(cluster.states, "an answer")
+    assert [name for name, state in states.items() if state == "quarantined"] == [culprit.name]
     return job.info.plan
 
 

@@ -15,5 +15,5 @@ def test_a_held_job_verifies_nothing_while_its_workers_go_on_answering(cluster, 
         with pytest.raises(TimeoutError):
             job.wait(3)
         assert (job.state, job.report()["stripes_done"]) == ("running", 0)
-        assert set(cluster.states().values()) == {"live"}
+        assert set(wait_until(cluster.states, "an answer").values()) == {"live"}
     assert (job.result(timeout=100)[:] == matrices.product(a, a)).all()

@@ -12,7 +12,7 @@ from kinmul.config import MIB
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests import logs, matrices
-from tests.cluster import running, thread_heaps, wait_until
+from tests.cluster import of_those_left, running, thread_heaps, wait_until
 from tests.store.images import mounted
 
 MEMORY = 256 * MIB
@@ -73,7 +73,7 @@ def test_a_worker_keeps_to_its_memory_on_work_several_times_larger(
         job.delete()
     assert take_peak(actors) - idle < MEMORY // 1024
     for worker in cluster.workers:
-        assert sum(path.stat().st_size for path in worker.cache.iterdir()) <= 100 * MIB
+        assert sum(of_those_left(lambda path: path.stat().st_size, worker.cache.iterdir())) <= 100 * MIB
 
 
 def test_all_of_a_workers_threads_share_one_heap(cluster, idle):
@@ -135,7 +135,7 @@ def test_a_worker_whose_disk_is_full_holds_up_no_job_and_gives_up_its_cache_for_
 
             assert does_its_part(full=False) and does_its_part(full=True)
             for path in image.point.glob("worker/*/cache/*"):
-                path.unlink()
+                path.unlink(missing_ok=True)
             does_its_part(full=True)  # it can keep no tile now, so the others do its work
         finally:
             worker.kill()
