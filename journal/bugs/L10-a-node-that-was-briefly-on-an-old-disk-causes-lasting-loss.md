@@ -1,13 +1,15 @@
 # L10: A node that was briefly on an old disk causes lasting loss
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**How it showed.** After a node was briefly on an old disk, backups silently omit a readable table, a resumed upload lacks its chunks, and a confirmed cohort is deleted.
+**How it showed.** After a node was briefly on an old disk, backups silently omitted a readable table, a resumed upload lacked its chunks, and a confirmed cohort was deleted.
+A tester saw the first also after a restore had brought the tile back.
 
-**Cause.** `coordinator/maintenance.py`, `ops/backup/transfer.py`, `ledger/garbage.py`.
+**Cause.** Nothing noticed the old disk, so the service acted on what it saw there: it gave tiles up for lost, and collected an upload that had long been completed. A backup never looked for a tile that had been given up.
 
-**Fix.** None has been tried yet. The review suggests this: Look for lost tiles again; and the check that L11 needs.
+**Fix.** The collector, the verdict that a tile is lost, the completion of an upload and the record that a tile is archived all [compare the ledger with the store](../marks.md) first. Tiles that went to a store in doubt are copied again.
+A backup asks the store for every tile of a table, and names those that neither it nor an earlier backup has.
 
-**Test.** `tests/cases/node_briefly_on_an_old_disk.py`, which is expected to fail.
+**Cost.** That of L11. While a table has a tile that is really lost, every backup names it, exits with 1 and prunes nothing, as it does for a cohort. That ends when the table is repaired or deleted.
 
-**For users.** After the only ledger or store ran on an old disk for a moment, backups omit a table, or a cohort is deleted. Never start either on an old copy of its folder.
+**Test.** `tests/backup/test_marks.py`, and `test_a_tile_that_was_given_up_is_backed_up_or_named` in `tests/backup/test_incarnations.py`.

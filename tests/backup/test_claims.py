@@ -47,7 +47,7 @@ class Site:
         """A new ledger, and the bucket made as good as new."""
         site = cls(Desk(Database(server)), bucket_of)
         await site.desk.ledger.migrate()
-        for prefix in (*keys.DATA, keys.LEDGERS, keys.RESTORES):
+        for prefix in (*keys.DATA, keys.LEDGERS, keys.MARKS, keys.RESTORES):
             await site.store.delete_prefix(prefix)
         return site
 
@@ -189,7 +189,8 @@ async def test_a_ledger_that_shares_no_id_with_another_raises_no_alarm(
         await earlier.start()
     if restored := bucket_was.startswith("restored"):
         await copy.restore(await earlier.back_up(tmp_path / "earlier"))
-    sites.append(new := Site(Desk(Database(server)), (copy if restored else earlier).bucket_of))
+    unrelated = msgspec.structs.replace((copy if restored else earlier).bucket_of, cluster_id="unrelated")
+    sites.append(new := Site(Desk(Database(server)), unrelated))
     await new.desk.ledger.migrate()
     await new.back_up(tmp_path / "new")
     await new.delete(cohort := await new.upload())

@@ -22,7 +22,7 @@ from tests.cluster import Cluster, running, wait_until
 from tests.matrices import product
 
 A = genotypes(1)
-RUNNING = "('members', 'migrations', 'users')"
+RUNNING = "('marks', 'members', 'migrations', 'users')"
 
 app = typer.Typer()
 app.command()(backup)
@@ -204,6 +204,16 @@ def test_the_last_copy_of_a_tile_that_the_store_lost_is_not_pruned(site: Site) -
     site.sql("UPDATE tiles SET good = false")  # as a report leaves them when no repair is possible
     site.back_up("--keep", "1")
     assert copies and objects(site.folder, "tables/*/*") == copies
+
+
+def test_a_tile_that_was_given_up_is_backed_up_or_named(site: Site) -> None:
+    client = site.cluster.connect()
+    there, gone = (client.submit(client.upload(calls)) for calls in (A, genotypes(2)))
+    there.wait(120, archived=True), gone.wait(120, archived=True)
+    site.sql("UPDATE tiles SET good = false")
+    empty_prefix(site.cluster, f"tables/{gone.id}/")
+    assert {key.split("/")[1] for key in site.run("backup")["lost"]} == {gone.id}
+    assert objects(site.folder, f"tables/{there.id}/*")
 
 
 def test_a_second_backup_is_refused_while_one_runs(site: Site) -> None:

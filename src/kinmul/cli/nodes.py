@@ -158,3 +158,13 @@ def doctor(
         for check, problems in findings.items():
             print(f"{'BAD' if problems else 'ok':4}{check}", *problems, sep="\n      ")
     raise typer.Exit(int(any(findings.values())))
+
+
+def accept_loss(config_file: ConfigFile) -> None:
+    """Go on with a ledger or store that is on an old or a new disk, and give up what it lacks."""
+    from kinmul.ops import agreement
+
+    if lost := agreement.accept_loss(load(config_file)):
+        _say(f"This loss is now accepted: {lost}.\nIf a store node has refused to start, start it again.")
+    else:
+        _say("The ledger and the store agree, so nothing was changed.")

@@ -16,6 +16,7 @@ from kinmul.coordinator import maintenance
 from kinmul.coordinator.examiner import Examiner
 from kinmul.coordinator.http import app
 from kinmul.coordinator.http.gate import SERVING
+from kinmul.coordinator.marks import Witness
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
 from kinmul.coordinator.watchdog import noted_crash
@@ -50,15 +51,17 @@ async def serve(config: Config, node: Node, folder: Path) -> None:
     `folder` is shared with the node's supervisor, and is emptied when the node starts.
     """
     ledger, store = Ledger(config), Store(config)
+    ledger.guard()
     engine = Engine(config, node)
     runner = Runner(config, node.name, ledger, store, engine)
-    service = Service(config, node.name, ledger, store, runner, Examiner(store))
+    service = Service(config, node.name, ledger, store, runner, Examiner(store), Witness(ledger.marks, store))
     try:
         with runner.watchdog.watching(folder):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_http(service, node).serve())
                 tasks.create_task(engine.run())
                 await _migrate(ledger)
+                tasks.create_task(_repeat(maintenance.compare, service))
                 if crash := noted_crash(folder):
                     await runner.report(crash)
                 service.migrated.set()

@@ -9,9 +9,10 @@ import logging
 from kinmul.config import MIB
 from kinmul.coordinator import bucket
 from kinmul.coordinator.service import Service
-from kinmul.errors import KinmulError
+from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger import durability as ledger_durability
+from kinmul.ledger.schema import NoTables
 from kinmul.ledger.tables import StoredTile
 from kinmul.protocol import models
 from kinmul.store import durability as store_durability
@@ -41,6 +42,19 @@ async def relay_endings(service: Service) -> float:
         if state == "cancelled":
             service.runner.wake()
     return 0.5
+
+
+async def compare(service: Service) -> float:
+    try:
+        try:
+            await service.witness.round()
+        except NoTables:  # it is a new one, or as old as an earlier version
+            await service.ledger.migrate()
+    except Unavailable as error:
+        log.warning("the ledger and the store cannot be compared: %s", error)
+        return 0.2
+    await service.witness.rest()
+    return 0
 
 
 async def claim_bucket(service: Service) -> float:

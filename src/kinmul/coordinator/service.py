@@ -11,6 +11,7 @@ from kinmul.config import Config
 from kinmul.coordinator.endings import Endings
 from kinmul.coordinator.examiner import Examiner
 from kinmul.coordinator.http.offload import Offload
+from kinmul.coordinator.marks import Witness
 from kinmul.coordinator.metrics import Metrics
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.turns import Turns
@@ -33,6 +34,7 @@ class Service:
     store: Store
     runner: Runner
     examiner: Examiner
+    witness: Witness
     endings: Endings = field(default_factory=Endings)
     metrics: Metrics = field(default_factory=Metrics)
     turns: Turns = field(default_factory=Turns)

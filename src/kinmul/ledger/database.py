@@ -7,7 +7,7 @@ provided that a call which takes locks has an answer small enough for the socket
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Coroutine, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping
 from typing import Any, TypeVar
 
 import msgspec
@@ -44,8 +44,14 @@ def as_json(value: object) -> str:
     return msgspec.json.encode(value).decode()
 
 
+async def _unguarded(_: Connection | None) -> None:
+    pass
+
+
 class Database:
     def __init__(self, config: Config, size: int) -> None:
+        # It may refuse any call, and is shown each new connection.
+        self.guard: Callable[[Connection | None], Awaitable[None]] = _unguarded
         self._config = config
         self._slots = asyncio.Semaphore(size)
         self._idle: list[Connection] = []
@@ -109,11 +115,18 @@ class Database:
             raise
 
     async def _run(self, sql: str, values: Mapping[str, Any] | None, confirm: bool) -> list[Row]:
+        await self.guard(None)
         if self._idle:
             with contextlib.suppress(*_OUTAGES):  # the server may have restarted since it was last used
                 return await self._run_on(self._idle.pop(), sql, values, confirm)
             self.close()
-        return await self._run_on(await self._connect(), sql, values, confirm)
+        connection = await self._connect()
+        try:
+            await self.guard(connection)
+        except BaseException:
+            await connection.close()
+            raise
+        return await self._run_on(connection, sql, values, confirm)
 
     async def _run_on(
         self, connection: Connection, sql: str, values: Mapping[str, Any] | None, confirm: bool

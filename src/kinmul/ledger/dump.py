@@ -20,7 +20,7 @@ _DEADLINE_S = 1800
 _SCRATCH = "kinmul_restore"  # a schema that exists only inside a restore's transaction
 
 # These tables describe the running cluster, or are derived.
-_LEFT_OUT = ("machines", "members", "migrations", "snapshots", "store_room", "totals")
+_LEFT_OUT = ("machines", "marks", "members", "migrations", "snapshots", "store_room", "totals")
 
 _COLUMNS = """
 SELECT attname FROM pg_attribute
@@ -33,8 +33,9 @@ WHERE state = 'ready' OR (state = 'deleted' AND id IN (SELECT id FROM pinned_coh
 """
 
 # A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
+# A tile that was given up for lost counts: the store may have it again, or an earlier backup the last copy.
 _TILES = """
-SELECT job_id, digest FROM tiles WHERE good = %s AND digest IS NOT NULL AND job_id IN (
+SELECT job_id, digest FROM tiles WHERE digest IS NOT NULL AND job_id IN (
     SELECT table_id FROM jobs WHERE NOT deleted AND state NOT IN ('failed', 'cancelled'))
     AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_tiles)
 """
@@ -68,7 +69,6 @@ class Dump:
     files: list[Path]  # in the order in which to load them
     cohorts: list[tuple[str, str]]  # ID, and the digest of its index
     tiles: list[tuple[str, str]]  # job ID and digest, for every table that can be read or is under way
-    lost_tiles: list[tuple[str, str]]  # likewise, where the ledger knows that the store has lost them
     counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
     history: list[str]  # the snapshots that this ledger wrote or descends from, oldest first
 
@@ -105,8 +105,7 @@ def write(config: Config, folder: Path) -> Dump:
             migrations=_migrations(connection),
             files=files,
             cohorts=connection.execute(_COHORTS).fetchall(),
-            tiles=connection.execute(_TILES, [True]).fetchall(),
-            lost_tiles=connection.execute(_TILES, [False]).fetchall(),
+            tiles=connection.execute(_TILES).fetchall(),
             counts=counts,
             history=_names(connection, "SELECT name FROM snapshots ORDER BY position"),
         )

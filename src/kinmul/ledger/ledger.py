@@ -9,6 +9,7 @@ from kinmul.ledger.database import Database
 from kinmul.ledger.erasure import Erasure
 from kinmul.ledger.garbage import Garbage
 from kinmul.ledger.jobs import Jobs
+from kinmul.ledger.marks import Marks
 from kinmul.ledger.members import Members, known_machines
 from kinmul.ledger.ownership import Ownership
 from kinmul.ledger.sharing import Sharing
@@ -20,6 +21,8 @@ class Ledger:
     def __init__(self, config: Config) -> None:
         # Running jobs have connections of their own, so that a flood of requests cannot cost a lease.
         self._requests, self._running = Database(config, size=8), Database(config, size=6)
+        self._unguarded = Database(config, size=2)
+        self.marks = Marks(self._unguarded)
         self.users = Users(self._requests, config.policy)
         self.sharing = Sharing(self._requests)
         self.audit = Audit(self._requests)
@@ -34,7 +37,11 @@ class Ledger:
         self._sequels = {"097_machines.sql": known_machines(config)}
 
     async def migrate(self) -> None:
-        await schema.migrate(self._requests, self._sequels)
+        await schema.migrate(self._unguarded, self._sequels)
+
+    def guard(self) -> None:
+        """From now on, calls go only to a ledger that was found to agree with the store."""
+        self._requests.guard = self._running.guard = self.marks.admit
 
     async def identity(self) -> schema.Identity:
         return await schema.identity(self._requests)
@@ -42,3 +49,4 @@ class Ledger:
     def close(self) -> None:
         self._requests.close()
         self._running.close()
+        self._unguarded.close()

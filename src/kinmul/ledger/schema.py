@@ -36,6 +36,11 @@ class SchemaTooNew(KinmulError):
     """The ledger was migrated by a later version of kinmul."""
 
 
+class NoTables(Unavailable):
+    def __init__(self) -> None:
+        super().__init__("the ledger has no tables yet; start a coordinator")
+
+
 class Identity(msgspec.Struct, frozen=True):
     name: str  # the microsecond at which the ledger was made. Its standbys share it, and a backup lacks it
     snapshots: list[str]  # that it wrote or descends from
@@ -86,5 +91,5 @@ async def identity(database: Database) -> Identity:
     try:
         [found] = await database.read(Identity, _IDENTITY)
     except UndefinedTable:
-        raise Unavailable("the ledger has no tables yet; start a coordinator") from None
+        raise NoTables from None
     return found

@@ -21,9 +21,9 @@ from cryptography import x509
 
 from kinmul import __version__
 from kinmul.config import GIB, Config, Node
-from kinmul.coordinator import bucket
+from kinmul.coordinator import bucket, marks
 from kinmul.engine.messages import driver_nodes
-from kinmul.errors import KinmulError
+from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger, connect, members, positions
 from kinmul.ledger import durability as ledger_durability
 from kinmul.ops import layout, ports
@@ -120,11 +120,18 @@ def _failover(config: Config) -> Iterator[str]:
 def _bucket(config: Config) -> list[str]:
     async def check() -> None:
         with contextlib.closing(Ledger(config)) as ledger:
-            await bucket.require_own(ledger, Store(config, deadline_s=store_durability.ROUND_TRIP_S))
+            try:
+                await bucket.require_own(ledger, Store(config, deadline_s=store_durability.ROUND_TRIP_S))
+            except (ForeignBucket, marks.Mismatch):
+                raise
+            except Unavailable:
+                if lacking := (await ledger.marks.position()).lacking:
+                    raise marks.StoreBehind(lacking) from None
+                raise
 
     try:
         asyncio.run(check())
-    except ForeignBucket as error:
+    except (ForeignBucket, marks.Mismatch) as error:
         return [str(error)]
     return []
 
@@ -148,6 +155,9 @@ def _coordinators(config: Config) -> Iterator[str]:
                 version = http.get(f"{url}/v1/service").raise_for_status().json()["version"]
                 pool = http.get(f"{url}/v1/workers").raise_for_status().json()
             except httpx.HTTPError as error:
+                if isinstance(error, httpx.HTTPStatusError) and marks.REMEDY in error.response.text:
+                    yield f"{node.name} does not serve, since the ledger and the store disagree; see `bucket`"
+                    continue
                 reason = str(error).splitlines()[0] if str(error) else type(error).__name__
                 yield f"{node.name} does not serve ({reason}); see logs/coordinator.jsonl in its folder"
                 continue

@@ -7,12 +7,13 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import httpx
 
 from kinmul.config import Config, Node, Role, load
+from kinmul.coordinator.marks import REMEDY
 from kinmul.errors import Unavailable
 from kinmul.ledger import members
 from kinmul.ledger.archive import unarchived_tiles
@@ -48,7 +49,7 @@ def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
             if removed:
                 members.forget_machines(config, removed)
             configure.write_private(directory / DESCRIPTION, json.dumps(cluster.describe(), indent=1))
-            say(_welcome(config, directory, time.monotonic() - began))
+            say(cluster.refusal or _welcome(config, directory, time.monotonic() - began))
             try:
                 cluster.report_deaths(say)
             finally:
@@ -80,6 +81,7 @@ class _Cluster:
         self._children = children
         self._started: dict[Node, Child] = {}
         self._reserved: list[socket.socket] = []
+        self.refusal = ""  # the nodes stay up, since `kinmul doctor` and `accept-loss` need them
 
     def start(self) -> None:
         for node in self._config.nodes_of("coordinator"):
@@ -87,12 +89,17 @@ class _Cluster:
         with_data = [node for node in self._config.nodes if node.role in ("ledger", "store")]
         for node in with_data:
             self._ready_file(node).unlink(missing_ok=True)
+        # The only store would exit if a running ledger showed it to be old, and so end them all.
+        resumed = [node for node in self._config.nodes_of("ledger") if (self._directory / node.name).exists()]
+        last = resumed if not self._config.runs_ceph else []
         for node in self._config.nodes:
+            if node not in last:
+                self._start(node)
+        self._wait_until_ready(self._config.nodes_of("store") if last else ())
+        for node in last:
             self._start(node)
         self._wait_for_workers()
-        for node in with_data:
-            ready = self._ready_file(node).exists
-            self._children.wait_for(node.name, ready, *self._started.values(), timeout_s=_NO_PROGRESS_S)
+        self._wait_until_ready(with_data)
 
     def describe(self) -> dict[str, object]:
         nodes = [
@@ -105,7 +112,8 @@ class _Cluster:
                 "argv": child.process.args,
                 "workers": node.worker_names,
             }
-            for node, child in self._started.items()
+            for node in self._config.nodes
+            if (child := self._started.get(node))
         ]
         trust = {"ca": str(self._directory / _AUTHORITY)} if self._config.tls else {}
         url = ",".join(layout.urls(self._config))
@@ -144,12 +152,17 @@ class _Cluster:
             node.name, argv, grace_s=grace_s, death_signal=signal.SIGTERM
         )
 
+    def _wait_until_ready(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            ready = self._ready_file(node).exists
+            self._children.wait_for(node.name, ready, *self._started.values(), timeout_s=_NO_PROGRESS_S)
+
     def _wait_for_workers(self) -> None:
         """Returns once every coordinator has heard from them all."""
         wanted, most = layout.worker_count(self._config), -1
         deadline = time.monotonic() + _NO_PROGRESS_S
         with admin_client(self._config, timeout_s=5) as http:
-            while (count := self._count_joined(http)) < wanted:
+            while (count := self._count_joined(http)) < wanted and not self.refusal:
                 if count > most:
                     most, deadline = count, time.monotonic() + _NO_PROGRESS_S
                 require_alive(list(self._started.values()))
@@ -164,7 +177,9 @@ class _Cluster:
             pools = [
                 http.get(f"{url}/v1/workers").raise_for_status().json() for url in layout.urls(self._config)
             ]
-        except httpx.HTTPError:
+        except httpx.HTTPError as error:
+            if isinstance(error, httpx.HTTPStatusError) and REMEDY in error.response.text:
+                self.refusal = f"The nodes run, but {error.response.json()['message']}."
             return -1
         absent = ("down", "draining")
         joined = ({one["name"] for one in pool if one["state"] not in absent} for pool in pools)

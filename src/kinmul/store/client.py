@@ -73,6 +73,7 @@ class Store:
     ) -> None:
         self.bytes_sent = 0  # the bodies of all writes that were begun, repeats included
         self.bytes_confirmed = 0  # of those, each object once, when its `put` has succeeded
+        self.cluster_id = config.cluster_id
         self._config, self._deadline_s = config, deadline_s
         self._endpoints = list(endpoints or config.store_urls)
         self._is_seaweed = not (config.external.store_urls or config.runs_ceph)
@@ -167,6 +168,14 @@ class Store:
             return []
 
         return await self._call(self._listings, prefix, listing)
+
+    async def delete(self, keys: Sequence[str]) -> None:
+        """None of the keys may ever be written again."""
+
+        async def delete(bucket: S3Store, _: Attempt) -> None:
+            await obstore.delete_async(bucket, list(keys))
+
+        await self._call(self._listings, keys[0], delete)
 
     async def delete_prefix(self, prefix: str) -> None:
         if not prefix.strip("/"):

@@ -12,6 +12,7 @@ from kinmul.genotypes import chunks
 STAGING = "staging/"
 PROBES = "probes/"  # a few bytes that show whether the store works
 LEDGERS = "ledgers/"  # a marker for each ledger that has put data into the bucket
+MARKS = "marks/"  # how far the ledger had got
 RESTORES = "restores/"  # for each restore into it, the first snapshot of its history, and a list of prefixes
 DATA = ("cohorts/", STAGING, "tables/")
 

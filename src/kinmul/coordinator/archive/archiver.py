@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 import msgspec
 
 from kinmul.config import Config
-from kinmul.coordinator import bucket
+from kinmul.coordinator import bucket, marks
 from kinmul.coordinator.archive.backlog import Backlog, Call, Entry
 from kinmul.coordinator.archive.losses import Losses
 from kinmul.coordinator.pool import Pool
@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
 PLAN_EVERY_S = 0.1
 RELEASE_EVERY_S = 1.0
+MARK_S = 20.0  # for which a store that has just gone away may hold up the rest of the archiver's work
 STREAMS_PER_STORE_NODE = 5  # more hardly speed the archive, and a reader waits in the same queue
 FEWEST_STREAMS, EXTERNAL_STREAMS = 16, 128
 
@@ -163,11 +164,10 @@ class Archiver:
             self.wake()
 
     async def _record(self) -> None:
-        for table_id, table in list(self._backlog.tables.items()):
-            if stored := [entry for entry in table.values() if entry.stored]:
-                recorded = await self._ledger.archive.archived(table_id, [entry.tile for entry in stored])
-                self._backlog.forget(stored)
-                self._release_tiles(table_id, recorded)
+        for table_id, stored in (await self._marked()).items():
+            recorded = await self._ledger.archive.archived(table_id, [entry.tile for entry in stored])
+            self._backlog.forget(stored)
+            self._release_tiles(table_id, recorded)
         while self._refusals:
             await self._ledger.archive.refused(*self._refusals.popitem())
         lost: dict[str, list[Entry]] = defaultdict(list)
@@ -176,6 +176,22 @@ class Archiver:
         counts = {table_id: len(entries) for table_id, entries in lost.items()}
         for table_id in self._losses.due(counts, time.monotonic()):
             await self._reopen(table_id, lost[table_id])
+
+    async def _marked(self) -> dict[str, list[Entry]]:
+        """The tiles that the store has confirmed, by table. If its disk is in doubt, they go again."""
+        tables = {
+            table_id: stored
+            for table_id, table in self._backlog.tables.items()
+            if (stored := [entry for entry in table.values() if entry.stored])
+        }
+        try:
+            if tables:
+                async with asyncio.timeout(MARK_S):
+                    await marks.mark(self._ledger.marks, self._store)
+        except (marks.Mismatch, TimeoutError):
+            self._backlog.forget(entry for stored in tables.values() for entry in stored)
+            return {}
+        return tables
 
     async def _reopen(self, table_id: str, entries: list[Entry]) -> None:
         log.warning(

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from fastapi import APIRouter, Request, Response
 
-from kinmul.coordinator import bucket, labels
+from kinmul.coordinator import bucket, labels, marks
 from kinmul.coordinator.http import completion
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
 from kinmul.errors import KinmulError, Refused
@@ -274,6 +274,7 @@ async def _confirm(
         if completed := (await service.ledger.cohorts.find(user, upload.id)).get(upload.id):
             return completed
         raise
+    await marks.mark(service.ledger.marks, service.store)
     described = asked.labels, asked.name, asked.shared, asked.digests[0], asked.source
     # Resuming must not renew the default: that request may have arrived late too.
     namings = upload.namings_seen if asked.namings is None else asked.namings

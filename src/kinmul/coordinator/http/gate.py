@@ -41,6 +41,11 @@ _LARGE_ANSWER = re.compile(
     "GET /metrics|GET /v1/(audit|cohorts|groups|jobs|queue|shared-jobs|workers)"
     "|GET /v1/.+/(data|labels|manifest|pairs|timeline)|POST /v1/.+/(above|tiles|urls)"
 )
+# The requests that confirm nothing. The answer to any other waits for a mark in the store.
+_UNMARKED = re.compile(
+    "(GET|HEAD) .*|POST /v1/(plans|uploads)"
+    "|POST /v1/[^/]+/[^/]+/(above|arrived|corrupt|counts|derive|tiles|urls)"
+)
 
 
 def new_token() -> str:
@@ -128,10 +133,15 @@ class RequestGate:
             async def replay() -> Message:
                 return {"type": "http.request", "body": unread.pop()} if unread else await receive()
 
+            async def confirm(message: Message) -> None:
+                if message.get("status", 400) < 400 and not _UNMARKED.fullmatch(_request_line(scope)):
+                    await self._service.witness.witnessed()
+                await send(message)
+
             large = _LARGE_ANSWER.fullmatch(_request_line(scope))
             async with self._large_answers.of(user.name) if large else nullcontext() as turn:
                 request.state.turn = turn
-                await self._app(scope, replay, send)
+                await self._app(scope, replay, confirm)
 
     async def _user_of(self, request: Request) -> User:
         scheme, _, token = request.headers.get("authorization", "").partition(" ")
@@ -139,6 +149,7 @@ class RequestGate:
             raise Refused("unauthorized", "no token was sent; set KINMUL_TOKEN to the one you were given")
         if not self._service.migrated.is_set():
             raise Unavailable(f"{self._service.name} is starting, and has not yet reached the ledger")
+        await self._service.ledger.marks.admit(None)
         request.state.token_hash = hashed = token_hash(token.strip())
         if hmac.compare_digest(hashed, self._admin_hash):
             return ADMIN

@@ -30,6 +30,8 @@ async def health(service: Served) -> dict[str, str]:
     """Answers 200 once this coordinator has reached the ledger and contacted the workers."""
     if not service.migrated.is_set():
         raise Unavailable("the ledger has not yet been reached")
+    if service.ledger.marks.refusal:  # which names cohorts, and anybody may ask here
+        raise Unavailable("the ledger and the store do not agree; run `kinmul doctor`")
     service.runner.pool()
     return {"status": "ok"}
 

@@ -6,9 +6,11 @@ from dataclasses import dataclass, field
 
 from kinmul import __version__
 from kinmul.config import Config
+from kinmul.coordinator import marks
 from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes.chunks import read_index
 from kinmul.ledger import Ledger, dump, schema
+from kinmul.ops import agreement
 from kinmul.ops.backup.archive import Archive, SnapshotManifest, file_digest, new_name
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.draining import drain_archive
@@ -42,14 +44,16 @@ async def back_up(config: Config, archive: Archive, *, verify: bool, progress: P
     Whatever users delete meanwhile goes missing from the store. Then the ledger is dumped again, until all
     that is missing was missing the time before too, and so is truly lost.
     """
-    fetcher, name = _Fetcher(Store(config), archive, verify), new_name()
+    fetcher, name = _Fetcher(store := Store(config), archive, verify), new_name()
     await asyncio.to_thread(dump.begin_snapshot, config, name)
+    await agreement.run(marks.compare, config, store)
     fetcher.report.unarchived = await asyncio.to_thread(drain_archive, config, _ARCHIVE_STALLED_S, progress)
     lost: set[str] = set()
     for _ in range(_ROUNDS):
         draft = archive.draft()
         dumped = await asyncio.to_thread(dump.write, config, draft)
         wanted = await fetcher.fetch_all(dumped, progress)
+        await agreement.run(marks.compare, config, store)
         lost, lost_before = wanted - fetcher.held, lost
         if lost <= lost_before:
             break
@@ -97,10 +101,7 @@ class _Fetcher:
         indexes = [keys.cohort_chunk(cohort_id, digest) for cohort_id, digest in dumped.cohorts]
         await _each(indexes, open_index, lambda *_: None)
         await _each(wanted - self.held, self._fetch, progress)
-        # Where the store has lost a tile, an earlier backup may have the last copy. It must not be pruned.
-        rescued = set(filter(self._archive.has, (keys.table_tile(*tile) for tile in dumped.lost_tiles)))
-        self.held |= rescued
-        return wanted | rescued
+        return wanted
 
     async def _fetch(self, key: str) -> None:
         if await asyncio.to_thread(self._present, key) or await self._copy(key):
@@ -153,6 +154,7 @@ async def restore(
         )
     await asyncio.to_thread(dump.load, config, rows, manifest.migrations, history, left_over)
     await _migrate(config)  # changes nothing, but returns only once the rows are on a standby too
+    await agreement.run(marks.mark, config, store)
     report.lost = sorted(report.lost + manifest.lost)
     return report
 
@@ -160,6 +162,7 @@ async def restore(
 async def _claim_unused_bucket(config: Config, store: Store, ledger: str) -> None:
     """This ledger's own claim is from an interrupted restore. It is fresh, so it has deleted nothing."""
     if not await claims.is_used_by_another(store, ledger):
+        await agreement.run(marks.compare, config, store)
         await claims.claim(store, ledger)
         if not await claims.is_used_by_another(store, ledger):  # another may have come at the same moment
             return

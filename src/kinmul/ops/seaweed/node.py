@@ -18,7 +18,7 @@ from kinmul import disks
 from kinmul.config import MIB, Config, Node
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import room
-from kinmul.ops import history
+from kinmul.ops import agreement, history
 from kinmul.ops.children import Children, require_alive, tail
 from kinmul.ops.polling import Poll
 from kinmul.ops.seaweed import names, progress, volumes
@@ -48,6 +48,7 @@ def run(config: Config, node: Node, directory: Path) -> None:
     with Children(directory / "logs") as children:
         supervisor = Supervisor(config, node, disk, children)
         supervisor.open(unsynced)
+        supervisor.meanwhile(partial(agreement.refuse_if_behind, config, node))
         Upkeep(config, node, disk, supervisor, unsynced).run()
 
 

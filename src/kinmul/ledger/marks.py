@@ -1,0 +1,151 @@
+"""The ledger's record of the marks in the store. `coordinator/marks.py` explains them."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Collection
+
+import msgspec
+from psycopg.errors import UndefinedTable
+
+from kinmul.errors import Unavailable
+from kinmul.ledger.database import Connection, Database
+from kinmul.ledger.schema import LEDGER_NAME, NoTables
+
+COMPARISON_S = 3.0  # that a call waits for one, within its own deadline
+EPOCHS_LOST = 1000  # more than any job can have used up in the part of its history that was lost
+
+# A ledger can go back only if its server starts anew, another takes over, or its tables are loaded anew.
+_RUN = "extract(epoch FROM pg_postmaster_start_time()) || ' ' || 'marks'::regclass::oid"
+_IS_COMPARED = f"compared IS NOT DISTINCT FROM {_RUN}"
+
+
+def _microseconds(moment: str) -> str:
+    return f"(extract(epoch FROM {moment}) * 1e6)::bigint"
+
+
+_READ = f"""
+SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {_IS_COMPARED} AS compared, lacking,
+    coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false) AS changed
+FROM marks WHERE only_row
+"""
+
+# By the clock, so that two copies of a ledger which went separate ways never issue the same number.
+_NEXT = f"greatest(issued + 1, {_microseconds('clock_timestamp()')})"
+_SAME_RUN = f"only_row AND {_RUN} = %(run)s"
+
+_ISSUE = f"UPDATE marks SET issued = {_NEXT} WHERE {_SAME_RUN} AND recalled <= issued RETURNING issued"
+_RECALL = f"""
+UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL
+WHERE {_SAME_RUN} RETURNING recalled
+"""
+
+_STORED = f"""
+UPDATE marks SET stored = %(number)s
+WHERE {_SAME_RUN} AND stored < %(number)s AND (stored = 0 OR stored = ANY (%(held)s::bigint[]));
+SELECT stored FROM marks WHERE {_SAME_RUN}
+"""
+
+_SINCE = """
+SET LOCAL enable_seqscan = on;
+SELECT ARRAY(SELECT id FROM cohorts WHERE state = 'ready' AND touched_at >= to_timestamp(%(since_s)s)
+             ORDER BY touched_at) AS cohorts,
+    ARRAY(SELECT id FROM jobs WHERE state = 'done' AND NOT deleted AND ended_at >= to_timestamp(%(since_s)s)
+          ORDER BY ended_at) AS tables
+"""
+
+# Uploads that were completed in the lost time get their whole period for being run again.
+_ACCEPT = f"""
+UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), stored = 0, lacking = NULL WHERE only_row;
+UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging';
+UPDATE jobs SET epoch = epoch + {EPOCHS_LOST}, lease_until = NULL WHERE active AND %(went_back)s
+"""
+
+
+class Position(msgspec.Struct, frozen=True):
+    ledger: str
+    run: str
+    issued: int
+    stored: int
+    recalled: int
+    compared: bool  # in this run
+    lacking: str | None
+    changed: bool  # the audit log has an entry that is later than the stored mark
+
+
+class Marks:
+    """Its calls go through also while `refusal` stops all others."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        self._seen: Counter[str] = Counter()  # by ledger, the last number that it was seen to have issued
+        self.refusal = ""
+        self.wanted = asyncio.Event()  # somebody waits for a comparison
+
+    async def admit(self, connection: Connection | None) -> None:
+        """The guard of a coordinator's other calls. A new connection may lead to an old disk."""
+        deadline = time.monotonic() + COMPARISON_S
+        while not self.refusal and connection and not await _is_compared(connection):
+            if time.monotonic() > deadline:
+                raise Unavailable(
+                    "the ledger has started anew, and is not used until the store has shown that it lacks "
+                    "nothing; see whether the store is up"
+                )
+            self.wanted.set()
+            await asyncio.sleep(0.05)
+        if self.refusal:
+            raise Unavailable(self.refusal)
+
+    async def position(self) -> Position:
+        """If this process has seen the ledger further on, it notes that there for all others to see."""
+        seen = self._seen.copy()
+        try:
+            [at] = await self._database.read(Position, _READ)
+        except UndefinedTable:
+            raise NoTables from None
+        if seen[at.ledger] > max(at.issued, at.recalled):
+            await self._one(_RECALL, {"run": at.run, "number": seen[at.ledger]})
+            return msgspec.structs.replace(at, recalled=seen[at.ledger])
+        self._seen[at.ledger] = max(self._seen[at.ledger], at.issued)
+        return at
+
+    async def agreed(self, at: Position) -> None:
+        sql = f"UPDATE marks SET compared = %(run)s, lacking = NULL WHERE {_SAME_RUN} AND recalled <= issued"
+        await self._database.run(sql, {"run": at.run})
+
+    async def issue(self, at: Position) -> int:
+        """The number of a new mark. It is replicated, so that no failover can forget it."""
+        number = await self._one(_ISSUE, {"run": at.run})
+        self._seen[at.ledger] = max(self._seen[at.ledger], number)
+        return number
+
+    async def stored(self, at: Position, number: int, held: Collection[int]) -> int:
+        """Records a mark, if the store `held` the last one beside it. Returns the one that counts now."""
+        return await self._one(_STORED, {"run": at.run, "number": number, "held": list(held)})
+
+    async def made_since(self, number: int) -> tuple[list[str], list[str]]:
+        """The cohorts and the tables that are no older than a mark."""
+        [row] = await self._database.run(_SINCE, {"since_s": number / 1e6})
+        return row["cohorts"], row["tables"]
+
+    async def store_refused(self, why: str) -> None:
+        await self._database.run("UPDATE marks SET lacking = %(why)s WHERE only_row", {"why": why})
+
+    async def accept(self, at: Position, newest: int) -> None:
+        """From now on, the ledger goes with a store whose marks end at `newest`."""
+        await self._database.run(
+            _ACCEPT, {"newest": newest, "went_back": max(newest, at.recalled) > at.issued}
+        )
+
+    async def _one(self, sql: str, values: dict[str, object]) -> int:
+        for row in await self._database.run(sql, values):
+            return int(*row.values())
+        raise Unavailable("the ledger has just started anew")
+
+
+async def _is_compared(connection: Connection) -> bool:
+    try:
+        cursor = await connection.execute(f"SELECT FROM marks WHERE only_row AND {_IS_COMPARED}")
+    except UndefinedTable:
+        return False
+    return bool(cursor.rowcount)

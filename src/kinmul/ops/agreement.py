@@ -1,0 +1,46 @@
+"""Holding the ledger against the store, for nodes and commands. `coordinator/marks.py` has the method."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from kinmul.config import Config, Node
+from kinmul.coordinator import marks
+from kinmul.errors import Unavailable
+from kinmul.ledger.database import Database
+from kinmul.ledger.marks import Marks
+from kinmul.ops.children import NodeFailed
+from kinmul.store.client import Store
+from kinmul.store.durability import ROUND_TRIP_S
+
+T = TypeVar("T")
+
+
+async def run(step: Callable[[Marks, Store], Awaitable[T]], config: Config, store: Store | None = None) -> T:
+    with contextlib.closing(Database(config, size=1)) as database:
+        return await step(Marks(database), store or Store(config, deadline_s=ROUND_TRIP_S))
+
+
+def accept_loss(config: Config) -> str:
+    """Returns what was given up, without the advice."""
+    return asyncio.run(run(marks.accept_loss, config)).partition(". ")[0]
+
+
+def refuse_if_behind(config: Config, node: Node) -> None:
+    """For the only store, which workers and signed URLs reach past the coordinators.
+
+    If the ledger is away the node starts, and the coordinators compare the two when it is back.
+    """
+
+    async def check(ledger: Marks, store: Store) -> None:
+        try:
+            await marks.approve(ledger, store)
+        except marks.StoreBehind as error:
+            with contextlib.suppress(Unavailable):
+                await ledger.store_refused(str(error))
+            raise NodeFailed(f"{node.name} does not start, since {error}") from None
+
+    if config.external.ledger_dsn or config.nodes_of("ledger"):
+        with contextlib.suppress(Unavailable):
+            asyncio.run(run(check, config))

@@ -1,0 +1,228 @@
+"""The marks by which ledger and store witness each other: what they notice, and what must raise no alarm.
+
+Here a disk goes back when the test restores the marks that it had. `ops/test_wrong_disks.py` swaps real ones.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from kinmul.coordinator import maintenance, marks
+from kinmul.coordinator.examiner import Examiner
+from kinmul.errors import Refused, Unavailable
+from kinmul.ledger import Ledger
+from kinmul.store import keys
+from kinmul.store.client import Store
+from tests.backup.test_claims import Holders, Site, buckets, sites  # noqa: F401 (fixtures)
+from tests.ledger.conftest import server  # noqa: F401 (a fixture)
+from tests.ledger.desk import Desk, Server
+from tests.ledger.test_own_postgresql import Database
+
+GoBack = Callable[[], Awaitable[None]]
+
+
+@pytest.fixture
+def site(sites: list[Site]) -> Site:  # noqa: F811
+    return sites[0]
+
+
+async def mark(site: Site, store: Store | None = None) -> None:
+    """As a process that has just started, and so remembers nothing."""
+    await marks.mark(site.desk.open().marks, store or site.store)
+
+
+async def copy_of(site: Site, role: str) -> GoBack:
+    held = await site.store.keys(keys.MARKS)
+    [row] = site.desk.server.sql("SELECT concat_ws(', ', issued, stored, recalled) FROM marks")
+
+    async def ledger() -> None:
+        site.desk.server.sql(f"UPDATE marks SET (issued, stored, recalled, compared) = ({row}, NULL)")
+
+    async def store() -> None:
+        await site.store.delete_prefix(keys.MARKS)
+        for key in held:
+            await site.store.put(key, b"?")
+
+    return ledger if role == "ledger" else store
+
+
+def with_put(store: Store, put: Callable[[str, bytes], Awaitable[None]]) -> Store:
+    store.put = put
+    return store
+
+
+async def refuse(*_: object) -> None:
+    raise Refused("no-room", "the store is full")
+
+
+async def hang(*_: object) -> None:
+    await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("role", ["ledger", "store"])
+async def test_nothing_is_collected_or_backed_up_until_the_right_disk_is_back(
+    site: Site, tmp_path: Path, role: str
+):
+    await mark(site)
+    old = await copy_of(site, role)
+    cohort = await site.upload()
+    await mark(site)
+    right = await copy_of(site, role)
+    await old()
+    for work in site.delete(cohort), site.back_up(tmp_path), mark(site):
+        with pytest.raises(marks.Mismatch, match=f"the {role} .*accept-loss"):
+            await work
+    assert await site.objects(cohort) == 2 and f"the {role}'s newest disk" in await site.findings()
+    assert not list(tmp_path.glob("snapshots/[!.]*"))
+    await right()
+    assert not await site.findings()
+
+
+@pytest.mark.parametrize("role", ["ledger", "store"])
+@pytest.mark.parametrize("full", [False, True])
+async def test_once_the_loss_is_accepted_the_other_disk_is_the_wrong_one(site: Site, role: str, full: bool):
+    assert not await marks.accept_loss(site.desk.ledger.marks, site.store)
+    old = await copy_of(site, role)
+    cohort = await site.upload()
+    await mark(site)
+    former = await copy_of(site, role)
+    await old()
+    store = with_put(site.store, refuse) if full else site.store
+    assert (cohort in await marks.accept_loss(site.desk.ledger.marks, store)) == (role == "store")
+    assert not await site.findings()
+    await mark(site)
+    await former()
+    assert "accept-loss" in await site.findings()
+
+
+async def test_a_mark_that_was_on_its_way_to_an_old_store_does_not_hide_the_loss(site: Site):
+    await mark(site)
+    old = await copy_of(site, "store")
+    await mark(site)
+    right = await copy_of(site, "store")
+
+    async def arrive_after_the_swap(key: str, data: bytes) -> None:
+        await old()
+        await site.store.put(key, data)
+
+    with pytest.raises(marks.StoreBehind):
+        await mark(site, with_put(site.store, arrive_after_the_swap))
+    assert "accept-loss" in await site.findings()
+    await right()
+    assert not await site.findings()
+
+
+@pytest.mark.parametrize("store_is", ["away", "full"])
+async def test_a_coordinator_witnesses_what_the_store_cannot(
+    site: Site, monkeypatch: pytest.MonkeyPatch, store_is: str
+):
+    witness = marks.Witness(site.desk.open().marks, store := site.store)
+    await witness.round()
+    old = await copy_of(site, "ledger")
+    if store_is == "away":
+        monkeypatch.setattr(marks, "AWAY_AFTER_S", 0.1)
+        await witness.witnessed()
+    else:
+        with_put(store, refuse)
+        await asyncio.gather(witness.witnessed(), witness.round())
+    assert not await site.findings()
+    await old()
+    store.keys = hang
+    await witness.round()
+    assert "the ledger has gone back" in await site.findings()
+    assert await marks.accept_loss(site.desk.ledger.marks, site.store) and not await site.findings()
+
+
+async def test_a_new_ledger_is_a_stranger_even_to_a_bucket_without_data(server: Server, site: Site):  # noqa: F811
+    await mark(site)
+    new = Site(Desk(Database(server)), site.bucket_of)
+    await new.desk.ledger.migrate()
+    assert "stranger" in await new.findings()
+    assert await marks.accept_loss(new.desk.ledger.marks, new.store) and not await new.findings()
+    assert "stranger" in await site.findings()
+    new.desk.close()
+
+
+async def test_tiles_that_went_to_an_old_store_are_not_called_archived_or_lost(site: Site):
+    job, holders, ledger = await site.unarchived_table(), Holders(site), site.desk.ledger
+    old = await copy_of(site, "store")
+    await mark(site)
+    right = await copy_of(site, "store")
+    await holders.copy_backlog()
+    await old()
+    await holders.archiver._record()
+    await right()
+    await holders.archiver._record()
+    assert site.unarchived() == 4
+
+    await holders.copy_backlog()
+    await holders.archiver._record()
+    assert site.unarchived() == 0
+    await right()  # which lacks the tiles' mark, and so is old by now
+    service = Mock(ledger=ledger, store=site.store, examiner=Examiner(site.store))
+    with pytest.raises(marks.StoreBehind):
+        await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
+    assert site.desk.server.sql("SELECT good FROM tiles") == [True] * 4
+
+
+async def test_a_restore_is_marked_before_it_ends(sites: list[Site], tmp_path: Path):  # noqa: F811
+    original, copy = sites
+    await original.upload()
+    await mark(original)
+    fresh = await copy_of(copy, "ledger")
+    await copy.restore(await original.back_up(tmp_path))
+    assert not await original.findings() and not await copy.findings()
+    await fresh()
+    assert "accept-loss" in await copy.findings()
+
+
+async def test_an_earlier_versions_ledger_and_bucket_raise_no_alarm_and_get_a_mark(site: Site):
+    await site.upload()
+    site.desk.server.sql("DROP TABLE marks; DELETE FROM migrations WHERE name = '100_marks.sql'")
+    ledger: Ledger = site.desk.open()
+    service = Mock(ledger=ledger, witness=marks.Witness(ledger.marks, site.store))
+    service.witness.rest = lambda: asyncio.sleep(0)
+    for _ in range(3):
+        await maintenance.compare(service)
+    assert not ledger.marks.refusal and len(await site.store.keys(keys.MARKS)) == 1
+
+
+async def test_a_new_configuration_for_the_same_ledger_and_bucket_raises_no_alarm(site: Site):
+    await mark(site)
+    await mark(again := Site(site.desk, msgspec.structs.replace(site.bucket_of, cluster_id="another")))
+    assert not await again.findings()
+
+
+async def test_coordinators_that_mark_at_once_and_late_puts_raise_no_alarm(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+):
+    monkeypatch.setattr(marks, "OLD_MARKS", 1)
+    monkeypatch.setattr(marks, "AWAY_AFTER_S", 600)
+    late: list[str] = []
+
+    async def time_out(key: str, _: bytes) -> None:
+        late.append(key)
+        raise Unavailable("the PUT timed out")
+
+    async def coordinator() -> None:
+        witness = marks.Witness(site.desk.open().marks, site.store)
+        for _ in range(8):
+            await asyncio.gather(witness.witnessed(), witness.witnessed(), witness.round())
+
+    async def straggler() -> None:
+        ledger = site.desk.open().marks
+        for _ in range(8):
+            with pytest.raises(Unavailable, match="timed out"):
+                await marks.mark(ledger, with_put(site.store, time_out))
+
+    await asyncio.gather(coordinator(), coordinator(), coordinator(), straggler(), straggler())
+    for key in late:
+        await site.store.put(key, b"?")
+    assert not await site.findings()
+    await mark(site)
+    await marks.Witness(site.desk.ledger.marks, site.store).round()
+    assert len(await site.store.keys(keys.MARKS)) == 1 and not await site.findings()

@@ -1,0 +1,121 @@
+"""The only ledger or store on an old or a new disk does not answer, and one on its own disk does."""
+
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import httpx
+import numpy as np
+import pytest
+
+from kinmul.ops import doctor
+from tests.api.caller import Caller, genotypes
+from tests.cluster import KINMUL, Cluster, Node, running, wait_until
+from tests.matrices import product
+
+A = genotypes(1)
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with running(workers=2, coordinators=2) as started:
+        yield started
+
+
+def copy_disk(node: Node, folder: Path) -> Path:
+    node.freeze()
+    subprocess.run(["cp", "-a", node.dir, folder], check=True)
+    node.thaw()
+    return folder
+
+
+def swap_disk(node: Node, other: Path) -> None:
+    node.kill()
+    spare = shutil.move(node.dir, other.with_name("spare"))
+    shutil.move(other, node.dir)
+    shutil.move(spare, other)
+
+
+def refusal(api: Caller, words: str) -> str:
+    """Waits for this refusal. Nothing may be answered until then."""
+
+    def refused() -> str:
+        answer = api.send("GET", "/jobs")
+        assert answer.status_code == 503, answer.text
+        return answer.text if words in answer.text else ""
+
+    return wait_until(refused, f"the refusal {words!r}", despite=(httpx.TransportError,))
+
+
+def status(api: Caller) -> int:
+    """Of the first answer that is not a 503."""
+
+    def answered() -> int:
+        return 0 if (code := api.send("GET", "/jobs").status_code) == 503 else code
+
+    return wait_until(answered, "an answer", despite=(httpx.TransportError,))
+
+
+def accept_loss(cluster: Cluster) -> str:
+    argv = [*KINMUL, "accept-loss", "--config", cluster.dir / "cluster.toml"]
+    return subprocess.run(argv, capture_output=True, text=True, check=True).stderr
+
+
+def test_neither_a_store_that_is_away_nor_a_power_cut_raises_an_alarm(cluster: Cluster):
+    cohort, leaver = cluster.connect().upload(A), Caller.new_user(cluster)
+    cluster["store-0"].kill()
+    cluster["coordinator-0"].restart()
+    assert status(leaver) == 200
+    Caller(cluster).ask("DELETE", f"/users/{leaver.name}/token")
+    cluster.kill()
+    cluster.start()
+    assert status(leaver) == 401
+    assert np.array_equal(cluster.connect().submit(cohort.id).result(120)[:], product(A, A))
+    assert not any("accept-loss" in log.read_text() for log in cluster.dir.glob("*/logs/*.jsonl"))
+
+
+def test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer(cluster: Cluster, tmp_path: Path):
+    """One coordinator outlives the swap but has not seen the revocation, and the other remembers nothing."""
+    ledger, leaver = cluster["ledger-0"], Caller.new_user(cluster)
+    revocation, disk = f"/users/{leaver.name}/token", copy_disk(ledger, tmp_path / "disk")
+    cluster["coordinator-1"].freeze()
+    Caller(cluster).ask("DELETE", revocation)
+    cluster["coordinator-0"].kill()
+    swap_disk(ledger, disk)
+    ledger.restart()
+    wait_until(ledger.ready.exists, "the ledger")
+    cluster["coordinator-0"].restart(), cluster["coordinator-1"].thaw()
+    for coordinator in 1, 0:
+        refusal(leaver.at(coordinator), "the ledger has gone back")
+    assert "the ledger has gone back" in doctor._bucket(cluster.config)[0]
+
+    swap_disk(ledger, disk)
+    ledger.restart()
+    assert [status(leaver.at(coordinator)) for coordinator in (0, 1)] == [401, 401]
+
+
+def test_an_old_store_does_not_start_until_its_loss_is_accepted(cluster: Cluster, tmp_path: Path):
+    store, client = cluster["store-0"], cluster.connect()
+    kept, disk = client.upload(A), copy_disk(store, tmp_path / "disk")
+    lost = client.upload(genotypes(2))
+    swap_disk(store, disk)
+    store.restart()
+    wait_until(lambda: not store.alive, "the store to refuse")
+    assert lost.id in store.output.read_text() and not store.ready.exists()
+    assert lost.id in accept_loss(cluster)
+    store.restart()
+    assert np.array_equal(client.submit(kept, reuse=False).result(120, archived=True)[:], product(A, A))
+
+
+def test_up_on_a_new_ledger_says_so_and_serves_once_the_loss_is_accepted(cluster: Cluster):
+    cluster.connect().upload(A)
+    cluster.stop()
+    shutil.rmtree(cluster["ledger-0"].dir)
+    next(cluster.dir.glob(".ledger-0.*.held-data")).unlink()
+    cluster.start()
+    wait_until(lambda: "the ledger is a stranger" in (cluster.dir / "up.log").read_text(), "`up` to say so")
+    refusal(admin := Caller(cluster), "the ledger is a stranger")
+    accept_loss(cluster)
+    assert status(admin) == 200 and admin.ask("GET", "/cohorts") == []
+    cluster.await_healthy()
