@@ -1,7 +1,13 @@
 # R3: A claim does not check its owner
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**What is known.** `_CLAIMED` and `_HELD` do not check the owner (`ledger/ownership.py`), so an asynchronous PostgreSQL that loses a claim could give two coordinators one epoch.
+**How it showed.** It was read in the code, and then shown on a ledger that was made to lose a claim. Two coordinators were given the same job at the same epoch, and both could commit to it or fail it.
 
-**Fix.** None has been tried yet. It has not been shown on a running cluster, and so has no test.
+**Cause.** A claim is confirmed only by the query that follows it, and that query and every commit went by the epoch alone (`ledger/ownership.py`). A failover of the bundled ledger can fall between the two, and an asynchronous PostgreSQL can lose a claim at any time.
+
+**Fix.** That query, commits and failures also require the owner's name. A worker tells two claims of one epoch apart by the key that each gives it, and drops the tasks of the earlier one.
+
+**Cost.** None.
+
+**Test.** Two tests in `ledger/test_ownership.py`. The worker's part has no test of its own.

@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 from kinmul.ledger import Ledger
+from kinmul.ledger.database import Database
 from kinmul.ledger.ownership import Fenced, JobProgress
 from tests.ledger.desk import TILES, Desk, verified
 
@@ -196,3 +197,36 @@ async def test_a_plan_that_cannot_be_read_does_not_stop_other_jobs_from_being_cl
 async def test_accepting_a_job_writes_nothing_for_each_tile(desk: Desk):
     await desk.job()
     assert desk.server.sql("SELECT count(*) FROM tiles") == [0]
+
+
+LOSE_THE_CLAIM = "UPDATE jobs SET state = 'queued', epoch = 0, owner = NULL, lease_until = NULL"
+
+
+async def test_a_claim_that_a_failover_loses_before_it_is_confirmed_gives_no_job(
+    desk: Desk, monkeypatch: pytest.MonkeyPatch
+):
+    async def run_and_fail_over(*args, **options):
+        rows = await run(*args, **options)
+        monkeypatch.undo()
+        desk.server.sql(LOSE_THE_CLAIM)
+        assert [claim.epoch for claim in await desk.claim("two")] == [1]
+        return rows
+
+    await desk.job()
+    run = Database.run
+    monkeypatch.setattr(Database, "run", run_and_fail_over)
+    assert await desk.claim("one") == []
+
+
+async def test_an_owner_whose_confirmed_claim_was_lost_can_change_nothing(desk: Desk, ledger: Ledger):
+    job = await desk.job()
+    [old] = await desk.claim("old")
+    desk.server.sql(LOSE_THE_CLAIM)
+    [new] = await desk.claim("new")
+    before = await ledger.jobs.get("ann", job.id)
+    for finished in (False, True):
+        with pytest.raises(Fenced):
+            await ledger.ownership.commit(job.id, 1, TILES, JobProgress(), finished=finished, owner=old.owner)
+    await ledger.ownership.fail(job.id, 1, "gave up", old.owner)
+    assert await ledger.jobs.get("ann", job.id) == before
+    await ledger.ownership.commit(job.id, 1, TILES, JobProgress(), finished=True, owner=new.owner)

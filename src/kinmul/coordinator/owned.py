@@ -332,13 +332,15 @@ class OwnedJob:
         batch, finished, failure = list(self._verified), bool(job and job.finished), job and job.failure
         if (progress := self._progress(with_timeline or finished or bool(failure))) is None:
             return False  # a step has failed, so nothing that the job says can be trusted
-        await self._ledger.ownership.commit(claim.job_id, claim.epoch, batch, progress, finished=finished)
+        await self._ledger.ownership.commit(
+            claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner
+        )
         del self._verified[: len(batch)]
         if job and progress.timeline:
             del job.state.timeline[: len(progress.timeline)]
             self._rows_recorded += len(progress.timeline)
         if failure and not finished:
-            await self._ledger.ownership.fail(claim.job_id, claim.epoch, failure)
+            await self._ledger.ownership.fail(claim.job_id, claim.epoch, failure, claim.owner)
         return finished or bool(failure)
 
     @_step

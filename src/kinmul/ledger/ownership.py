@@ -40,6 +40,7 @@ class Claim(msgspec.Struct, frozen=True):
     done: dict[int, str]  # the digest of each committed tile
     forecast_s: float | None = None
     running_s: float = 0  # since the job was first claimed
+    owner: str | None = None
 
 
 class JobProgress(msgspec.Struct, frozen=True):
@@ -90,14 +91,15 @@ RETURNING id, epoch
 """
 
 # Apart from the claim, since its answer can be large. A repair gets the plan with its own cohorts' IDs.
+# A failover between the two can lose the claim, and another coordinator may then have the same epoch.
 _CLAIMED = """
-SELECT id AS job_id, user_name AS user, epoch, rank, forecast_s,
+SELECT id AS job_id, user_name AS user, epoch, rank, forecast_s, owner,
     CASE epoch WHEN 1 THEN 0 ELSE extract(epoch FROM clock_timestamp() - started_at)::float8 END AS running_s,
     jsonb_set(jsonb_set(plan::jsonb, '{a,id}', coalesce(to_jsonb(repair_a), plan::jsonb #> '{a,id}')),
         '{b,id}', coalesce(to_jsonb(repair_b), plan::jsonb #> '{b,id}')) AS plan,
     (SELECT coalesce(json_object_agg(tile, digest), '{}') FROM tiles WHERE job_id = id AND good) AS done
 FROM jobs JOIN unnest(%(ids)s::text[], %(epochs)s::int[]) AS held (id, epoch) USING (id, epoch)
-WHERE active ORDER BY rank
+WHERE active AND owner = %(owner)s ORDER BY rank
 """
 
 _RENEW = """
@@ -107,7 +109,10 @@ WHERE jobs.id = held.id AND jobs.epoch = held.epoch AND owner = %(owner)s AND ac
 RETURNING jobs.id
 """
 
-_HELD = "id = %(id)s AND epoch = %(epoch)s AND active"
+# An asynchronous PostgreSQL can lose even a confirmed claim, so the epoch alone does not name the owner.
+_OWN = "owner = coalesce(%(owner)s, owner)"
+_AT_EPOCH = "id = %(id)s AND epoch = %(epoch)s AND active"
+_HELD = f"{_AT_EPOCH} AND {_OWN}"
 
 _IN_GRID = """tile >= 0 AND tile / grid_columns < grid_rows
     AND (NOT triangle OR tile / grid_columns <= mod(tile, grid_columns))"""
@@ -201,7 +206,7 @@ WHERE {_HELD} AND %(finished)s AND (SELECT count(*) FROM tiles WHERE job_id = id
 SELECT active AND NOT computed AS open, (active AND computed) OR (state = 'done' AND error IS NULL) AS whole,
     (SELECT min(tile) FROM tiles WHERE job_id = id AND NOT good AND tile = ANY (%(numbers)s::int[]))
         AS differs
-FROM jobs WHERE id = %(id)s AND epoch = %(epoch)s
+FROM jobs WHERE id = %(id)s AND epoch = %(epoch)s AND {_OWN}
 """
 
 # A crash is reported after a restart, when the job may have a new owner. So an earlier epoch counts too.
@@ -236,7 +241,7 @@ class Ownership:
             return []
         held = {"ids": [row["id"] for row in taken], "epochs": [row["epoch"] for row in taken]}
         claims = []
-        for row in await self._database.run(_CLAIMED, held):
+        for row in await self._database.run(_CLAIMED, held | values):
             try:
                 claims.append(msgspec.convert(row, Claim, str_keys=True))
             except msgspec.ValidationError as error:
@@ -258,12 +263,17 @@ class Ownership:
         progress: JobProgress,
         *,
         finished: bool,
+        owner: str | None = None,
     ) -> None:
-        """Records checked tiles. Safe to repeat, also with `finished`, after which the job needs no owner."""
+        """Records checked tiles. Safe to repeat, also with `finished`, after which the job needs no owner.
+
+        Without `owner`, it acts for whoever has that epoch.
+        """
         timeline = progress.timeline or []
         values = {
             "id": job_id,
             "epoch": epoch,
+            "owner": owner,
             "tiles": as_json(tiles),
             "numbers": [each.tile for each in tiles],
             "wait_for_archive": self._config.policy.wait_for_archive,
@@ -282,7 +292,7 @@ class Ownership:
                     f"tile {tile} was lost, and computing it again gave other entries than the first time; "
                     "this is a bug in kinmul, so please report it, and do not rely on the table"
                 )
-                await self.fail(job_id, epoch, reason)
+                await self.fail(job_id, epoch, reason, owner)
             case [{"open": True}] if finished:
                 raise ValueError(f"job {job_id} cannot finish: some of its tiles were never committed")
             case [{"open": True}]:
@@ -291,9 +301,9 @@ class Ownership:
                 return
         raise Fenced(f"job {job_id} is no longer running at epoch {epoch}")
 
-    async def fail(self, job_id: str, epoch: int, reason: str) -> None:
+    async def fail(self, job_id: str, epoch: int, reason: str, owner: str | None = None) -> None:
         """Does nothing if the job is no longer the caller's. A failed repair leaves the job done."""
-        values = {"id": job_id, "epoch": epoch, "reason": _storable(reason)}
+        values = {"id": job_id, "epoch": epoch, "owner": owner, "reason": _storable(reason)}
         await self._database.run(f"{FAIL} WHERE {_HELD}", values)
 
     async def owner_failed(self, job_id: str, epoch: int, cause: str) -> None:

@@ -250,7 +250,8 @@ class Worker:
         job = self._jobs.get(assignment.job)
         if job and job.context.epoch > assignment.epoch:
             return True  # from an owner that has been replaced
-        if job and job.context.epoch < assignment.epoch:
+        # A ledger that has lost a claim gives its epoch again. Each claim has its own key and its own tasks.
+        if job and (job.context.epoch, job.context.key) != (assignment.epoch, assignment.key):
             self._jobs.pop(assignment.job).drop()
             job = None
         spec = msgspec.msgpack.decode(assignment.spec, type=JobSpec) if assignment.spec else None
