@@ -27,7 +27,7 @@ async def test_committed_stripes_still_count_while_a_new_owner_has_no_worker():
 
 
 async def test_workers_are_missed_when_calls_to_them_neither_fail_nor_return():
-    """As when packets vanish. The coordinator then lets its jobs go, which test_changing_pool.py holds."""
+    """As when packets vanish. Another coordinator then takes its jobs, which test_changing_pool.py holds."""
     answers = [msgspec.msgpack.encode(Report())]
 
     async def call(*_):

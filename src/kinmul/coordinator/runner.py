@@ -33,7 +33,11 @@ from kinmul.store.client import Store
 
 log = logging.getLogger(__name__)
 
-LEASE_S = 5.0
+LEASE_S = 3.0
+# After an outage of the ledger every lease has lapsed, though no owner is at fault. So a job is taken over
+# only once the ledger has shown it lapsed for this long, in which its owner would have renewed it.
+NOTICE_S = 3.0
+CUT_OFF_S = 5.0  # without workers, after which an owner lets its leases lapse
 RENEW_EVERY_S = 1.0
 CLAIM_EVERY_S = 0.5
 MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
@@ -59,6 +63,9 @@ class Runner:
         self.readers = Readers(config)
         self._owned: dict[str, tuple[OwnedJob, asyncio.Task[None]]] = {}
         self._started: set[OwnedJob] = set()
+        self._lapsed_since: dict[str, float] = {}  # by job
+        self._overdue: set[str] = set()  # the jobs that may be taken over
+        self._had_workers_at = time.monotonic()
         self._large_start = asyncio.Lock()
         self._woken = asyncio.Event()
         self._knows_members = False
@@ -69,6 +76,7 @@ class Runner:
             group.create_task(_repeat(self._follow_engine, lambda: 0))
             group.create_task(_repeat(self._record_members, lambda: 0.25 + len(self._pool.sessions) / 400))
             group.create_task(_repeat(self._renew, lambda: RENEW_EVERY_S))
+            group.create_task(_repeat(self._watch_leases, lambda: CLAIM_EVERY_S))
             group.create_task(_repeat(self._claim, lambda: 0))
             group.create_task(_repeat(self._tick, lambda: TICK_S))
             group.create_task(self._archive())
@@ -154,15 +162,28 @@ class Runner:
         for job in list(self._started):
             job.tick()
 
+    @property
+    def _has_workers(self) -> bool:
+        return self._pool.live_count >= 2
+
     async def _renew(self) -> None:
-        # Jobs that cannot go on here are let go: this coordinator may be the one that is cut off.
-        if self._pool.live_count < 2:
-            for _, task in self._owned.values():
-                task.cancel()
-        elif held := dict(self._owned):
+        """This coordinator may be the one that is cut off. It keeps its jobs until another takes them."""
+        if self._has_workers:
+            self._had_workers_at = time.monotonic()
+        lease_s = LEASE_S if time.monotonic() - self._had_workers_at < CUT_OFF_S else 0
+        if held := dict(self._owned):
             epochs = {job_id: job.claim.epoch for job_id, (job, _) in held.items()}
-            for job_id in held.keys() - await self._ledger.ownership.renew(self._name, epochs, LEASE_S):
+            for job_id in held.keys() - await self._ledger.ownership.renew(self._name, epochs, lease_s):
                 held[job_id][1].cancel()
+
+    async def _watch_leases(self) -> None:
+        before, self._lapsed_since = self._lapsed_since, {}  # the count starts again if the ledger fails
+        owners = await self._ledger.ownership.lapsed(has_workers=self._has_workers)
+        now = time.monotonic()
+        self._lapsed_since = since = {job_id: before.get(job_id, now) for job_id in owners}
+        self._overdue = {job for job in owners if owners[job] == self._name or now - since[job] >= NOTICE_S}
+        if self._overdue - self._owned.keys():
+            self.wake()
 
     async def _claim(self) -> None:
         with contextlib.suppress(TimeoutError):
@@ -177,9 +198,10 @@ class Runner:
             limit=room,
             per_user=self._policy.running_jobs_per_user,
             live_workers=self._pool.live_count,
+            overdue=self._overdue - self._owned.keys(),
         )
         for claim in claims:
-            if former := self._owned.get(claim.job_id):  # our own lease had lapsed
+            if former := self._owned.get(claim.job_id):  # it was reopened
                 former[1].cancel()
             job = OwnedJob(claim, self._pool, self._ledger, self.watchdog)
             task = asyncio.create_task(self._own(job, claim))

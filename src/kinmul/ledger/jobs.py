@@ -13,7 +13,7 @@ from kinmul.ledger.audit import LOG
 from kinmul.ledger.cohorts import VISIBLE
 from kinmul.ledger.database import IN_INDEX_ORDER, Database, as_json
 from kinmul.ledger.limits import BACKLOG_BYTES, ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.ownership import ABANDONED, JobProgress
 from kinmul.ledger.room import LARGEST_TABLE, ROOM, TABLE_CAN_FIT, fits, needed, store_too_small
 from kinmul.ledger.sharing import is_shared, newest_shared, shared_with
 from kinmul.planning.plan import Plan
@@ -136,7 +136,7 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
     CASE WHEN j.state <> 'queued' THEN NULL WHEN NOT {fits("j.table_bytes")}
         THEN {needed("j.table_bytes")} - (SELECT free FROM room) END AS short_of_bytes,
-    coalesce(j.active AND NOT j.computed AND j.lease_until < now(), false) AS lapsed,
+    coalesce(j.active AND NOT j.computed AND j.{ABANDONED}, false) AS lapsed,
     CASE j.state WHEN 'queued' THEN ((SELECT of_job FROM places) ->> j.id)::int END AS place,
     j.state = 'queued' AND (j.user_name, j.size_class) IN (SELECT * FROM limits) AS at_limit
 FROM jobs j JOIN jobs t ON t.id = j.table_id

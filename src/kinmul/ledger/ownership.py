@@ -1,6 +1,6 @@
 """Who runs a job. Each claim raises the job's epoch, and only the current epoch can change anything."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -22,7 +22,7 @@ from kinmul.ledger.room import (
 from kinmul.planning.plan import Plan
 from kinmul.protocol.tiles import VerifiedTile
 
-GIVE_WAY_S = 3
+GIVE_WAY_S = 3  # after a lease's end, by which an owner that lives has renewed it
 MAX_FAILURES = 3  # of a job's owners, with no tile committed in between
 RETRY_AFTER_S = 1
 
@@ -56,12 +56,18 @@ class JobProgress(msgspec.Struct, frozen=True):
     timeline_from: int = 0
 
 
-_FREE = "coalesce(lease_until, '-infinity') < clock_timestamp()"
+_LAPSED = "lease_until < clock_timestamp()"
+_FREE = f"""(lease_until IS NULL
+    OR {_LAPSED} AND (%(overdue)s::text[] IS NULL OR id = ANY (%(overdue)s::text[])))"""
+
+# An owner without workers renews its lease for no time at all. Only a coordinator that has some relieves it.
+ABANDONED = f"lease_until < now() - interval '{GIVE_WAY_S} s'"
+_LAPSED_JOBS = f"""SELECT id, owner FROM jobs WHERE active AND NOT computed AND {_LAPSED}
+    AND (%(has_workers)s OR {ABANDONED})"""
 
 # The lock makes coordinators count a user's running jobs one after another. Jobs already begun come first,
 # and are taken over whatever the pool looks like, so that somebody says what they wait for. Arrays
 # stand in for joins, which turn quadratic when a burst arrives while the statistics show nothing active.
-# A coordinator with too few workers leaves a lapsed job to the others for a while: it may be cut off.
 # A job starts only if the store has room for its table, beside those of the jobs that start with it.
 _CLAIM = f"""
 {RESERVING}
@@ -71,8 +77,7 @@ WITH {ROOM}, startable AS (
     FROM jobs WHERE active AND NOT computed AND (
         state <> 'queued' OR (
             needs <= %(live_workers)s AND {BACKLOG_BYTES} <= %(backlog_limit)s AND {fits("table_bytes")})
-    ) AND (
-        %(live_workers)s >= 2 OR coalesce(lease_until, '-infinity') < now() - interval '{GIVE_WAY_S} s')
+    )
 ), due AS (
     SELECT *, sum(table_bytes) OVER (PARTITION BY state = 'queued' ORDER BY rank, id) - table_bytes AS ahead
     FROM startable WHERE {_FREE} AND (state <> 'queued' OR nth <= %(per_user)s)
@@ -223,13 +228,26 @@ class Ownership:
         self._database = database
         self._config = config
 
+    async def lapsed(self, *, has_workers: bool) -> dict[str, str]:
+        """The jobs that the caller might take over, each with its owner."""
+        rows = await self._database.run(_LAPSED_JOBS, {"has_workers": has_workers}, confirm=False)
+        return {row["id"]: row["owner"] for row in rows}
+
     async def claim(
-        self, owner: str, *, lease_s: float, limit: int, per_user: int, live_workers: int
+        self,
+        owner: str,
+        *,
+        lease_s: float,
+        limit: int,
+        per_user: int,
+        live_workers: int,
+        overdue: Collection[str] | None = None,
     ) -> list[Claim]:
-        """Takes jobs that are queued or whose lease has lapsed, the caller's own among them."""
+        """Takes jobs that have no owner, and those whose lease has lapsed: all, or those of `overdue`."""
         values = {
             "owner": owner,
             "lease_s": lease_s,
+            "overdue": None if overdue is None else list(overdue),
             "limit": max(0, limit),
             "per_user": per_user,
             "live_workers": live_workers,

@@ -1,0 +1,93 @@
+"""Whether a job changes hands: real runners on a real ledger, with a pool that the test makes up."""
+
+import asyncio
+from unittest.mock import AsyncMock, MagicMock, Mock
+
+import pytest
+
+from kinmul.config import PolicySettings
+from kinmul.coordinator import runner
+from tests.ledger.conftest import desk, long_deadline, server  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("long_deadline")
+
+
+@pytest.fixture
+async def rig(desk, monkeypatch):  # noqa: F811
+    """Two coordinators, whose rounds the test runs on a clock that it sets. The first owns a job."""
+
+    def owned_job(claim, *_):
+        return Mock(claim=claim, run=asyncio.Event().wait)
+
+    monkeypatch.setattr(runner, "OwnedJob", owned_job)
+    monkeypatch.setattr(runner, "CLAIM_EVERY_S", 0)
+    for part in ("Confirmer", "Archiver", "Readers"):
+        monkeypatch.setattr(runner, part, Mock())
+    rig = Rig(desk)
+    monkeypatch.setattr(runner, "time", Mock(monotonic=lambda: rig.now))
+    rig.owner, rig.other = rig.coordinator("owner"), rig.coordinator("other")
+    rig.job = await desk.job()
+    await rig.owner._claim()
+    yield rig
+    for each in (rig.owner, rig.other):
+        for _, task in each._owned.values():
+            task.cancel()
+
+
+class Rig:
+    now = 0.0
+
+    def __init__(self, opened):
+        self.desk = opened
+
+    def coordinator(self, name):
+        config = Mock(policy=PolicySettings(), nodes_of=lambda _: [name])
+        made = runner.Runner(config, name, self.desk.open(), AsyncMock(), MagicMock())
+        made._pool, made._ready = Mock(live_count=5), True
+        return made
+
+    def outage(self, seconds):
+        self.now += seconds
+        self.desk.server.sql(f"UPDATE jobs SET lease_until = lease_until - interval '{seconds} s'")
+
+    async def run(self, seconds, *coordinators):
+        """In each second, all try to claim before anybody renews."""
+        for _ in range(seconds):
+            self.outage(1)
+            for step in ("_watch_leases", "_claim", "_renew"):
+                for each in coordinators:
+                    await getattr(each, step)()
+
+    async def held_by(self):
+        job = await self.desk.ledger.jobs.get("ann", self.job.id)
+        return job.owner, job.epoch
+
+
+async def test_an_outage_of_the_ledger_takes_no_job_from_its_owner(rig):
+    rig.outage(60)
+    await rig.run(5, rig.owner, rig.other)
+    assert await rig.held_by() == ("owner", 1)
+
+
+@pytest.mark.parametrize("seconds", [3, 30])
+async def test_a_pause_of_the_head_takes_no_job_from_its_owner(rig, seconds):
+    rig.owner._pool.live_count = rig.other._pool.live_count = 0
+    await rig.run(seconds, rig.owner, rig.other)
+    for each in (rig.other, rig.owner):
+        each._pool.live_count = 5
+        await rig.run(1, rig.owner, rig.other)
+    await rig.run(10, rig.owner, rig.other)
+    assert await rig.held_by() == ("owner", 1)
+
+
+async def test_an_owner_that_alone_has_no_workers_loses_its_job(rig):
+    rig.owner._pool.live_count = 0
+    await rig.run(15, rig.owner, rig.other)
+    assert await rig.held_by() == ("other", 2)
+
+
+@pytest.mark.parametrize("live", [0, 5])
+async def test_a_dead_owners_job_is_taken_over(rig, live):
+    rig.other._pool.live_count = live
+    await rig.run(12, rig.other)
+    assert await rig.held_by() == ("other", 2)
