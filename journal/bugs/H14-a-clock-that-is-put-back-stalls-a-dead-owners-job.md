@@ -1,13 +1,13 @@
 # H14: A clock that is put back stalls a dead owner's job
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**How it showed.** If the ledger's clock is put back, a dead owner's job stalls for as long.
+**How it showed.** A service machine whose clock was two hours fast crashed in mid-job, and came back with its clock set right. The job stayed `running`, with no owner and no reason.
 
-**Cause.** `ledger/ownership.py`.
+**Cause.** A lease is a time of day on the ledger's clock, and that time now lay two hours ahead (`ledger/ownership.py`).
 
-**Fix.** None has been tried yet. The review suggests this: A lease too far ahead has lapsed.
+**Fix.** A lease that ends over 5 s later than a new one would counts as lapsed. A live owner renews it before anybody may take it ([H7](H7-a-short-pause-of-a-head-restarts-jobs.md)), whichever way the clock was moved.
 
-**Test.** `tests/cases/lease_outlasts_clock.py`, which is expected to fail.
+**Cost.** None.
 
-**For users.** A job whose coordinator died waits for as long as the ledger's clock was put back. Let NTP slew that clock, and never step it.
+**Test.** `test_a_step_of_the_ledgers_clock_neither_unseats_a_live_owner_nor_keeps_a_dead_one` in `coordinator/test_leases.py`.

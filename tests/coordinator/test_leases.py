@@ -91,3 +91,14 @@ async def test_a_dead_owners_job_is_taken_over(rig, live):
     rig.other._pool.live_count = live
     await rig.run(12, rig.other)
     assert await rig.held_by() == ("other", 2)
+
+
+@pytest.mark.parametrize("step_s", [-7200, 7200])
+async def test_a_step_of_the_ledgers_clock_neither_unseats_a_live_owner_nor_keeps_a_dead_one(rig, step_s):
+    step = f"UPDATE jobs SET lease_until = lease_until - interval '{step_s} s'"
+    rig.desk.server.sql(step)
+    await rig.run(5, rig.owner, rig.other)
+    assert await rig.held_by() == ("owner", 1)
+    rig.desk.server.sql(step)
+    await rig.run(12, rig.other)
+    assert await rig.held_by() == ("other", 2)

@@ -178,7 +178,7 @@ class Runner:
 
     async def _watch_leases(self) -> None:
         before, self._lapsed_since = self._lapsed_since, {}  # the count starts again if the ledger fails
-        owners = await self._ledger.ownership.lapsed(has_workers=self._has_workers)
+        owners = await self._ledger.ownership.lapsed(lease_s=LEASE_S, has_workers=self._has_workers)
         now = time.monotonic()
         self._lapsed_since = since = {job_id: before.get(job_id, now) for job_id in owners}
         self._overdue = {job for job in owners if owners[job] == self._name or now - since[job] >= NOTICE_S}

@@ -23,6 +23,7 @@ from kinmul.planning.plan import Plan
 from kinmul.protocol.tiles import VerifiedTile
 
 GIVE_WAY_S = 3  # after a lease's end, by which an owner that lives has renewed it
+CLOCK_SLACK_S = 5  # a smaller step of the clock is waited out
 MAX_FAILURES = 3  # of a job's owners, with no tile committed in between
 RETRY_AFTER_S = 1
 
@@ -56,14 +57,16 @@ class JobProgress(msgspec.Struct, frozen=True):
     timeline_from: int = 0
 
 
-_LAPSED = "lease_until < clock_timestamp()"
+# A lease that ends later than a new one would was given before the ledger's clock was put back.
+_LAPSED = f"""lease_until NOT BETWEEN clock_timestamp()
+    AND clock_timestamp() + make_interval(secs => %(lease_s)s + {CLOCK_SLACK_S})"""
 _FREE = f"""(lease_until IS NULL
-    OR {_LAPSED} AND (%(overdue)s::text[] IS NULL OR id = ANY (%(overdue)s::text[])))"""
+    OR ({_LAPSED}) AND (%(overdue)s::text[] IS NULL OR id = ANY (%(overdue)s::text[])))"""
 
 # An owner without workers renews its lease for no time at all. Only a coordinator that has some relieves it.
 ABANDONED = f"lease_until < now() - interval '{GIVE_WAY_S} s'"
 _LAPSED_JOBS = f"""SELECT id, owner FROM jobs WHERE active AND NOT computed AND {_LAPSED}
-    AND (%(has_workers)s OR {ABANDONED})"""
+    AND (%(has_workers)s OR {ABANDONED} OR lease_until > clock_timestamp())"""
 
 # The lock makes coordinators count a user's running jobs one after another. Jobs already begun come first,
 # and are taken over whatever the pool looks like, so that somebody says what they wait for. Arrays
@@ -99,7 +102,8 @@ RETURNING id, epoch
 # A failover between the two can lose the claim, and another coordinator may then have the same epoch.
 _CLAIMED = """
 SELECT id AS job_id, user_name AS user, epoch, rank, forecast_s, owner,
-    CASE epoch WHEN 1 THEN 0 ELSE extract(epoch FROM clock_timestamp() - started_at)::float8 END AS running_s,
+    CASE epoch WHEN 1 THEN 0 ELSE greatest(0, extract(epoch FROM clock_timestamp() - started_at))::float8 END
+        AS running_s,
     jsonb_set(jsonb_set(plan::jsonb, '{a,id}', coalesce(to_jsonb(repair_a), plan::jsonb #> '{a,id}')),
         '{b,id}', coalesce(to_jsonb(repair_b), plan::jsonb #> '{b,id}')) AS plan,
     (SELECT coalesce(json_object_agg(tile, digest), '{}') FROM tiles WHERE job_id = id AND good) AS done
@@ -228,9 +232,10 @@ class Ownership:
         self._database = database
         self._config = config
 
-    async def lapsed(self, *, has_workers: bool) -> dict[str, str]:
+    async def lapsed(self, *, lease_s: float, has_workers: bool) -> dict[str, str]:
         """The jobs that the caller might take over, each with its owner."""
-        rows = await self._database.run(_LAPSED_JOBS, {"has_workers": has_workers}, confirm=False)
+        values = {"lease_s": lease_s, "has_workers": has_workers}
+        rows = await self._database.run(_LAPSED_JOBS, values, confirm=False)
         return {row["id"]: row["owner"] for row in rows}
 
     async def claim(
