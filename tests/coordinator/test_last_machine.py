@@ -61,3 +61,17 @@ def test_the_first_machine_to_start_after_an_upgrade_waits_for_a_second():
         wait_until(lambda: waits(job), "the job to wait for a second machine")
         second.restart()
         assert (job.result(100)[:] == matrices.product(A, A)).all()
+
+
+def test_a_job_stays_queued_while_one_of_two_machines_is_lost_and_does_not_claim_to_tolerate_that():
+    with running(workers=3, worker_nodes=2) as cluster, cluster.connect() as client:
+        cohort, [lost] = client.upload(A), [node for node in cluster.workers if len(node.workers) == 1]
+        lost.kill()
+        cluster.wait_for_state("down", lost)
+        job = client.submit(cohort, p=1, q=2, workers=3)
+        wait_until(lambda: waits(job), "the job to wait for a second machine")
+        report = job.report()
+        assert (report["state"], report["plan"]["tolerates"]) == ("queued", 0)
+        assert not job.timeline()
+        lost.restart()
+        assert (job.result(100)[:] == matrices.product(A, A)).all()

@@ -128,7 +128,7 @@ async def dry_run(service: Service, user: str, asked: models.Submission) -> mode
         request, _ = await _request(service, resolved)
         plan, cost = await service.aside(_plan, request, service.runner.census())
     return models.DryRun(
-        plan=plan_info(plan),
+        plan=plan_info(plan, service.runner.bearable_losses),
         shape=(resolved.a.facts.samples, resolved.b.facts.samples),
         stripes=plan.stripe_count,
         reused=stored is not None,
@@ -168,6 +168,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         table_bytes=room_for(plan),
         size_class=bisect(SIZE_CLASSES_S, cost.multiply_adds / rate),
         forecast_s=cost.cold_seconds,
+        bearable_losses=service.runner.bearable_losses,
         rank=fairness.rank(
             time.time(), cost.multiply_adds, before.unfinished, rate, before.in_service, before.served
         ),

@@ -12,7 +12,7 @@ import random
 import secrets
 import statistics
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import islice
@@ -121,6 +121,19 @@ class Pool:
     @property
     def live_count(self) -> int:
         return len(self._live)
+
+    @property
+    def lacks_second_machine(self) -> bool:
+        """Whether the live workers may not check each other's tiles, since the pool has other machines."""
+        live = {each.member.machine for each in self.sessions.values() if each.live}
+        return len(live) < min(2, len(self.machines))
+
+    @property
+    def bearable_losses(self) -> int:
+        """How many workers may be lost, whichever they are, and leave two that may check each other."""
+        sizes = Counter(each.member.machine for each in self.sessions.values())
+        alike = max(sizes.values(), default=0) if len(self.machines) > 1 else 1
+        return max(0, sizes.total() - alike - 1)
 
     @property
     def round_trip_s(self) -> float:

@@ -9,7 +9,8 @@ from kinmul.planning.plan import Plan
 from kinmul.protocol import models
 
 
-def plan_info(plan: Plan) -> models.PlanInfo:
+def plan_info(plan: Plan, bearable_losses: int | None) -> models.PlanInfo:
+    spares = plan.workers - plan.needed if plan.scheme == "polynomial" else 0
     return models.PlanInfo(
         scheme=plan.scheme,
         basis=plan.basis,
@@ -20,7 +21,7 @@ def plan_info(plan: Plan) -> models.PlanInfo:
         primes=list(plan.primes),
         grain=plan.block_shape,
         stripe_bands=plan.stripe_bands,
-        tolerates=plan.workers - plan.needed if plan.scheme == "polynomial" else 0,
+        tolerates=spares if bearable_losses is None else min(spares, bearable_losses),
         digest=plan.digest,
     )
 
@@ -31,7 +32,8 @@ def report(service: Service, job: JobRecord) -> models.JobInfo:
 
 def reports(service: Service, jobs: list[JobRecord]) -> list[models.JobInfo]:
     live = _live_workers(service) if any(job.state == "queued" for job in jobs) else None
-    return [_report(job, live, backlog_limit(service.config, live or 0)) for job in jobs]
+    alone = live is not None and service.runner.lacks_second_machine
+    return [_report(job, live, alone, backlog_limit(service.config, live or 0)) for job in jobs]
 
 
 def _live_workers(service: Service) -> int | None:
@@ -41,10 +43,10 @@ def _live_workers(service: Service) -> int | None:
         return None
 
 
-def _report(job: JobRecord, live: int | None, most_bytes: int) -> models.JobInfo:
+def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> models.JobInfo:
     plan, progress = job.plan, job.progress or JobProgress()
     rows, columns = (plan.b, plan.a) if job.transposed else (plan.a, plan.b)
-    waiting_for = _waiting_for(job, live, most_bytes)
+    waiting_for = _waiting_for(job, live, alone, most_bytes)
     return models.JobInfo(
         id=job.id,
         key=job.key,
@@ -58,7 +60,7 @@ def _report(job: JobRecord, live: int | None, most_bytes: int) -> models.JobInfo
         shape=(rows.samples, columns.samples),
         markers=plan.markers,
         reducer=plan.reducer.kind,
-        plan=plan_info(plan),
+        plan=plan_info(plan, job.bearable_losses),
         workers=progress.workers,
         owner=job.owner,
         epoch=job.epoch,
@@ -91,7 +93,7 @@ def _tile_counts(job: JobRecord) -> models.TileCounts:
     )
 
 
-def _waiting_for(job: JobRecord, live: int | None, most_bytes: int) -> str | None:
+def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> str | None:
     if job.state in ("running", "done") and job.no_room:
         return "room in the store, to archive its table"
     if job.state == "running":
@@ -104,6 +106,8 @@ def _waiting_for(job: JobRecord, live: int | None, most_bytes: int) -> str | Non
         return None
     if live is not None and live < job.needs:
         return f"workers: it needs {job.needs} and {live} are live"
+    if alone:
+        return f"a worker on another machine, to check its tiles: the {live} live workers share one"
     if job.short_of_bytes:
         return f"room in the store: {job.short_of_bytes:,} more bytes must be free; delete cohorts or jobs"
     if live is not None and job.backlog_bytes > most_bytes:

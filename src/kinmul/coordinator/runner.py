@@ -101,6 +101,14 @@ class Runner:
         self._require_ready()
         return self._pool.census
 
+    @property
+    def lacks_second_machine(self) -> bool:
+        return self._pool.lacks_second_machine
+
+    @property
+    def bearable_losses(self) -> int:
+        return self._pool.bearable_losses
+
     def _require_ready(self) -> None:
         if not self.ready:
             raise Unavailable("this coordinator has only just started, and is still calling the workers")
@@ -197,7 +205,7 @@ class Runner:
             lease_s=LEASE_S,
             limit=room,
             per_user=self._policy.running_jobs_per_user,
-            live_workers=self._pool.live_count,
+            live_workers=0 if self.lacks_second_machine else self._pool.live_count,
             overdue=self._overdue - self._owned.keys(),
         )
         for claim in claims:

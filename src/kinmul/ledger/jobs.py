@@ -48,6 +48,7 @@ class Work(msgspec.Struct, frozen=True, kw_only=True):
     size_class: int
     rank: float
     forecast_s: float | None = None
+    bearable_losses: int | None = None  # of the pool's workers
 
 
 class StoredTable(msgspec.Struct, frozen=True):
@@ -86,6 +87,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     reused: bool
     stripes: int
     needs: int
+    bearable_losses: int | None
     owner: str | None
     epoch: int
     lapsed: bool  # it has work left, and its owner's lease has run out
@@ -128,7 +130,7 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     j.a_name, j.b_name, {shared_with("j.id")},
     j.a, j.b, j.state, j.plan, j.transposed,
     j.id <> t.id AS reused, j.stripes, j.needs, j.owner, j.epoch, j.progress, j.forecast_s,
-    t.repairing, t.error,
+    t.repairing, t.error, t.bearable_losses,
     t.table_bytes, j.accepted_at, j.started_at, j.ended_at, j.expires_at,
     CASE WHEN t.triangle THEN t.grid_rows::bigint * (t.grid_rows + 1) / 2
         ELSE t.grid_rows::bigint * t.grid_columns END AS tiles_total,
@@ -198,9 +200,9 @@ WHERE j.id = %(id)s AND j.accepted_at >= now();"""
 # A late copy of this call must not bring back the ID of a job that has been deleted and forgotten.
 _ACCEPT = f"""
 {ONE_AT_A_TIME}
-INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s)
+INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses)
 SELECT {_REQUESTED}, %(id)s, false, %(plan)s, %(grid_rows)s, %(grid_columns)s, %(triangle)s, %(stripes)s,
-    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s
+    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s, %(bearable)s
 WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
     AND {TABLE_CAN_FIT} AND NOT EXISTS (SELECT FROM tombstones WHERE prefix = 'tables/' || %(id)s)
 ON CONFLICT DO NOTHING;
@@ -290,6 +292,7 @@ class Jobs:
             "size_class": work.size_class,
             "rank": work.rank,
             "forecast_s": work.forecast_s,
+            "bearable": work.bearable_losses,
             "size": work.table_bytes,
             "quota": self._policy.quota_bytes,
             "room": self._room,

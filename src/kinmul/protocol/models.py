@@ -378,7 +378,7 @@ class PlanInfo(ResponseBody):
     primes: list[int]
     grain: tuple[int, int]  # the block shape: rows in a block of A, and of B
     stripe_bands: tuple[int, int]  # tiles down and across a stripe
-    tolerates: int  # workers that may be lost at once without a point being moved
+    tolerates: int  # workers that may be lost at once without a point being moved, or all checkers
     digest: str
 
 
