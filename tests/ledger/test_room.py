@@ -25,6 +25,31 @@ async def test_jobs_that_do_not_fit_wait_and_smaller_ones_pass_them(desk: Desk, 
     assert await started(desk) == [burst[2]]
 
 
+async def test_later_jobs_cannot_take_for_ever_the_room_that_a_large_one_waits_for(
+    desk: Desk, ledger: Ledger
+):
+    """Each job replaces the oldest. The large one needs 7,000, and leaves 2,920 to those that pass it."""
+    room.report(desk.server.config, 10_000, 10_000, 10_000)
+    cohort = await desk.cohort()
+    small = [(await desk.job(cohort, size=1000)).id for _ in range(6)]
+    assert len(await started(desk)) == 6
+    large, begun = await desk.job(cohort, size=6000, rank=1), []
+    for oldest in small:
+        latest = await desk.job(cohort, size=1000, rank=2)
+        begun += await started(desk)
+        await ledger.jobs.cancel("ann", oldest)
+    assert len(begun) == 2 and latest.held_back and not latest.short_of_bytes
+    assert (await started(desk))[0] == large.id
+
+
+async def test_a_job_that_no_tables_going_would_help_holds_nobody_back(desk: Desk, ledger: Ledger):
+    room.report(desk.server.config, 10_000, 10_000, 10_000)
+    await ledger.cohorts.begin("bob", "in its way", 1, 1, 3000)
+    await desk.job(size=7000)
+    small = await desk.job(size=1000, rank=1)
+    assert await started(desk) == [small.id]
+
+
 async def test_a_burst_leaves_a_tenth_of_the_store_for_uploads(desk: Desk, ledger: Ledger):
     room.report(desk.server.config, 10_000, 10_000, 10_000)
     cohort = await desk.cohort()

@@ -110,6 +110,8 @@ def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int)
         return f"a worker on another machine, to check its tiles: the {live} live workers share one"
     if job.short_of_bytes:
         return f"room in the store: {job.short_of_bytes:,} more bytes must be free; delete cohorts or jobs"
+    if job.held_back:
+        return "room in the store: what is free is kept for an earlier, larger job; delete cohorts or jobs"
     if live is not None and job.backlog_bytes > most_bytes:
         return f"the archive: it is {job.backlog_bytes:,} bytes behind, and the limit is {most_bytes:,}"
     if job.at_limit:

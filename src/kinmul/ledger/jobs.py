@@ -14,7 +14,16 @@ from kinmul.ledger.cohorts import VISIBLE
 from kinmul.ledger.database import IN_INDEX_ORDER, Database, as_json
 from kinmul.ledger.limits import BACKLOG_BYTES, ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
 from kinmul.ledger.ownership import ABANDONED, JobProgress
-from kinmul.ledger.room import LARGEST_TABLE, ROOM, TABLE_CAN_FIT, fits, needed, store_too_small
+from kinmul.ledger.room import (
+    KEPT,
+    LARGEST_TABLE,
+    ROOM,
+    TABLE_CAN_FIT,
+    fits,
+    held_back,
+    needed,
+    store_too_small,
+)
 from kinmul.ledger.sharing import is_shared, newest_shared, shared_with
 from kinmul.planning.plan import Plan
 from kinmul.protocol.models import TIMELINE_PAGE, State
@@ -107,6 +116,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     short_of_bytes: (
         int | None
     )  # how many more the store must have free, if the job is queued for want of them
+    held_back: bool  # the room that it would take is kept for an earlier job
     repairing: bool
     error: str | None
     table_bytes: int
@@ -125,7 +135,7 @@ WITH places AS (
 ), limits AS (
     SELECT user_name, size_class FROM jobs WHERE active AND state <> 'queued'
     GROUP BY 1, 2 HAVING count(*) >= %(per_user)s
-), {ROOM}
+), {ROOM}, {KEPT}
 SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     j.a_name, j.b_name, {shared_with("j.id")},
     j.a, j.b, j.state, j.plan, j.transposed,
@@ -138,6 +148,7 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
     CASE WHEN j.state <> 'queued' THEN NULL WHEN NOT {fits("j.table_bytes")}
         THEN {needed("j.table_bytes")} - (SELECT free FROM room) END AS short_of_bytes,
+    CASE j.state WHEN 'queued' THEN {held_back("j")} ELSE false END AS held_back,
     coalesce(j.active AND NOT j.computed AND j.{ABANDONED}, false) AS lapsed,
     CASE j.state WHEN 'queued' THEN ((SELECT of_job FROM places) ->> j.id)::int END AS place,
     j.state = 'queued' AND (j.user_name, j.size_class) IN (SELECT * FROM limits) AS at_limit

@@ -12,12 +12,14 @@ from kinmul.ledger.limits import BACKLOG_BYTES, backlog_limit, outgrown
 from kinmul.ledger.room import (
     CAPACITY,
     GRID_SIZE,
+    KEPT,
     RESERVED,
     RESERVING,
     ROOM,
     STORE_REFUSES,
     configured_bytes,
     fits,
+    held_back,
 )
 from kinmul.planning.plan import Plan
 from kinmul.protocol.tiles import VerifiedTile
@@ -74,18 +76,20 @@ _LAPSED_JOBS = f"""SELECT id, owner FROM jobs WHERE active AND NOT computed AND 
 # A job starts only if the store has room for its table, beside those of the jobs that start with it.
 _CLAIM = f"""
 {RESERVING}
-WITH {ROOM}, startable AS (
-    SELECT id, state, rank, lease_until, table_bytes,
+WITH {ROOM}, {KEPT}, startable AS (
+    SELECT id, state, rank, accepted_at, lease_until, table_bytes,
         row_number() OVER (PARTITION BY user_name, size_class ORDER BY state = 'queued', rank) AS nth
     FROM jobs WHERE active AND NOT computed AND (
         state <> 'queued' OR (
-            needs <= %(live_workers)s AND {BACKLOG_BYTES} <= %(backlog_limit)s AND {fits("table_bytes")})
+            needs <= %(live_workers)s AND {BACKLOG_BYTES} <= %(backlog_limit)s AND {fits("table_bytes")}
+            AND NOT {held_back("jobs")})
     )
 ), due AS (
     SELECT *, sum(table_bytes) OVER (PARTITION BY state = 'queued' ORDER BY rank, id) - table_bytes AS ahead
     FROM startable WHERE {_FREE} AND (state <> 'queued' OR nth <= %(per_user)s)
 ), chosen AS (
-    SELECT id FROM due WHERE state <> 'queued' OR {fits("table_bytes", after="ahead")}
+    SELECT id FROM due WHERE state <> 'queued'
+        OR ({fits("table_bytes", after="ahead")} AND NOT {held_back("due", after="ahead")})
     ORDER BY state = 'queued', rank LIMIT %(limit)s
 ), locked AS (
     SELECT id FROM jobs WHERE id = ANY (ARRAY(SELECT id FROM chosen)) AND active AND NOT computed AND {_FREE}

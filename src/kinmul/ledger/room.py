@@ -57,6 +57,27 @@ def fits(size: str, after: str = "0") -> str:
     return f"coalesce({after} + {needed(size)} <= (SELECT free FROM room), true)"
 
 
+# The oldest job that lacks room, and would have it if tables went. Later jobs' tables may together take only
+# what it leaves of the store. So it starts when the earlier tables have gone, at the latest. OFFSET keeps
+# PostgreSQL from looking for it among all jobs.
+_COHORT_BYTES = "(SELECT coalesce(sum(bytes), 0)::bigint FROM totals WHERE state IS NULL)"
+KEPT = f"""kept AS MATERIALIZED (
+    SELECT since, leaves - (SELECT coalesce(sum(bytes_held(later)), 0) FROM jobs later
+        WHERE accepted_at > since AND state <> 'queued') AS for_others
+    FROM (
+        SELECT * FROM (
+            SELECT accepted_at AS since,
+                (SELECT capacity FROM room) - {_COHORT_BYTES} - {needed("table_bytes")} AS leaves
+            FROM jobs WHERE active AND state = 'queued' AND NOT {fits("table_bytes")} OFFSET 0) AS waiting
+        WHERE leaves >= 0 ORDER BY since LIMIT 1) AS oldest)"""
+
+
+def held_back(job: str, after: str = "0") -> str:
+    """Whether this job must leave the room to an earlier one. The query must begin WITH `ROOM` and `KEPT`."""
+    return f"""EXISTS (SELECT FROM kept
+        WHERE since < {job}.accepted_at AND {after} + {job}.table_bytes > for_others)"""
+
+
 _MEASURE = """
 INSERT INTO store_room VALUES (true, %(disk)s, %(capacity)s, %(free)s, now()) ON CONFLICT (only_row)
 DO UPDATE SET disk_bytes = %(disk)s, capacity_bytes = %(capacity)s, free_bytes = %(free)s, measured_at = now()
