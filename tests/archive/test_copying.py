@@ -62,6 +62,24 @@ async def test_a_tile_goes_when_every_task_that_wrote_it_is_abandoned(tmp_path: 
     assert (files.size, files.holdings(), list(tmp_path.iterdir())) == (0, (), [])
 
 
+@pytest.mark.parametrize("restarted", [False, True])
+async def test_a_new_owner_clears_away_earlier_tiles_but_neither_committed_ones_nor_its_own(
+    tmp_path: Path, restarted: bool
+):
+    files, tiles = TileFiles(tmp_path, 10_000), [b"left over", b"committed", b"made again"]
+    for data in tiles:
+        await files.put("job", digest(data), data, (1, 7))
+    files = TileFiles(tmp_path, 10_000) if restarted else files
+    await files.put("job", digest(tiles[2]), tiles[2], (2, 7))
+    assert files.holdings()[0].epoch < 2
+    for keep in (digest(tiles[1]),), ():
+        files.release(Release("job", epoch=2, keep=keep))
+        assert [await files.get("job", digest(data)) for data in tiles] == [None, *tiles[1:]]
+    assert files.holdings()[0].epoch == 2
+    await files.put("job", digest(ONE), ONE, (1, 8))  # for a former owner that is cut off from the ledger
+    assert files.holdings()[0].epoch == 1
+
+
 @pytest.mark.parametrize("abandoned", [(7,), (7, 8)])
 async def test_a_write_that_is_under_way_stays_unless_its_own_task_is_abandoned(tmp_path: Path, abandoned):
     files = TileFiles(tmp_path, 1000)

@@ -43,7 +43,7 @@ class Rig:
     def coordinator(self, name):
         config = Mock(policy=PolicySettings(), nodes_of=lambda _: [name])
         made = runner.Runner(config, name, self.desk.open(), AsyncMock(), MagicMock())
-        made._pool, made._ready = Mock(live_count=5), True
+        made._pool, made._ready = Mock(live_count=5, lacks_second_machine=False), True
         return made
 
     def outage(self, seconds):

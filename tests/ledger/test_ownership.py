@@ -230,3 +230,13 @@ async def test_an_owner_whose_confirmed_claim_was_lost_can_change_nothing(desk: 
     await ledger.ownership.fail(job.id, 1, "gave up", old.owner)
     assert await ledger.jobs.get("ann", job.id) == before
     await ledger.ownership.commit(job.id, 1, TILES, JobProgress(), finished=True, owner=new.owner)
+
+
+async def test_only_the_present_owner_learns_which_tiles_a_worker_must_keep(desk: Desk, ledger: Ledger):
+    job = await desk.job()
+    [old] = await desk.claim("old", lease_s=0)
+    await ledger.ownership.commit(job.id, old.epoch, TILES[:1], JobProgress(), finished=False)
+    [new] = await desk.claim("new")
+    held = await ledger.archive.digests_held(job.id, new.epoch, ["maker", "neighbour"])
+    assert held == {"maker": [TILES[0].digest], "neighbour": []}
+    assert await ledger.archive.digests_held(job.id, old.epoch, ["maker"]) == {}

@@ -12,7 +12,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
-from kinmul.coordinator.pool import Pool
+from kinmul.coordinator.pool import Pool, WorkerSession
 from kinmul.coordinator.watchdog import Watchdog
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
@@ -188,6 +188,21 @@ class OwnedJob:
         if up:
             self._note_address(name)
         self._queue_event(WorkerUp(name) if up else WorkerDown(name, for_good))
+
+    async def release_leftovers(self, sessions: list[WorkerSession]) -> None:
+        """Has these workers drop the tiles that no owner will ever commit, and that would fill their room.
+
+        They are those of earlier epochs, and of a worker's earlier process. The uncommitted tiles are noted
+        before the ledger is asked, so that one which is committed meanwhile is not missed.
+        """
+        claim, uncommitted = self.claim, {tile.digest for tile in self._verified}
+        names = [session.member.name for session in sessions]
+        held = await self._ledger.archive.digests_held(claim.job_id, claim.epoch, names)
+        for name, session in zip(names, sessions, strict=True):
+            if name in held:
+                keep = (*uncommitted, *held[name])
+                session.releases.append(Release(claim.job_id, epoch=claim.epoch, keep=keep))
+                self._pool.send(name)
 
     @property
     def _scheduler(self) -> JobScheduler:

@@ -17,7 +17,7 @@ from kinmul.coordinator.archive.relay import Relay
 from kinmul.coordinator.confirming import Confirmer
 from kinmul.coordinator.deriving import Deriver
 from kinmul.coordinator.owned import OwnedJob
-from kinmul.coordinator.pool import TICK_S, Pool
+from kinmul.coordinator.pool import TICK_S, Pool, WorkerSession
 from kinmul.coordinator.readers import Readers
 from kinmul.coordinator.selecting import Selector
 from kinmul.coordinator.watchdog import Crash, Watchdog
@@ -40,6 +40,7 @@ NOTICE_S = 3.0
 CUT_OFF_S = 5.0  # without workers, after which an owner lets its leases lapse
 RENEW_EVERY_S = 1.0
 CLAIM_EVERY_S = 0.5
+LEFTOVERS_EVERY_S = 1.0
 MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
 
 
@@ -79,6 +80,7 @@ class Runner:
             group.create_task(_repeat(self._watch_leases, lambda: CLAIM_EVERY_S))
             group.create_task(_repeat(self._claim, lambda: 0))
             group.create_task(_repeat(self._tick, lambda: TICK_S))
+            group.create_task(_repeat(self._release_leftovers, lambda: LEFTOVERS_EVERY_S))
             group.create_task(self._archive())
 
     @property
@@ -192,6 +194,16 @@ class Runner:
         self._overdue = {job for job in owners if owners[job] == self._name or now - since[job] >= NOTICE_S}
         if self._overdue - self._owned.keys():
             self.wake()
+
+    async def _release_leftovers(self) -> None:
+        """A worker reports them until it has been told, so a release that is lost is sent again."""
+        found: dict[OwnedJob, list[WorkerSession]] = {}
+        for session in self._pool.sessions.values():
+            for holding in session.holdings if session.answering else ():
+                if (owned := self._owned.get(holding.job)) and holding.epoch < owned[0].claim.epoch:
+                    found.setdefault(owned[0], []).append(session)
+        for job, sessions in found.items():
+            await job.release_leftovers(sessions)
 
     async def _claim(self) -> None:
         with contextlib.suppress(TimeoutError):

@@ -103,6 +103,14 @@ class Archive:
         sql = f"SELECT id FROM jobs WHERE id = ANY (%(ids)s::text[]) AND (active OR {_BEHIND})"
         return {row["id"] for row in await self._database.run(sql, {"ids": list(table_ids)})}
 
+    async def digests_held(self, job_id: str, epoch: int, holders: Collection[str]) -> dict[str, list[str]]:
+        """The unarchived tiles that each of these workers must keep. Empty if the job has another epoch."""
+        sql = """SELECT holder, ARRAY(SELECT DISTINCT digest FROM unarchived_tiles
+                WHERE job_id = %(id)s AND holder = ANY (holders)) AS digests
+            FROM jobs, unnest(%(holders)s::text[]) AS holder WHERE id = %(id)s AND epoch = %(epoch)s"""
+        rows = await self._database.run(sql, {"id": job_id, "epoch": epoch, "holders": list(holders)})
+        return {row["holder"]: row["digests"] for row in rows}
+
     async def depending_on(self, user: str, cohort_id: str) -> list[str]:
         """The done tables that pin this cohort of the user's until they are archived."""
         sql = f"""SELECT id FROM jobs WHERE {_BEHIND} AND state = 'done' AND error IS NULL

@@ -18,6 +18,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
 
     job: str
     newest: int
+    epoch: int = 0  # at most the lowest that wrote one of them, and 0 if one is from before a restart
 
 
 class Release(msgspec.Struct, frozen=True, array_like=True):
@@ -25,6 +26,7 @@ class Release(msgspec.Struct, frozen=True, array_like=True):
 
     Tiles of a repair that began after the ledger was asked have higher numbers, and stay. An owner also names
     the `tasks` of its `epoch` that it has abandoned. Their tiles go unless another task wrote the same bytes.
+    With `keep`, it abandons all that earlier epochs or an earlier process wrote, except those digests.
     """
 
     job: str
@@ -32,6 +34,7 @@ class Release(msgspec.Struct, frozen=True, array_like=True):
     up_to: int = 0
     epoch: int = 0
     tasks: tuple[int, ...] = ()
+    keep: tuple[str, ...] | None = None
 
 
 class Copy(msgspec.Struct, frozen=True, array_like=True):

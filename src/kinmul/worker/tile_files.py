@@ -24,7 +24,8 @@ WRITERS = 8  # syncs that are under way together share one commit of the filesys
 _DRAFT = "draft"
 
 Writer = tuple[int, int]  # a task's epoch and id
-UNKNOWN: Writer = 0, 0  # as after a restart. Epochs begin at 1, so this one is never abandoned
+UNKNOWN: Writer = 0, 0  # as after a restart. Epochs begin at 1, so no abandoned task is this one
+_KEPT = -1  # in place of a task, for an earlier tile that an epoch's owner wants kept
 
 
 class _File(NamedTuple):
@@ -55,6 +56,7 @@ class TileFiles:
         self._jobs: dict[str, dict[str, _File]] = {}
         self._writes: set[_Write] = set()  # under way
         self._newest: dict[str, int] = {}
+        self._earliest: dict[str, int] = {}  # epoch
         self._numbers = itertools.count(1)
         self._threads = ThreadPoolExecutor(WRITERS, "tiles")
         for path in directory.iterdir():
@@ -121,7 +123,7 @@ class TileFiles:
         ]
 
     def holdings(self) -> tuple[Holding, ...]:
-        return tuple(Holding(job, newest) for job, newest in self._newest.items())
+        return tuple(Holding(job, newest, self._earliest[job]) for job, newest in self._newest.items())
 
     def release(self, release: Release) -> None:
         files = self._jobs.get(release.job, {})
@@ -130,6 +132,19 @@ class TileFiles:
             self._remove(release.job, digest)
         if release.tasks:
             self._abandon(release.job, {(release.epoch, task) for task in release.tasks})
+        if release.keep is not None:
+            self._abandon_earlier(release.job, release.epoch, set(release.keep))
+
+    def _abandon_earlier(self, job: str, epoch: int, keep: set[str]) -> None:
+        files = self._jobs.get(job, {})
+        for digest, file in list(files.items()):
+            later = {writer for writer in file.writers if writer[0] >= epoch}
+            if later != file.writers and digest in keep:
+                later.add((epoch, _KEPT))
+            files[digest] = file._replace(writers=frozenset(later))
+            self._remove_if_abandoned(job, digest)
+        if job in self._jobs:
+            self._earliest[job] = max(self._earliest[job], epoch)
 
     def _abandon(self, job: str, writers: set[Writer]) -> None:
         for write in self._writes:
@@ -155,7 +170,7 @@ class TileFiles:
         with contextlib.suppress(OSError):
             self._path(job, digest).unlink()
         if not self._jobs[job]:
-            del self._jobs[job], self._newest[job]
+            del self._jobs[job], self._newest[job], self._earliest[job]
 
     async def _wait_for_room(self, size: int, limit: float) -> None:
         deadline = time.monotonic() + ROOM_S
@@ -172,6 +187,8 @@ class TileFiles:
         before = files.get(digest) or _File(0, 0, frozenset())
         self.size += size - before.size
         self._newest[job] = next(self._numbers)
+        epoch = min((epoch for epoch, _ in writers), default=0)
+        self._earliest[job] = min(epoch, self._earliest.get(job, epoch))
         files[digest] = _File(self._newest[job], size, before.writers | writers)
 
     def _write(self, job: str, digest: str, data: bytes | bytearray | memoryview) -> None:
