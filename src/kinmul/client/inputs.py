@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from kinmul.client.cohort import Cohort
+from kinmul.genotypes import files
 from kinmul.genotypes.alignment import match
 from kinmul.genotypes.frequencies import filter_markers
 from kinmul.genotypes.reading import Reading
@@ -35,7 +36,10 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
 
 def _same(a: Input, b: Input) -> bool:
     if isinstance(a, str | os.PathLike) and isinstance(b, str | os.PathLike):
-        return os.path.abspath(a) == os.path.abspath(b)
+        # `abspath` drops "link/.." as text, which may lead elsewhere. Only the folders are resolved, since a
+        # linked .bed may have a .fam of its own.
+        one, other = ([path.parent.resolve() for path in files.matching(os.fspath(side))] for side in (a, b))
+        return os.path.abspath(a) == os.path.abspath(b) and one == other
     if isinstance(a, Cohort) and isinstance(b, Cohort):
         return a.id == b.id
     return a is b
