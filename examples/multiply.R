@@ -50,5 +50,6 @@ table <- table[seq_len(manifest$shape[[1]]), seq_len(manifest$shape[[2]]), drop 
 if (manifest$transposed) table <- t(table)
 dimnames(table) <- list(unlist(manifest$row_samples), unlist(manifest$column_samples))
 draft <- paste0(arguments[3], ".partial") # so that an interruption leaves no short table under the real name
+options(warn = 2) # R only warns if the disk refuses the last of a file
 write.table(table, draft, sep = "\t", quote = FALSE, col.names = NA)
 stopifnot(file.rename(draft, arguments[3]))

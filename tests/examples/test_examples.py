@@ -20,6 +20,12 @@ COHORTS = {
 }
 R_PACKAGES = "r-base-core r-cran-httr r-cran-jsonlite r-cran-digest r-cran-rcpp libblosc-dev g++"
 R_NEEDS = 'for (p in c("httr", "jsonlite", "digest", "Rcpp")) loadNamespace(p)'
+# The limit on a file's size begins only with the table, since the compiler needs room before that.
+R_FULL_DISK = """write.table <- function(...) {
+  system(paste("prlimit --fsize=10 --pid", Sys.getpid()))
+  utils::write.table(...)
+}
+"""
 
 
 def run(command, folder, env):
@@ -65,6 +71,18 @@ def test_the_r_example_reads_a_table_over_http(cluster, data, tmp_path):
         cells = np.loadtxt(tmp_path / "table.tsv", str, delimiter="\t")
         assert (cells[1, 0], cells[0, 1]) == (f"{a}0", f"{b}0")
         assert np.array_equal(cells[1:, 1:].astype(int), matrices.product(COHORTS[a], COHORTS[b]))
+
+
+def test_the_r_example_keeps_the_earlier_table_if_the_disk_is_full(cluster, tmp_path):
+    if not has_r():
+        pytest.skip(needs.packages(R_PACKAGES))
+    small = cluster.connect().upload(COHORTS["hull"][:3]).id  # its table is written only on closing the file
+    (tmp_path / "table.tsv").write_text("earlier")
+    (profile := tmp_path / "profile.R").write_text(R_FULL_DISK)
+    command = ["sh", "-c", 'trap "" XFSZ; exec Rscript "$@"', "sh", EXAMPLES / "multiply.R", small, small]
+    with pytest.raises(AssertionError, match="closing connection"):
+        run([*command, "table.tsv"], tmp_path, cluster.env | {"R_PROFILE_USER": str(profile)})
+    assert (tmp_path / "table.tsv").read_text() == "earlier"
 
 
 @needs.program("snakemake")
