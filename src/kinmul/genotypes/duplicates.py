@@ -25,12 +25,20 @@ def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:
 
 def refuse_repeated_markers(name: str, markers: Sequence[Marker]) -> None:
     """Two probes for one variant have different names and pass, as they do in PLINK."""
-    counts = Counter(marker for marker in markers if marker.position or marker.name != UNNAMED)
-    if repeated := [marker for marker, count in counts.items() if count > 1]:
+    known = [marker for marker in markers if marker.position or marker.name != UNNAMED]
+    alike = Counter((marker.name, marker.position) for marker in known)  # so that few need be normalised
+    variants: dict[Hashable, list[Marker]] = {}
+    for marker in known:
+        if alike[marker.name, marker.position] > 1:
+            # A/AT and AT/A are an insertion and a deletion, to which dbSNP often gives one name.
+            alleles = marker.alleles if len(marker.counted) != len(marker.other) else _either_way(marker)
+            variants.setdefault((marker.name, *marker.place, *alleles), []).append(marker)
+    if repeated := [copies[0] for copies in variants.values() if copies[1:]]:
+        distinct = len(known) - sum(len(copies) - 1 for copies in variants.values())
         raise Refused(
             "bad-input",
             f"{name} has duplicate markers, which would count twice: {len(repeated):,} of its "
-            f"{len(counts):,}, such as {repeated[0]}; remove the copies (`plink2 --rm-dup force-first`), or "
+            f"{distinct:,}, such as {repeated[0]}; remove the copies (`plink2 --rm-dup force-first`), or "
             "pass --allow-duplicate-markers",
         )
 
@@ -54,9 +62,14 @@ def refuse_overlap(files: Sequence[tuple[str, Sequence[Marker]]]) -> None:
         )
 
 
+def _either_way(marker: Marker) -> list[str]:
+    """Its alleles in a form that neither a swap nor the other strand changes."""
+    return min(sorted(marker.alleles), sorted(each.translate(_OTHER_STRAND) for each in marker.alleles))
+
+
 def _identities(marker: Marker) -> Iterator[Hashable]:
     """A copy may have been renamed or moved to another genome build, and its alleles swapped or flipped."""
-    alleles = min(sorted(marker.alleles), sorted(each.translate(_OTHER_STRAND) for each in marker.alleles))
+    alleles = _either_way(marker)
     if marker.position:
         yield (*marker.place, *alleles)
     if marker.name != UNNAMED:
