@@ -11,6 +11,12 @@ UNKNOWN_ALLELE = "."
 UNNAMED = "."  # as VCF writes it
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
 _CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT", "M": "MT"}  # PLINK 1 writes numbers
+# Human X, Y and MT in RefSeq and in GenBank: of GRCh37 and GRCh38, and then of T2T-CHM13.
+_OTHER_ACCESSIONS = {
+    *("NC_000023", "NC_000024", "NC_012920", "NC_001807", "CM000685", "CM000686", "J01415"),
+    *("NC_060947", "NC_060948", "CP068255", "CP086569", "CP068254"),
+}
+_SURROGATE = re.compile(r"[\ud800-\udfff]")
 
 
 class Marker(NamedTuple):
@@ -60,6 +66,19 @@ class Step(NamedTuple):
     counts: dict[str, int]  # of what it left out or corrected
 
 
+def label_text(label: object) -> str:
+    """HDF5 and numpy often give labels as bytes."""
+    text = label.decode(errors="surrogateescape") if isinstance(label, bytes) else str(label)
+    if not is_utf8(text):
+        raise Refused("bad-input", f"the label {text[:60]!r} is not UTF-8; decode the labels first")
+    return text
+
+
+def is_utf8(text: str) -> bool:
+    """Python keeps bytes that it could not decode as surrogates, and those cannot be sent or written."""
+    return text.isascii() or not _SURROGATE.search(text)
+
+
 def refuse_control_characters(*lists: Iterable[str] | None) -> None:
     """A tab or a line break in a label would forge columns and rows in the files that it is written to."""
     for labels in filter(None, lists):
@@ -73,7 +92,8 @@ def refuse_control_characters(*lists: Iterable[str] | None) -> None:
 
 def is_autosome(chromosome: str) -> bool:
     """Every chromosome but X, Y and MT is an autosome, as plink2 assumes for humans."""
-    return _normalised(chromosome) not in ("X", "Y", "MT")
+    bare = _normalised(chromosome)
+    return bare not in ("X", "Y", "MT") and bare.partition(".")[0] not in _OTHER_ACCESSIONS
 
 
 def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, limit: int = 3) -> str | None:

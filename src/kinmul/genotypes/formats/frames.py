@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from kinmul.errors import Refused
 from kinmul.genotypes.formats.arrays import Matrix
-from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels
+from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels, label_text
 
 if TYPE_CHECKING:
     import pandas
@@ -22,7 +22,11 @@ _FAMILY_LEVEL = re.compile(r"(fid|fam|family|families|pedigree)([_ ]?(id|name)s?
 _MARKER_AXIS = re.compile(r"(marker|variant|snp|site|locus|loci|rsid|sid)s?([_ ]?(id|name)s?)?", re.I)
 # Beside other levels, "site" and "SID" can be said of people.
 _MARKER_LEVEL = re.compile(r"(marker|variant|snp|rsid)s?([_ ]?(id|name)s?)?", re.I)
-_MARKER_NAME = re.compile(r"(rs|snp|marker|variant)_?\d+(_\w+)?|(chr)?(\d\d?|X|Y|MT?):\d+([:_].*)?", re.I)
+_MARKER_NAME = re.compile(
+    r"(.*:)?(rs|snp|marker|variant)_?\d+(_\w+)?(:.*)?|(chr)?(\d\d?|X|Y|MT?):\d+([:_].*)?", re.I
+)
+_CHROMOSOME = re.compile(r"#?(variant_)?(chr|chrom|chromosome|contig)", re.I)
+_POSITION = re.compile(r"(variant_|bp_)?(pos|position|bp)", re.I)
 _PEDIGREE_COLUMNS = {"FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"}  # of PLINK's .raw files
 
 
@@ -69,7 +73,7 @@ class _FrameRows:
 def _data_frame(frame: "pandas.DataFrame") -> Frame:
     name, rows, columns = "the DataFrame", frame.index, frame.columns
     if transposed := _is_transposed(
-        name, (_axis_name(rows.names), _axis_name(columns.names)), _texts(rows), _texts(columns)
+        name, (_axis_name(rows.names), _axis_name(columns.names)), list(rows), list(columns)
     ):
         rows, columns = columns, rows
     names = _texts(columns)
@@ -79,7 +83,9 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
         )
     samples, families = _texts(rows), None
     if rows.nlevels == 2:
-        families, samples = ([str(ids[level]) for ids in rows] for level in _family_and_sample(rows.names))
+        families, samples = (
+            [label_text(ids[level]) for ids in rows] for level in _family_and_sample(rows.names)
+        )
     labels = SourceLabels(samples, families, _markers(len(columns), names, None, None))
     return Frame(name, _FrameRows(frame, transposed), labels, _axes([rows.name, columns.name]), transposed)
 
@@ -87,7 +93,13 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
 def _axis_name(levels: Sequence[Hashable]) -> str:
     """That of the level which holds the samples, or else the markers, and otherwise of the last."""
     names = [str(level).removeprefix("#") for level in levels]
-    return [*filter(_SAMPLE_AXIS.fullmatch, names), *filter(_MARKER_LEVEL.fullmatch, names), names[-1]][0]
+    last = "marker" if _has_places(levels) else names[-1]
+    return [*filter(_SAMPLE_AXIS.fullmatch, names), *filter(_MARKER_LEVEL.fullmatch, names), last][0]
+
+
+def _has_places(names: Sequence[Hashable]) -> bool:
+    """A position alone could be a sample's, on its plate."""
+    return all(any(kind.fullmatch(str(name)) for name in names) for kind in (_CHROMOSOME, _POSITION))
 
 
 def _family_and_sample(levels: Sequence[Hashable]) -> tuple[int, int]:
@@ -104,7 +116,7 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     """Knows the coordinates that sgkit and pandas-plink write."""
     name = "the DataArray"
     axes = [_dimension_name(array, dimension) for dimension in array.dims]
-    indexes = (_texts(_coordinate(array, *each) or ()) for each in zip(array.dims, axes, strict=True))
+    indexes = (_telling_labels(array, *each) for each in zip(array.dims, axes, strict=True))
     if transposed := _is_transposed(name, axes, *indexes):
         array = array.transpose()
     rows, columns = array.dims
@@ -116,7 +128,7 @@ def _data_array(array: "xarray.DataArray") -> Frame:
         _coordinate(array, columns, "chromosome", "chrom", "contig") or _contigs(array, columns),
         _coordinate(array, columns, "position", "pos", "variant_position"),
     )
-    labels = SourceLabels(samples, list(map(str, families)) if families else None, markers)
+    labels = SourceLabels(samples, list(map(label_text, families)) if families else None, markers)
     return Frame(name, array, labels, _axes(array.dims), transposed)
 
 
@@ -125,7 +137,23 @@ def _dimension_name(array: "xarray.DataArray", dimension: Hashable) -> Hashable:
     if _SAMPLE_AXIS.fullmatch(str(dimension)) or _MARKER_AXIS.fullmatch(str(dimension)):
         return dimension
     known = ("sample_id", "iid", "variant_id", "snp", "sid")
-    return next((name for name in known if _coordinate(array, dimension, name)), dimension)
+    if found := [name for name in known if _coordinate(array, dimension, name)]:
+        return found[0]
+    if dimension in array.indexes and array.indexes[dimension].nlevels > 1:
+        level = _axis_name(array.indexes[dimension].names)
+        if _SAMPLE_AXIS.fullmatch(level) or _MARKER_LEVEL.fullmatch(level):
+            return level
+    along = [name for name, values in array.coords.items() if values.dims == (dimension,)]
+    return "marker" if _has_places(along) else dimension
+
+
+def _telling_labels(array: "xarray.DataArray", dimension: Hashable, axis: Hashable) -> list[object]:
+    """The IDs along a dimension, or if it has none, any coordinate that looks like markers' names."""
+    if _texts(ids := _coordinate(array, dimension, axis, dimension) or []):
+        return ids
+    return next(
+        filter(_like_markers, (_coordinate(array, dimension, name) or [] for name in array.coords)), []
+    )
 
 
 def _contigs(array: "xarray.DataArray", dimension: Hashable) -> list[object] | None:
@@ -141,7 +169,8 @@ def _coordinate(array: "xarray.DataArray", dimension: Hashable, *names: Hashable
     """The first of the named coordinates that runs along this dimension."""
     for name in names:
         if name in array.coords and array.coords[name].dims == (dimension,):
-            return [x.decode() if isinstance(x, bytes) else x for x in array.coords[name].values.tolist()]
+            values = array.coords[name].values.tolist()
+            return [x.decode(errors="surrogateescape") if isinstance(x, bytes) else x for x in values]
     return None
 
 
@@ -150,7 +179,7 @@ def _texts(index: Iterable[object]) -> list[str] | None:
     labels = list(index)
     if labels == list(range(len(labels))):
         return None
-    return [":".join(map(str, label)) if isinstance(label, tuple) else str(label) for label in labels]
+    return [":".join(map(label_text, label if isinstance(label, tuple) else [label])) for label in labels]
 
 
 def _markers(
@@ -173,14 +202,12 @@ def _axes(names: Sequence[Hashable]) -> tuple[str, ...]:
     return () if any(name in (None, "dim_0", "dim_1") for name in names) else tuple(map(str, names))
 
 
-def _is_transposed(
-    name: str, axes: Sequence[Hashable], rows: list[str] | None, columns: list[str] | None
-) -> bool:
+def _is_transposed(name: str, axes: Sequence[Hashable], rows: list[object], columns: list[object]) -> bool:
     """The names of the axes decide. Without them, rows that are named like markers are refused."""
     down, across = map(str, axes)
     upright = bool(_SAMPLE_AXIS.fullmatch(down) or _MARKER_AXIS.fullmatch(across))
     transposed = bool(_MARKER_AXIS.fullmatch(down) or _SAMPLE_AXIS.fullmatch(across))
-    rows_like, columns_like = (bool(labels and _like_markers(labels)) for labels in (rows, columns))
+    rows_like, columns_like = _like_markers(rows), _like_markers(columns)
     # `sid` is bed-reader's name for markers, and many a study's for its subjects.
     doubtful = not rows_like and (columns_like or down.lower() == "sid")
     if transposed and not upright and doubtful and not _SAMPLE_AXIS.fullmatch(across):
@@ -196,14 +223,20 @@ def _is_transposed(
         raise Refused(
             "bad-input", f"{name} has the axes {down!r} and {across!r}; a cohort is samples by markers"
         )
-    if rows and rows_like and not columns_like:
+    if rows_like and not columns_like:
+        first = ", ".join(_texts(rows[:3]) or ())
         raise Refused(
             "bad-input",
-            f"the {len(rows):,} rows of {name} are named like markers ({', '.join(rows[:3])}), and a cohort "
+            f"the {len(rows):,} rows of {name} are named like markers ({first}), and a cohort "
             "is samples by markers; pass its transpose, .T, or name its axes 'sample' and 'marker'",
         )
     return False
 
 
-def _like_markers(labels: list[str]) -> bool:
-    return 2 * sum(bool(_MARKER_NAME.fullmatch(label)) for label in labels) > len(labels)
+def _like_markers(labels: list[object]) -> bool:
+    """Whether most are, with their levels joined or in any one level."""
+    levels = zip(*(label for label in labels if isinstance(label, tuple)), strict=False)
+    return any(
+        2 * sum(bool(_MARKER_NAME.fullmatch(text)) for text in _texts(each) or ()) > len(labels)
+        for each in (labels, *levels)
+    )
