@@ -2,17 +2,28 @@
 
 import os
 from collections import Counter
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import replace
+from numbers import Integral
 from pathlib import Path
 
 import numpy as np
 
+from kinmul.errors import Refused
 from kinmul.genotypes import duplicates
 from kinmul.genotypes.files import open_panel
-from kinmul.genotypes.formats.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, read_text
-from kinmul.genotypes.labels import Marker, SourceLabels, Step, is_autosome
+from kinmul.genotypes.formats.panel import (
+    NO_MARKERS,
+    Flaw,
+    Panel,
+    Slab,
+    bad_file,
+    check_name,
+    read_text,
+    split,
+)
+from kinmul.genotypes.labels import Marker, SourceLabels, Step, is_autosome, label_text
 from kinmul.genotypes.reading import NameList, Names, Reading
 from kinmul.genotypes.transposing import Transposed
 from kinmul.kernel import Packed
@@ -26,6 +37,7 @@ _FLAWS: dict[Flaw, str] = {
 _NO_FAMILY = "0"  # as PLINK writes it
 _WRITE_ZERO = "write 0 as the FID of each sample to keep from a cohort that has no families"
 _WRITE_TAB = "write FID (0 for none), a tab and IID"
+_LIST_OF_IDS = "keep and extract take a file or a flat list of IDs"
 _ON_READING = ("dropped_negative_position", "read_as_hard_calls")
 
 
@@ -162,7 +174,7 @@ class Selection:
             return flaw
         if self._extract is not None and marker.name not in self._extract:
             cut_at_spaces = " " in marker.name and self._names and self._names.file
-            if cut_at_spaces and self._extract.issuperset(marker.name.split()):
+            if cut_at_spaces and self._extract.issuperset(split(marker.name)):
                 remedy = "rename it, or pass a list in Python"
                 raise bad_file(path, f"{marker.name!r} has a space, at which --extract cuts names; {remedy}")
             return "not_extracted"
@@ -231,17 +243,25 @@ def _listed(names: Names | NameList | None) -> NameList | None:
     if names is None or isinstance(names, NameList):
         return names
     if isinstance(names, str | os.PathLike):
+        check_name(Path(names))
         read = list(_lines(Path(names)))
         return NameList([fields for fields, _ in read], Path(names).name, [text for _, text in read])
-    return NameList([[name] for name in names], None, [])
+    if isinstance(names, bytes) or not isinstance(names, Iterable) or getattr(names, "ndim", 1) != 1:
+        raise Refused("bad-input", f"{_LIST_OF_IDS}, and not this {type(names).__name__}")
+    return NameList([[_id(name)] for name in names], None, [])
+
+
+def _id(name: object) -> str:
+    """An integer is an ID, as it is in the index of a DataFrame, and never the number of a row."""
+    if isinstance(name, bool) or not isinstance(name, str | bytes | Integral):
+        raise Refused("bad-input", f"{_LIST_OF_IDS}, and {name!r:.60} is no ID; FID and IID go in a file")
+    return label_text(name)
 
 
 def _lines(path: Path) -> Iterator[tuple[list[str], str]]:
     columns = None
     for _, text in read_text(path):
-        if (fields := text.split())[
-            0
-        ] == "#IID":  # a .psam without families, whose second column is not an ID
+        if (fields := split(text))[0] == "#IID":  # a .psam without families, whose second column is not an ID
             columns = 1
         elif not fields[0].startswith("#"):
             yield fields[:columns], "\t".join(text.split("\t")[:columns])
@@ -251,21 +271,25 @@ def _sample_lines(listed: NameList, samples: list[str], families: list[str] | No
     """VCF and DataFrames allow spaces in IDs. If the cohort has any, only tabs surely divide a line."""
     if not listed.texts:
         return listed.lines
-    spaced = any(each.split() != [each] for each in (*samples, *(families or ())))
+    spaced = any(split(each) != [each] for each in (*samples, *(families or ())))
     known, lines = set(samples), []
     for fields, text in zip(listed.lines, listed.texts, strict=True):
         by_tabs = text.split("\t")[:2]
         cut, whole = fields[:2][-1], by_tabs[-1]
-        if not spaced and (len(by_tabs[0].split()) > 1 or len(whole.split()) < 2):  # nor has the line
+        if not spaced and (len(split(by_tabs[0])) > 1 or len(split(whole)) < 2):  # nor has the line
             lines.append(fields)
             continue
-        spaced_iid = len(by_tabs) == 1 and len(fields) > 2 and text.split(None, 1)[1] in known
-        if cut != whole.strip() and cut in known and (spaced_iid or (whole in known) != (len(by_tabs) == 2)):
+        spaced_iid = len(by_tabs) == 1 and len(fields) > 2 and split(text, 1)[1] in known
+        if (
+            cut != whole.strip(" ")
+            and cut in known
+            and (spaced_iid or (whole in known) != (len(by_tabs) == 2))
+        ):
             raise bad_file(
                 listed.file or "",
                 f"the line {text!r} could mean {cut!r} or {whole!r}; {_WRITE_TAB}",
             )
         if spaced_iid and whole not in known:
-            by_tabs = text.split(None, 1)
+            by_tabs = split(text, 1)
         lines.append(by_tabs if by_tabs[-1] in known else fields)
     return lines

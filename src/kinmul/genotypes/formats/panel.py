@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 
 from kinmul.errors import Refused
-from kinmul.genotypes.labels import Marker
+from kinmul.genotypes.labels import Marker, is_utf8
 from kinmul.kernel import Packed
 
 SLAB_BYTES = 8 << 20
@@ -73,9 +73,22 @@ def bad_file(path: Path | str, why: str) -> Refused:
     return Refused("bad-input", f"{path}: {why}")
 
 
+def check_name(path: Path) -> None:
+    """An input's name, without its folders, goes into the provenance."""
+    if not is_utf8(path.name):
+        raise bad_file(ascii(str(path)), "its name is not UTF-8; rename it")
+
+
 def read_lines(path: Path) -> Iterator[tuple[int, list[str]]]:
     """The number and the fields of each line of a text file that is not blank."""
-    return ((number, line.split()) for number, line in read_text(path))
+    return ((number, split(line)) for number, line in read_text(path))
+
+
+def split(text: str, most: int = -1) -> list[str]:
+    """As in PLINK, only ASCII white space divides fields. `str.split` also cuts at a no-break space."""
+    if text.isascii():
+        return text.split(None, most)
+    return [field.decode() for field in text.encode().split(None, most)]
 
 
 def read_text(path: Path) -> Iterator[tuple[int, str]]:
