@@ -40,7 +40,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 81
+## Settled: 87
 
 | | bug | found by |
 | --- | --- | --- |
@@ -109,6 +109,12 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
 | N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a tester |
 | N53 | [One unfound object stops the replicated store's erasure](N53-an-unfound-object-stops-the-erasure.md) | a tester |
+| N85 | [Two different files are taken for one](N85-two-files-taken-for-one.md) | a tester |
+| N86 | [Rows with markers' names in one level are taken for samples](N86-marker-names-in-one-level.md) | a tester |
+| N87 | [IDs in a `.fam` are cut at Unicode spaces](N87-ids-cut-at-unicode-spaces.md) | a tester |
+| N88 | [The R example gives a cut table its final name](N88-the-r-example-names-a-cut-table.md) | a tester |
+| N89 | [A marker's copy counts twice unless it is written the same way](N89-a-copy-of-a-marker-counts-twice.md) | a tester |
+| N90 | [Small faults of the client and the readers](N90-small-faults-of-the-client.md) | a tester |
 | H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | the review |
 | H7 | [A short pause of a head restarts jobs](H7-a-short-pause-of-a-head-restarts-jobs.md) | the review |
 | H13 | [A job is half-run with one of two machines lost](H13-a-job-is-half-run-with-one-of-two-machines-lost.md) | the review |

@@ -547,7 +547,9 @@ def connect(
     try:
         timeout_s = float(seconds)
     except ValueError:
-        raise Refused("bad-input", f"set KINMUL_TIMEOUT to a number of seconds, not {seconds!r}") from None
+        timeout_s = -1
+    if not timeout_s >= 0:  # nor is NaN
+        raise Refused("bad-input", f"set KINMUL_TIMEOUT to a number of seconds, not {seconds!r}")
     return Client(
         ServiceConnection(
             setting("KINMUL_URL", "") if url is None else url,

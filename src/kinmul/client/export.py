@@ -4,6 +4,7 @@ import gzip
 import io
 import json
 import os
+import re
 import shutil
 import sys
 import tempfile
@@ -26,6 +27,7 @@ from kinmul.reducers.storage import compress_tile, expand_tile
 ZARR_METADATA = "zarr.json"
 SYNCERS = 8
 GZIP_LEVEL = 1
+_MOST_LINKS = 40  # that Linux follows
 _MATRIX_PARTS = (".grm.bin", ".grm.N.bin", ".grm.sp", ".grm.txt", ".grm.txt.gz", ".grm.id", ".grm.json")
 
 
@@ -108,6 +110,13 @@ def check_apart(outputs: Iterable[Path | None], inputs: Iterable[object]) -> Non
 def _check_folder(path: Path) -> None:
     if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
         raise Refused("bad-input", f"{path}: {path.parent} is not a folder that you can write to")
+    link = path
+    for _ in range(_MOST_LINKS):  # /dev/stdout may lead to an ordinary file, but the link would be replaced
+        if re.fullmatch(r"/dev/fd|/proc/.+/fd", os.path.realpath(link.parent)):
+            raise Refused("bad-input", f"{path} is an open stream, which cannot be replaced; name a file")
+        if not link.is_symlink():
+            break
+        link = link.parent / link.readlink()
 
 
 def sidecar(path: Path) -> Path:

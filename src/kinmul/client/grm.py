@@ -188,6 +188,8 @@ def files(prefix: Path, *, sparse: bool, format: Format = "gcta") -> list[Path]:
         raise Refused("bad-input", f"the format is 'gcta' or 'gemma', not {format!r}")
     if sparse and format == "gemma":
         raise Refused("bad-input", "GEMMA's format holds the whole matrix; leave out --sparse or --format")
+    if prefix.name in ("", ".."):
+        raise Refused("bad-input", f"{prefix} is a folder; give a prefix, such as {prefix / 'york'}")
     endings = ["txt"] if format == "gemma" else ["sp"] if sparse else ["bin", "N.bin"]
     if prefix.suffix == ".gz":
         if format != "gemma":

@@ -63,6 +63,8 @@ def compare(
     """Raises `Corrupt` at the first wrong entry. A matrix without notes is taken to be GCTA's default."""
     if not path.is_file():
         raise Refused("bad-input", f"there is no file {path}")
+    if notes and path.suffix == ".bin" and not (counts := path.with_suffix(".N.bin")).exists():
+        raise Refused("bad-input", f"{path} has lost its {counts.name}; fetch it again")
     asked = notes.get("cutoff") if asked is None else asked
     if path.suffix == ".sp" and asked is None:
         raise Refused("bad-input", f"nothing says which entries belong in {path}; give its cutoff as --min")

@@ -202,9 +202,17 @@ def _reader(answer: Any) -> TypeAdapter[object]:
     return TypeAdapter(answer)
 
 
+def _is_address(url: str) -> bool:
+    try:
+        parts = httpx.URL(url)
+        return url.startswith(("http://", "https://")) and bool(parts.host) and 0 <= (parts.port or 0) < 2**16
+    except (httpx.InvalidURL, ValueError):
+        return False
+
+
 def _coordinators(url: str) -> list[str]:
     urls = [part.strip().rstrip("/") for part in url.split(",") if part.strip()]
-    if not urls or not all(each.startswith(("http://", "https://")) for each in urls):
+    if not urls or not all(map(_is_address, urls)):
         raise Refused(
             "bad-input",
             f"{url!r} names no service; set KINMUL_URL to http://HOST:PORT or https://HOST:PORT, "

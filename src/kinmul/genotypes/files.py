@@ -12,7 +12,8 @@ from pathlib import Path
 from kinmul.errors import Refused
 from kinmul.genotypes.endings import COMPANIONS, COMPRESSED, OTHER_COMPANIONS, OTHER_FORMATS, READERS
 from kinmul.genotypes.formats import bed, isolated
-from kinmul.genotypes.formats.panel import Panel, bad_file
+from kinmul.genotypes.formats.panel import Panel, bad_file, check_name
+from kinmul.genotypes.labels import is_utf8
 from kinmul.genotypes.reading import Location
 
 _BEGINNINGS = (bed.MAGIC[:2], b"##fileformat=VCF", b"BCF\x02", b"\x93NUMPY")
@@ -51,6 +52,7 @@ def find(locations: Sequence[Location]) -> list[Path]:
         _refuse_derived_arrays(found)
         paths += dict.fromkeys(found)
     for path in paths:
+        check_name(path)
         if not _reader(path):
             raise _unsupported(path)
         if (_reader(path) == "npy") != (_reader(paths[0]) == "npy"):
@@ -65,6 +67,8 @@ def find(locations: Sequence[Location]) -> list[Path]:
 def open_panel(path: Path, *, hard_calls: bool = False, most_readers: int = isolated.MOST_READERS) -> Panel:
     if (reader := _reader(path)) == "bed":
         return bed.read(path)
+    if reader == "vcf" and not is_utf8(str(path.absolute())):  # cyvcf2 cannot open it
+        raise bad_file(ascii(str(path.absolute())), "the name of a folder is not UTF-8; rename it")
     return isolated.read(reader, path, hard_calls=hard_calls, most_readers=most_readers)
 
 

@@ -55,8 +55,24 @@ def in_pattern_order(words: Sequence[str]) -> Group:
     Arrays stay as they are given, since no labels would show that their markers had been moved.
     """
     words = _without_companions(words)
-    series = len({_template(word) for word in words}) == 1 and not words[0].endswith(".npy")
-    return sorted(words, key=files.natural) if series else words
+    if words and words[0].endswith(".npy"):
+        _refuse_shell_order(words)
+        return words
+    return sorted(words, key=files.natural) if len({_template(word) for word in words}) == 1 else words
+
+
+def _refuse_shell_order(arrays: list[str]) -> None:
+    """Nothing shows whether chr10 was put before chr2 on purpose. Most locales sort without punctuation."""
+    for ignored in ("", r"[\W_]"):
+        names = [re.sub(ignored, "", name) for name in arrays]
+        if names == sorted(names) and arrays != (by_number := sorted(arrays, key=files.natural)):
+            one, other = next(pair for pair in zip(arrays, by_number, strict=True) if pair[0] != pair[1])
+            raise Refused(
+                "bad-input",
+                f"{one} comes before {other}, as a shell sorts them, and arrays have no labels that would "
+                "show markers out of order; put the pattern in quotes to join them by their numbers, or "
+                "pass a list in Python to keep this order",
+            )
 
 
 def _without_companions(words: Sequence[str]) -> list[str]:

@@ -254,6 +254,10 @@ def _select(source: Source, reading: Reading) -> Source:
 
 
 def _as_array(rows: object) -> Matrix:
+    if hasattr(rows, "shape") and not hasattr(rows, "__getitem__"):
+        raise Refused(
+            "bad-input", f"this {type(rows).__name__} cannot be sliced; pass its file's path, or an array"
+        )
     try:
         return cast(Matrix, rows) if hasattr(rows, "shape") else in_memory(rows)
     except (ValueError, TypeError) as error:

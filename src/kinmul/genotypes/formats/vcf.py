@@ -22,6 +22,7 @@ _STEP_CALLS = 1 << 18
 _GZIP = b"\x1f\x8b"
 _BGZF_END = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
 FIXED_COLUMNS = 9
+_NO_INTEGER = 1 - 2**31  # htslib pads a list with it, and writes the one below for a missing value
 _OUTLINE = bytes.maketrans(b"123456789/|", b"000000000\t\t")
 _HUGE_ALLELE = re.compile(rb"\t[-+./|\d]*\d{10}")
 
@@ -115,7 +116,9 @@ def _calls(record: cyvcf2.Variant, hard_calls: bool) -> NDArray[np.uint8] | Flaw
         return "multi_allelic"
     fields = record.FORMAT
     if "DS" in fields and not (hard_calls and "GT" in fields):  # where DS has fractions, GT is its rounding
-        dosages = record.format("DS").astype(np.float32)
+        dosages = (stored := record.format("DS")).astype(np.float32)
+        if stored.dtype.kind == "i":
+            dosages[stored <= _NO_INTEGER] = np.nan
         if not np.isnan(dosages[:, 1:]).all():
             raise ValueError("has more than one DS for a sample; if that is a decimal comma, write a point")
         codes, fractional = from_dosages(dosages[None, :, 0])
