@@ -6,6 +6,7 @@ import pytest
 from hypothesis import HealthCheck, settings
 from threadpoolctl import threadpool_limits
 
+from kinmul.ops import ports
 from tests.cluster import Cluster, free_segments, running
 
 # Timings belong in benchmarks: a busy machine must not fail a property.
@@ -56,6 +57,14 @@ def cluster() -> Iterator[Cluster]:
     """Four workers, shared by a file's tests. A file that needs another kind overrides this fixture."""
     with running(workers=4) as started:
         yield started
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _ports_are_given_back() -> Iterator[None]:
+    """A claim lasts as long as its process, and the whole suite would come near to using up the ports."""
+    yield
+    while ports._claims:
+        ports._claims.popitem()[1].close()
 
 
 def pytest_configure(config: pytest.Config) -> None:
