@@ -44,9 +44,7 @@ class Backups:
             )
 
     def restore(self, faults, flags):
-        """Reads back, from a new cluster, what was confirmed before the last backup began and was never
-        deleted.
-        """
+        """Asks a new cluster for all that was confirmed before the last backup began, deleted or not."""
         world, trial = self.world, self.record.trial
         if self.last:
             snapshot, began = self.last
@@ -57,9 +55,9 @@ class Backups:
                 done = self.command("restore", new.config, "--snapshot", snapshot)
                 trial(32, "a restore succeeds", done.returncode == 0, done.stderr)
                 world.url, things = new.url, world.jobs | world.cohorts
-                faults.read_back(
-                    "restored", [id for id in world.alive(things) if things[id]["confirmed"] < began]
-                )
+                earlier = {id for id in things if things[id]["confirmed"] < began}
+                faults.read_back("restored", sorted(earlier))
+                faults.use_offers("restored", earlier)
                 done = self.command("restore", new.config, "--snapshot", snapshot)
                 trial(32, "a restore refuses a used cluster", done.returncode == 1, done.stderr)
         shutil.rmtree(self.folder, ignore_errors=True)

@@ -102,8 +102,18 @@ class History:
 
     # What may, and what must, have been so during a call
 
+    def as_of(self, call):
+        """A restored cluster has the state of some moment during its backup, which is the last one."""
+        return self.last_backup if call.get("due") == "restored" else call
+
+    @cached_property
+    def last_backup(self):
+        return [each for each in self.by_op["command"] if (each["words"][0], each["code"]) == ("backup", 0)][
+            -1
+        ]
+
     def tried(self, op, id, call):
-        return any(each["t0"] < call["t1"] for each in self.about[op, id])
+        return any(each["t0"] < self.as_of(call)["t1"] for each in self.about[op, id])
 
     def goes_with_parent(self, id):
         made = self.things[id]
@@ -114,7 +124,7 @@ class History:
         return made["op"] == "filter" and self.things[made["parent"]]["user"] != made["user"]
 
     def maybe_gone(self, id, call):
-        made = self.things[id]
+        made, call = self.things[id], self.as_of(call)
         if self.tried("delete", id, call) or (
             self.goes_with_parent(id) and self.maybe_gone(made["parent"], call)
         ):
@@ -124,7 +134,7 @@ class History:
         )
 
     def surely_deleted(self, id, call):
-        if any(ok(each) and each["t1"] < call["t0"] for each in self.about["delete", id]):
+        if any(ok(each) and each["t1"] < self.as_of(call)["t0"] for each in self.about["delete", id]):
             return True
         return self.goes_with_parent(id) and self.surely_deleted(self.things[id]["parent"], call)
 
@@ -148,7 +158,7 @@ class History:
         """Whether the user had the thing throughout the call (`surely`), or else may have had it at some
         moment.
         """
-        made = self.things[id]
+        made, call = self.things[id], self.as_of(call)
         if made["user"] == user:
             return surely or not self.borrowed(id) or self.is_open(made["parent"], user, call, surely)
         group = f"{made['user']}:lab"
@@ -545,18 +555,16 @@ def progress(h):
 
 def on_deleted(h):
     calls = (call for call in h.uses() if call["outcome"] not in UNKNOWN and not h.repeats_key(call))
-    backups = [each for each in h.by_op["command"] if each["words"][0] == "backup" and each["code"] == 0]
-
-    def as_of(call):
-        """A restored cluster knows only of the deletions before its backup, which is the last one."""
-        return backups[-1] if call["due"] == "restored" else call
-
-    return [call for call in calls if any(h.surely_deleted(id, as_of(call)) for id in h.subjects(call))]
+    return [call for call in calls if any(h.surely_deleted(id, call) for id in h.subjects(call))]
 
 
 @promise(27, "deleting and cancelling stay done")
 def stays_done(h):
-    yield from (unless(not ok(call), call, "it was deleted") for call in on_deleted(h))
+    yield from (unless(call["outcome"] == "refused", call, "it was deleted") for call in on_deleted(h))
+    for cancel in h.answered("cancel"):
+        for read in h.about["read", cancel["target"]] if cancel["got"]["state"] == "cancelled" else []:
+            if cancel["t1"] < h.as_of(read)["t0"] and read["outcome"] not in UNKNOWN:
+                yield unless(not ok(read), read, "it was cancelled")
     yield from (unless(RANK[call["got"]["state"]] == 2, call, "it goes on") for call in h.answered("cancel"))
     for stock in h.answered("stock"):
         for id in {*stock["got"]["jobs"], *stock["got"]["cohorts"]} & h.things.keys():
@@ -594,7 +602,7 @@ def no_failures(h):
 
 @promise(34, "the replicated layout goes on without any one node")
 def without_a_node(h):
-    headings = [f"without {role}" for role in ("coordinator", "head", "ledger", "etcd", "store")]
+    headings = [f"without {role}" for role in ("coordinator", "head", "ledger", "etcd", "store", "a machine")]
     yield from h.owed(*headings)
     for call in h.answered("upload"):
         if call["due"] in headings:

@@ -149,14 +149,26 @@ class Network:
 
         outgoing = drop([node.gid], [port for other in others for port in other.ports])
         incoming = drop([other.gid for other in others] + [CLIENTS] * clients, node.ports)
-        self._set(node, [outgoing, incoming])
+        self._set(node.name, [outgoing, incoming])
 
     def join(self, node):
-        self._set(node, [])
+        self._set(node.name, [])
 
-    def _set(self, node, rules):
+    @contextlib.contextmanager
+    def spoiled(self, nodes, how):
+        """Some of the packets to and from these nodes are dropped, or answered by a reset."""
+        ports = ", ".join(str(port) for node in nodes for port in node.ports)
+        fate = {"reset": "< 2 reject with tcp reset", "drop": "< 10 drop"}[how]
+        chosen = f"meta l4proto tcp ct original proto-dst {{ {ports} }} numgen random mod 100"
+        self._set("all", [f"add rule ip history cuts {chosen} {fate}"])
+        try:
+            yield
+        finally:
+            self._set("all", [])
+
+    def _set(self, name, rules):
         with self._lock:
-            self._cuts[node.name] = rules
+            self._cuts[name] = rules
             self._nft("\n".join(["flush chain ip history cuts", *itertools.chain(*self._cuts.values())]))
 
     @staticmethod

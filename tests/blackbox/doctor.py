@@ -118,6 +118,14 @@ def a_deleted_job_comes_back(h):
     again_later(h, first(h.answered("look"), lambda call: any(map(ok, h.about["delete", call["target"]]))))
 
 
+@breaks(27)
+def a_restore_brings_a_deleted_job_back(h):
+    def deleted(call):
+        return call["due"] == "restored" and h.surely_deleted(call["target"], call)
+
+    first(h.calls("read"), deleted).update(outcome="corrupt", error="doctored")
+
+
 @breaks(33)
 def a_job_fails(h):
     h.answered("look")[0]["got"].update(state="failed", error="doctored")

@@ -10,7 +10,7 @@ from functools import partial
 
 import psutil
 from cluster import send, until
-from load import Caller
+from load import USERS, Caller
 
 import kinmul
 
@@ -27,7 +27,7 @@ TALKS_TO = {  # for cuts between a node and only one other role
 EPISODES = (
     "storm", "storm", "one_node_away", "one_node_away", "one_node_away", "blackout", "power_cut", "sick_disk",
     "sick_disk", "flapping", "single_processes", "store_again", "holders", "takeover", "spares", "drill",
-    "no_workers", "only_disk_emptied",
+    "no_workers", "only_disk_emptied", "failovers", "one_of_each", "bad_network", "standstill",
 )  # fmt: skip
 
 
@@ -350,6 +350,45 @@ class Faults:
             time.sleep(self.random.uniform(0.3, 7))
         return node.name
 
+    def failovers(self):
+        """The ledger loses its primary four times, each soon after a successor has answered."""
+        if len(nodes := self.cluster.role("ledger")) == 1:
+            return "left out"
+        struck, hows = [], ["kill", "pause", "cut", "cut:etcd", *["power"] * self.cluster.own_disks]
+        for how in self.random.sample(hows, 4):
+            with self.fault(node := self.cluster.busiest(nodes), how), (probe := self.caller(None)).client:
+                probe.upload(probe.recipe(33, 1001))
+                time.sleep(self.random.uniform(1, 4))
+            struck.append(f"{node.name} {how}")
+            time.sleep(self.random.uniform(0, 4))
+        return struck
+
+    def one_of_each(self, how=None):
+        """The busiest node of every role suffers the same at once, as if they shared a machine."""
+        how = how or self.random.choice(["kill", "pause", "cut", *["power"] * self.cluster.own_disks])
+        groups = [nodes for role in TALKS_TO if len(nodes := self.cluster.role(role)) > 1]
+        with ExitStack() as faults:
+            for node in list(map(self.cluster.busiest, groups)):
+                faults.enter_context(self.fault(node, how))
+            self.probe("without a machine")
+        return how
+
+    def bad_network(self, how=None):
+        """Of the packets to and from all nodes, 2% reset their connection, or 10% are dropped."""
+        how, began = how or self.random.choice(["reset", "drop"]), self.record.now()
+        with self.cluster.network.spoiled(self.cluster.nodes, how):
+            time.sleep(30)
+        self.record.note("fault", t0=began, node="all", role="network", how=how)
+        return how
+
+    def standstill(self):
+        """All nodes are paused for longer than any lease, and go on one by one."""
+        with ExitStack() as faults:
+            for node in self.random.sample(self.cluster.nodes, len(self.cluster.nodes)):
+                faults.enter_context(self.fault(node, "pause"))
+                faults.callback(time.sleep, self.random.uniform(0, 1.5))
+            time.sleep(35)
+
     def single_processes(self):
         """In one node of each role, one process alone is killed, as when memory runs out."""
         killed = []
@@ -557,6 +596,13 @@ class Faults:
 
         with ThreadPoolExecutor(6) as threads:
             list(threads.map(reread, ids))
+
+    def use_offers(self, due, ids):
+        """Everybody asks for those of these things that were ever shared with anybody."""
+        for user in USERS:
+            with (caller := self.caller(due, user)).client:
+                for id in sorted({id for owner, id, _ in self.world.offered if owner != user} & ids):
+                    caller.read(id) if id in self.world.jobs else caller.find(id)
 
     def audit(self):
         """With every cache emptied, all that was confirmed and not deleted is read back."""
