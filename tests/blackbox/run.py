@@ -13,7 +13,7 @@ from pathlib import Path
 
 import disks
 
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
+os.environ["OPENBLAS_NUM_THREADS"] = "1"  # with more, a fork beside a product can hang for ever
 
 SETTINGS = (
     "worker.cores=1",
