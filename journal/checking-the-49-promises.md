@@ -90,7 +90,7 @@ run.py --seed 7104 --replicated --workers 8 --seconds 0 --episodes one_node_away
 P3, P10 and P28 were not observed, and the episodes that show H1 to H4, L11 and N12 were not played. The other 46 promises held, P15, P20, P21, P38 and P39 among them.
 
 The checker first called P27 broken once. The restored cluster had a filtered copy whose parent was deleted at 360.5 s, but its backup had ended at 359.1 s.
-The checker now holds a restored cluster only to the deletions before its backup. Nobody else has looked at that change yet.
+The checker now holds a restored cluster only to the deletions before its backup. Another tester [reviewed that change](#the-rule-for-a-restored-cluster).
 
 Run E was at b4ef831, after the fixes of the testers' finds, on the default layout with 12 workers and seed 7105: 42 faults, 4,149 calls, 616 jobs and 1,157 reads compared.
 
@@ -99,3 +99,33 @@ run.py --seed 7105 --workers 12 --seconds 0 --episodes spares/processes,power_cu
 ```
 
 P7 was broken, by L11. P10, P18, P24 and P34 were not observed, and the other 44 held.
+
+## The remaining episodes, and new ones
+
+Another tester made three runs with 8 workers, at a load average of 40 to 270. No answer was wrong and nothing was lost.
+
+| run | commit | layout | seed | faults | jobs | reads compared | held | broken | not observed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| F | 98557bd | replicated | 7201 | 16 | 1,400 | 2,146 | 42 | P3, P34 | P4, P18, P24, P28, P29 |
+| G | d1ecd83 | replicated | 7202 | 15 | 966 | 1,829 | 35 | P35 | P3, P7, P10, P18, P24, P28, P30, P36, P37, P41, P46, P48, P49 |
+| H | 46bcf66 | default | 7203 | 13 | 222 | 428 | 33 | none | P3 to P5, P10, P18, P24, P28 to P30, P34, P36, P37, P41, P46, P48, P49 |
+
+```sh
+run.py --seed 7201 --replicated --workers 8 --seconds 0 --episodes one_node_away/ledger/cut:ledger,one_node_away/ledger/hang,one_node_away/head/power,spares/cut:worker,spares/cut:store,one_node_away/worker/hang
+run.py --seed 7202 --replicated --workers 8 --seconds 0 --no-trials --episodes failovers,one_of_each/power,bad_network/reset
+run.py --seed 7203 --workers 8 --seconds 0 --no-trials --episodes standstill,bad_network/drop
+```
+
+- **P3**, as in H1 and H11: a textbook job stood still while two machines were cut off from the other workers, and two done tables could not be read while two were cut off from the store.
+- **P34**, as in H4: no upload was answered in 120 s while the primary was cut off from its standbys, or its disk hung.
+- **P35**, new: after 30 s of reset connections a sound worker stayed down for 304 s, until its node was restarted. The driver waited for `describe` on a half-open connection.
+- **P27**, new, shown by a script: a share, a membership or a token's replacement that ended in `Unavailable` at a paused coordinator took effect after a later, confirmed change, and undid it.
+  So did a refused `erase_user`, once the token had been revoked. The checker cannot see this, since it lets an unanswered call take effect at any later time.
+
+A first try of G hung in the checker itself, which forked beside a product of OpenBLAS. It now uses one thread. `one_of_each` has been played only with `power`.
+
+### The rule for a restored cluster
+
+Holding a restored cluster only to the deletions before its backup began is right, but the check was weaker than P27. The cluster was never asked for anything that had been
+deleted, except filtered copies (2 observations in F), nor for what was cancelled or unshared. And any error passed as "still deleted", also `Corrupt`.
+It is now asked for everything that was confirmed before the backup (687 observations of deleted things in G), only a refusal passes, and a cancelled job must not be readable.

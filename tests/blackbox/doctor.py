@@ -119,11 +119,11 @@ def a_deleted_job_comes_back(h):
 
 
 @breaks(27)
-def a_restore_brings_a_deleted_job_back(h):
+def a_restore_brings_a_deleted_cohort_back(h):
     def deleted(call):
-        return call["due"] == "restored" and h.surely_deleted(call["target"], call)
+        return call["due"] == "restored" and h.surely_deleted(call["request"]["a"], call)
 
-    first(h.calls("read"), deleted).update(outcome="corrupt", error="doctored")
+    first(h.calls("submit"), deleted).update(outcome="corrupt", error="doctored")
 
 
 @breaks(33)
