@@ -1,13 +1,13 @@
 # H11: A done table cannot be read while its holders cannot reach the store
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**How it showed.** A done table cannot be read while a tile's holders cannot reach the store.
+**How it showed.** Two of six workers could not reach the store. A tile that lay on just those two was never archived, and every read of its done table ended in `Unavailable`.
 
-**Cause.** `coordinator/archive/backlog.py`.
+**Cause.** A holder that answers was never given up, whatever it achieved (`coordinator/archive/backlog.py`). Its calls also kept their streams from other holders.
 
-**Fix.** None has been tried yet. The review suggests this: Relay it, or compute it again.
+**Fix.** A holder whose last call copied nothing counts as failing. If all of a tile's holders do, the coordinator fetches the tile from them, checks its digest and writes it to the store (`Relay.copy`). If that keeps failing too while the store answers, as when their disks hang, the tile is computed again. Calls to failing holders have a few streams of their own.
 
-**Test.** `tests/cases/holders_cut_off_from_store.py`, which is expected to fail.
+**Cost.** The first reader waits for one failed call, which is 8 s. Such tiles pass through the head and a coordinator, four at a time.
 
-**For users.** Reading a table that is not yet archived waits until that link is mended. Set `policy.wait_for_archive` to be told that it is done only afterwards.
+**Test.** `archive/test_relaying.py`, and the last two tests in `archive/test_backlog.py`.

@@ -117,3 +117,28 @@ def test_a_coordinator_that_was_cut_off_gives_no_holder_up_when_it_is_back():
     backlog.see_pool(POOL, set(), 100)
     backlog.see_pool(POOL, POOL - {"w0", "w1"}, 101)
     assert calls_at(backlog, 101) == []
+
+
+def fail(backlog: Backlog, *times: float) -> None:
+    """The calls that begin at these times all end with nothing copied."""
+    for call in [call for now in times for call in calls_at(backlog, now)]:
+        backlog.ended(call, Copied(), times[-1])
+
+
+def test_a_tile_whose_holders_both_keep_failing_is_relayed_and_is_lost_if_they_cannot_send_it():
+    backlog = backlog_of(tile(0), streams=16)
+    fail(backlog, 0, 2)
+    calls = [call for now in (10, 12, 14) for call in calls_at(backlog, now)]
+    assert [call.holder for call in calls] == ["w0", "w1", rules.RELAY]
+    answer(backlog, calls[2:], 20, "lacking")
+    answer(backlog, calls_at(backlog, 21), 29, "lacking")
+    assert [entry.tile for entry in backlog.plan(29)] == [tile(0)]
+
+
+def test_holders_that_keep_failing_leave_the_streams_to_the_others_until_they_recover():
+    backlog = backlog_of(*(tile(number, holders=(f"w{number % 4}", "w7")) for number in range(64)))
+    fail(backlog, 0)
+    calls = calls_at(backlog, 8) + calls_at(backlog, 8.1)
+    assert [call.holder for call in calls if call.holder != "w7"] == ["w0"] and len(calls) > 1
+    answer(backlog, calls, 8.2)
+    assert "w0" in [call.holder for call in calls_at(backlog, 8.2)][1:]

@@ -1,4 +1,4 @@
-"""Reading a stored tile to see whether it is intact. A coordinator reads large tiles for nothing else."""
+"""Reading a stored tile to see whether it is intact."""
 
 import asyncio
 

@@ -15,8 +15,9 @@ import msgspec
 
 from kinmul.config import Config
 from kinmul.coordinator import bucket, marks
-from kinmul.coordinator.archive.backlog import Backlog, Call, Entry
+from kinmul.coordinator.archive.backlog import RELAY, Backlog, Call, Entry
 from kinmul.coordinator.archive.losses import Losses
+from kinmul.coordinator.archive.relay import Relay
 from kinmul.coordinator.pool import Pool
 from kinmul.engine.client import Engine
 from kinmul.errors import KinmulError, Refused, Unavailable
@@ -53,7 +54,7 @@ class Archiver:
         reopened: Callable[[], None],
     ) -> None:
         self._ledger, self._pool, self._engine, self._reopened = ledger, pool, engine, reopened
-        self._store = store
+        self._store, self._relay = store, Relay(pool, engine)
         self._bucket_owner: str | None = None  # the ledger that was last found to belong with the bucket
         self._backlog = Backlog(streams_for(config))
         self._after: dict[str, int] = {}  # by table, the last tile that was read from the ledger
@@ -148,14 +149,17 @@ class Archiver:
         try:
             if any(tile.ledger != self._bucket_owner for tile in tiles):
                 self._bucket_owner = (await bucket.require_own(self._ledger, self._store)).name
-            actor = self._pool.sessions[call.holder].member.actor
-            answer = _decode_answer(await self._engine.call(actor, "archive", request))
+            if call.holder == RELAY:
+                answer = await self._relay.copy(tiles, self._store)
+            else:
+                actor = self._pool.sessions[call.holder].member.actor
+                answer = _decode_answer(await self._engine.call(actor, "archive", request))
         except (KeyError, KinmulError, msgspec.DecodeError) as error:
             answer = Copied(unavailable=repr(error))
         if answer.no_room:
             self._refusals[tiles[len(answer.stored) + len(answer.lacking)].table_id] = answer.no_room
         elif answer.unavailable:
-            log.info("%s could not archive its tiles: %s", call.holder, answer.unavailable)
+            log.info("%s could not archive tiles: %s", call.holder, answer.unavailable)
         self._backlog.ended(call, answer, time.monotonic())
         self._answered.set()
         self._answered = asyncio.Event()

@@ -6,6 +6,7 @@ or a running job's input does not wait in a long queue there.
 """
 
 import itertools
+import math
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
@@ -24,6 +25,8 @@ LATE_S, READER_LATE_S, LATE_FACTOR = 1.0, 0.15, 3
 AWAY_S, READER_AWAY_S = 30.0, 3.0
 RETRY_S = 0.5
 YIELDING_SHARE = 0.25  # of the streams, for tiles that no job waits for, while a cohort is being uploaded
+FAILING_SHARE = 0.25  # so many streams more may go to workers whose last call achieved nothing
+RELAY = "this coordinator"  # in place of a holder: it fetches the tile and writes it to the store
 
 
 @dataclass(eq=False, slots=True)
@@ -34,6 +37,7 @@ class Entry:
     stored: bool = False
     stuck: bool = False  # nobody could be asked for it when the calls were last planned
     reported_lost: bool = False
+    unrelayed_since: float = math.inf
     wanted_until: float = 0
     place: int = 0  # in the request of the reader that wants it
 
@@ -68,6 +72,7 @@ class Backlog:
         self._listed: Set[str] = set()
         self._silent_since: dict[str, float] = {}
         self._retry_at: dict[str, float] = {}
+        self._failing: set[str] = set()  # they answer, but their disk or their link to the store does not
 
     def add(self, tile: UnarchivedTile) -> Entry:
         table = self.tables.setdefault(tile.table_id, {})
@@ -108,7 +113,9 @@ class Backlog:
 
     def plan(self, now: float) -> list[Entry]:
         """Plans the next calls afresh. Returns the tiles that have to be computed again."""
-        late = {call.holder for call in self._calls if now > call.late_at}
+        late = {call.holder for call in self._calls if now > call.late_at} - {RELAY}
+        if max(self._failing_calls().values(), default=0) >= FAILING_SHARE * self._streams:
+            late |= self._failing
         for_readers: list[tuple[Entry, str]] = []
         others: list[tuple[Entry, str]] = []
         lost = []
@@ -129,8 +136,9 @@ class Backlog:
 
     def start(self, now: float) -> list[Call]:
         """The planned calls for which there is a stream now. Readers have as many again of their own."""
-        counted = [call for call in self._calls if call.holder in self._answering]
-        streams = Counter(call.for_reader for call in counted)
+        counted = [call for call in self._calls if call.holder in self._answering or call.holder == RELAY]
+        failing = self._failing_calls()
+        streams = Counter(call.for_reader for call in counted) - failing
         at_holder = Counter((call.holder, call.for_reader) for call in counted)
         started, passed = [], []
         while self._planned and (self._planned[0].for_reader or streams.total() < self._streams):
@@ -139,12 +147,15 @@ class Backlog:
             hurried = self._hurried_until.get(call.entries[0].tile.table_id, 0) > now
             call.awaited = call.for_reader or hurried
             most = self._streams * (YIELDING_SHARE if self.yielding and not hurried else 1)
-            if (streams[True] if call.for_reader else streams.total()) >= most or at_holder[
-                place
-            ] >= CALLS_PER_HOLDER:
+            count = failing if call.holder in self._failing else streams
+            if (
+                (streams[True] if call.for_reader else streams.total()) >= most
+                or at_holder[place] >= CALLS_PER_HOLDER
+                or (count is failing and failing[call.for_reader] >= FAILING_SHARE * self._streams)
+            ):
                 passed.append(call)
             elif self._begin(call, now):
-                streams[call.for_reader] += 1
+                count[call.for_reader] += 1
                 at_holder[place] += 1
                 started.append(call)
         self._planned.extendleft(reversed(passed))
@@ -156,13 +167,32 @@ class Backlog:
             entry.calls.remove(call)
         for position in answer.stored:
             call.entries[position].stored = True
-        for position in answer.lacking:
-            call.entries[position].lacking.add(call.holder)
+        for entry in map(call.entries.__getitem__, answer.lacking):
+            if call.holder == RELAY:
+                self._relay_failed(entry, now)
+            else:
+                entry.lacking.add(call.holder)
+        if answer.stored or answer.lacking or answer.no_room:
+            self._failing.discard(call.holder)
+        elif call.holder != RELAY:
+            self._failing.add(call.holder)
         if answer.no_room or answer.unavailable:
             self._retry_at[call.holder] = now + RETRY_S
         elif answer.stored:  # capped, or one pause would put off every hedge for as long again
             took_s = min((now - call.began) / len(answer.stored), 4 * self._tile_s + 0.01)
             self._tile_s += (took_s - self._tile_s) / 8
+
+    def _relay_failed(self, entry: Entry, now: float) -> None:
+        """Holders that keep sending the tile neither to the store nor here are taken to lack it."""
+        self._retry_at[RELAY] = now + RETRY_S
+        entry.unrelayed_since = min(entry.unrelayed_since, now)
+        if now - entry.unrelayed_since >= READER_AWAY_S:
+            entry.lacking |= {RELAY, *self._failing.intersection(self._answering, entry.tile.holders)}
+
+    def _failing_calls(self) -> Counter[bool]:
+        """By whether they are for a reader."""
+        failing = self._failing.intersection(self._answering)
+        return Counter(call.for_reader for call in self._calls if call.holder in failing)
 
     def _goes_first(self, table_id: str, now: float) -> bool:
         return max(self._hurried_until.get(table_id, 0), self._read_until.get(table_id, 0)) > now
@@ -182,9 +212,9 @@ class Backlog:
         holders = [
             name for name in entry.tile.holders if name in self._answering and name not in entry.lacking
         ]
-        if holders or entry.lacking or not self._are_given_up(entry, wanted, now):
-            return holders
-        return sorted(self._answering)[:2]
+        if not (holders or entry.lacking) and self._are_given_up(entry, wanted, now):
+            holders = sorted(self._answering)[:2]
+        return [*holders, RELAY] if holders and self._failing.issuperset(holders) else holders
 
     def _choose(
         self, entry: Entry, holders: list[str], late: Set[str], wanted: bool, now: float

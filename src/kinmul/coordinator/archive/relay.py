@@ -1,14 +1,18 @@
-"""Reading a tile from its holder, so that a done table stays readable while the store is full."""
+"""Fetching a tile from its holder: for a reader while the store is full, or if it cannot reach the store."""
+
+from collections.abc import Sequence
 
 import msgspec
 
 from kinmul.coordinator.pool import Pool
 from kinmul.engine.client import Engine
-from kinmul.errors import KinmulError
+from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.genotypes.chunks import digest
 from kinmul.ledger.archive import UnarchivedTile
 from kinmul.net.policy import Attempt, Declined, Policy
-from kinmul.protocol.tiles import ReadPart
+from kinmul.protocol.tiles import Copied, ReadPart
+from kinmul.store import keys
+from kinmul.store.client import Store
 
 PART_BYTES = 96_000  # Ray would put an answer of over 100 KiB into its object store
 AT_ONCE = 4  # tiles, so that the driver has time for the calls of running jobs
@@ -38,3 +42,30 @@ class Relay:
             return data
 
         return await self._policy.call(tile.holders, send, timeout_s=DEADLINE_S)
+
+    async def copy(self, tiles: Sequence[UnarchivedTile], store: Store) -> Copied:
+        """Does what a holder would. A tile is lacking if no holder sends it, and the store has it not."""
+        stored: list[int] = []
+        lacking: list[int] = []
+        no_room = unavailable = ""
+        try:
+            for position, tile in enumerate(tiles):
+                (stored if await self._copy(tile, store) else lacking).append(position)
+        except Refused as refusal:
+            no_room = str(refusal)
+        except KinmulError as error:
+            unavailable = str(error)
+        return Copied(tuple(stored), tuple(lacking), no_room, unavailable)
+
+    async def _copy(self, tile: UnarchivedTile, store: Store) -> bool:
+        key = keys.table_tile(tile.table_id, tile.digest)
+        await store.has(key)  # it waits out an outage of the store, which says nothing about the holders
+        try:
+            data = await self.read(tile)
+        except Unavailable:
+            try:
+                data = await store.get_checked(key, tile.digest)
+            except Corrupt:
+                return False
+        await store.put(key, data, check=True)
+        return True
