@@ -1,13 +1,13 @@
 # H12: An object that can never be read is never given up
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**How it showed.** On an operator's S3, an object that always answers 500 is never given up: its tile is not repaired, and a job never ends.
+**How it showed.** On an operator's S3, one object always answered 500. A table with such a tile stayed unreadable, and a job on such a cohort stayed `running`. On the bundled Ceph, a job waited likewise for an object whose three copies were rotten ([N9](N9-a-rotten-object-blocks-gateways.md)).
 
-**Cause.** `store/client.py`.
+**Cause.** Only the single bundled store's errors were ever held against an object (`store/client.py`). Any other store was expected to repair it.
 
-**Fix.** None has been tried yet. The review suggests this: Repair the tile; fail the job with the reason.
+**Fix.** An object that could not be read for a whole deadline gets a last try, of a third as long, over new connections. It is `Corrupt` if that fails too, while a write and 128 lookups succeed before and after. The lookups reach nearly every placement group, so an outage of a part of the store is still waited out. A tile that answers 500 is then computed again, and a job on such a cohort fails with the reason. Nothing is deleted.
 
-**Test.** `tests/cases/unreadable_object_on_own_s3.py`, which is expected to fail.
+**Cost.** An S3 that fails at a few objects for over a minute, and serves all others, now fails the jobs that need them, and a backup lists them as lost. Ceph holds the writes of an unfound object too, so a tile there cannot be replaced. Its reads end as `Unavailable` until the operator gives it up, as before.
 
-**For users.** A job never ends, or a tile stays unreadable, while an operator's S3 or Ceph cannot read one object. Delete that object, or give it up as docs/store.md says.
+**Test.** `store/test_giving_up.py`, with a stand-in for an operator's S3 and with the bundled Ceph.

@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 31
+## Open: 30
 
 | | bug | found by |
 | --- | --- | --- |
@@ -21,7 +21,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | H8 | [Counting a very wide cohort cuts the coordinator off](H8-counting-a-very-wide-cohort-cuts-the-coordinator-off.md) | the review |
 | H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
 | H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
-| H12 | [An object that can never be read is never given up](H12-an-object-that-can-never-be-read-is-never-given-up.md) | the review |
 | H15 | [`up --tls` on an existing folder breaks the folder](H15-up-tls-on-an-existing-folder-breaks-the-folder.md) | the review |
 | H16 | [A disk filled at one stroke never opens again](H16-a-disk-filled-at-one-stroke-never-opens-again.md) | the review |
 | S4 | [Erased genotypes stay in former workers' caches](S4-erased-genotypes-stay-in-former-workers-caches.md) | the review |
@@ -39,7 +38,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 88
+## Settled: 89
 
 | | bug | found by |
 | --- | --- | --- |
@@ -117,6 +116,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | the review |
 | H7 | [A short pause of a head restarts jobs](H7-a-short-pause-of-a-head-restarts-jobs.md) | the review |
 | H11 | [A done table cannot be read while its holders cannot reach the store](H11-a-done-table-cannot-be-read-while-its-holders-cannot-reach-the-store.md) | the review |
+| H12 | [An object that can never be read is never given up](H12-an-object-that-can-never-be-read-is-never-given-up.md) | the review |
 | H13 | [A job is half-run with one of two machines lost](H13-a-job-is-half-run-with-one-of-two-machines-lost.md) | the review |
 | H14 | [A clock that is put back stalls a dead owner's job](H14-a-clock-that-is-put-back-stalls-a-dead-owners-job.md) | the review |
 | H17 | [A large job waits for room for ever](H17-a-large-job-waits-for-room-for-ever.md) | the review |

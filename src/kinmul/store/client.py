@@ -22,7 +22,7 @@ from obstore.exceptions import AlreadyExistsError, BaseError
 from obstore.store import S3Store
 
 from kinmul.config import MIB, Config
-from kinmul.errors import Corrupt, Refused
+from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import signatures
@@ -48,7 +48,13 @@ SLOWEST_BYTES_S = 62_500
 SILENT_SHARE = 1 / 8
 ATTEMPTS_PER_ENDPOINT = 3  # that may be open at once; each may reach another server behind it
 DELETE_BATCH = 100
+LAST_TRY_SHARE = 1 / 3  # of the deadline, for an object that could not be read although others can
+# Keys that are looked up to show that every part of the store serves, and the time for all of them. They
+# miss a given one of the bundled Ceph's 32 placement groups with a chance of (31/32)^128, which is 2%.
+LOOKUPS, LOOKUPS_S = 128, 5.0
+GIVEN_UP_S = 30.0  # for which an input chunk is not tried again, so that its job hears the same from all
 _PROBE = f"{PROBES}health"
+_BROKEN = ("<Code>InternalError<", "500 Internal Server Error", "IncompleteBody")
 # An uploader can add unsigned headers, such as an encryption key of their own. No retry gets past those.
 _UNREADABLE_UPLOAD = ("<Code>InvalidArgument<", "<Code>InvalidRequest<", "header contained non UTF-8")
 
@@ -79,6 +85,7 @@ class Store:
         self._is_seaweed = not (config.external.store_urls or config.runs_ceph)
         # A folder stays until its prefix is deleted, and a listing can have 1,000 keys, so it is made once.
         self._listed: deque[str] = deque(maxlen=256)
+        self._given_up_until: dict[str, float] = {}
         self._bucket = cache(partial(connect, config))
         policy = partial(Policy, "endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S)
         # A gateway with a copy of its own may be the only one that does not wait for a frozen server.
@@ -140,11 +147,11 @@ class Store:
 
         An object larger than `size` is not read at all: an S3 that ignores a signed length takes any.
         """
-        return await self._call(self._reads, key, partial(self._read, key=key, digest=digest, size=size))
+        return await self._read_or_give_up(key, digest, size)
 
     async def get_chunk(self, key: str, digest: str, size: int = chunks.LARGEST_CHUNK) -> chunks.Chunk:
         """As `get_checked`, for an input chunk that is at most `size` bytes when it is expanded."""
-        stored = await self._call(self._reads, key, partial(self._read, key=key, size=size))
+        stored = await self._read_or_give_up(key, None, size)
         if chunk := await asyncio.to_thread(chunks.expand, stored, digest, size):
             return chunk
         raise Mismatch(f"the store's copy of {key} fails its hash")
@@ -221,6 +228,72 @@ class Store:
         silence_s = SILENT_SHARE * self._deadline_s + extra_s / 2  # a large write is silent while it is sent
         return await policy.call(order, send, timeout_s=self._deadline_s + extra_s, silence_s=silence_s)
 
+    async def _read_or_give_up(self, key: str, digest: str | None, size: int | None) -> bytes:
+        """A replicated store may fail at an object for a while, or for ever, and does not say which.
+
+        So one that has failed for a whole deadline gets a last try, over new connections. It is at fault if
+        that fails too, while the store serves other objects before and after.
+        """
+        if time.monotonic() >= self._given_up_until.get(key, 0):
+            try:
+                return await self._call(
+                    self._reads, key, partial(self._read, key=key, digest=digest, size=size)
+                )
+            except Unavailable:
+                if self._is_seaweed or not digest_of(key):
+                    raise
+                fresh = Store(
+                    self._config, deadline_s=LAST_TRY_SHARE * self._deadline_s, endpoints=self._endpoints
+                )
+                if not await fresh._serves_others():
+                    raise
+            if (data := await fresh._last_try(key, digest, size)) is not None:
+                return data
+            if _is_input(key):  # a tile may be written again at any moment
+                now, before = time.monotonic(), self._given_up_until.items()
+                self._given_up_until = {each: at for each, at in before if at > now} | {key: now + GIVEN_UP_S}
+        seconds = (1 + LAST_TRY_SHARE) * self._deadline_s
+        raise Corrupt(f"the store could not read {key} in {seconds:.0f} s, though it serves other objects")
+
+    async def _last_try(self, key: str, digest: str | None, size: int | None) -> bytes | None:
+        """None if the object is to be given up.
+
+        Ceph holds the writes of an unfound object as it holds the reads. So a tile on which the store is
+        silent is not given up: it could not be replaced, and the attempts would fill the gateways.
+        """
+        broken = False
+
+        async def read(bucket: S3Store, attempt: Attempt) -> bytes:
+            nonlocal broken
+            try:
+                return await self._read(bucket, attempt, key, digest, size)
+            except _Broken:
+                broken = True
+                raise
+
+        try:
+            return await self._call(self._reads, key, read)
+        except Unavailable:
+            if (broken or _is_input(key)) and await self._serves_others():
+                return None
+            raise
+
+    async def _serves_others(self) -> bool:
+        async def look_up(keys: Iterator[str]) -> None:
+            for key in keys:
+                with contextlib.suppress(Missing):
+                    await self.get(key)
+
+        keys = iter([_PROBE, *(f"{PROBES}{secrets.token_hex(8)}" for _ in range(LOOKUPS))])
+        try:
+            async with asyncio.timeout(LOOKUPS_S):
+                with contextlib.suppress(Refused):  # a full store can still read
+                    await self.put(_PROBE, b"?")
+                ends = await asyncio.gather(*(look_up(keys) for _ in range(8)), return_exceptions=True)
+        except (TimeoutError, Unavailable):
+            return False
+        return not any(ends)
+
     async def _read(
         self, bucket: S3Store, attempt: Attempt, key: str, digest: str | None = None, size: int | None = None
     ) -> bytes:
@@ -233,6 +306,10 @@ class Store:
         if digest is not None and not holds(key, data, digest):
             raise Mismatch(f"the store's copy of {key} fails its hash")
         return data
+
+
+def _is_input(key: str) -> bool:
+    return key.startswith("cohorts/")
 
 
 def connect(config: Config, endpoint: str) -> S3Store:
@@ -365,5 +442,5 @@ def _translating(key: str, *, seaweed: bool = False) -> Iterator[None]:
         if "kind: Connect" in text:
             untrusted = "InvalidCertificate" in text
             raise Unreachable("its certificate is not trusted" if untrusted else "no connection") from error
-        broken = "<Code>InternalError<" in text or "IncompleteBody" in text
+        broken = any(sign in text for sign in _BROKEN)
         raise (_Broken if broken else TryAgain)(summary) from error
