@@ -320,3 +320,30 @@ async def test_no_tile_is_archived_to_or_missed_in_the_others_bucket(sites: list
     with pytest.raises(claims.ForeignBucket):
         await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
     assert copy.desk.server.sql("SELECT good FROM tiles") == [True] * 4
+
+
+async def test_a_pass_of_the_collector_that_was_paused_deletes_nothing_that_was_restored_meanwhile(
+    sites: tuple[Site, Site], tmp_path: Path
+) -> None:
+    original, copy = sites
+    cohort = await original.upload()
+    await copy.restore(await original.back_up(tmp_path))
+    assert await original.desk.ledger.cohorts.delete("admin", cohort)
+    await original.desk.ledger.garbage.collect()
+    ledger, store, replaced = Mock(wraps=original.desk.ledger), Mock(wraps=original.store), asyncio.Event()
+
+    async def list_and_pause(prefix: str) -> list[str]:
+        if prefix == keys.chunks_of(cohort) and not replaced.is_set():
+            await asyncio.sleep(bucket.PERMIT_S)
+            ledger.identity, ledger.marks = copy.desk.ledger.identity, copy.desk.ledger.marks
+            store.delete_prefix, store.get, store.has = (
+                copy.store.delete_prefix,
+                copy.store.get,
+                copy.store.has,
+            )
+            replaced.set()
+        return await (copy if replaced.is_set() else original).store.keys(prefix)
+
+    ledger.marks, store.keys = original.desk.ledger.marks, list_and_pause
+    await maintenance.empty_prefixes(ledger, store)
+    assert replaced.is_set() and await copy.objects(cohort) == 2

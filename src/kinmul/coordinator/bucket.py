@@ -1,10 +1,15 @@
 """Whether the ledger and the bucket belong together. Whatever confirms or deletes data asks here first."""
 
+import time
+
 from kinmul.coordinator import marks
+from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.schema import Identity
 from kinmul.store import claims
 from kinmul.store.client import Store
+
+PERMIT_S = 5.0  # less than it takes to start a new ledger and store, and restore into them
 
 
 async def require_own(ledger: Ledger, store: Store) -> Identity:
@@ -13,6 +18,24 @@ async def require_own(ledger: Ledger, store: Store) -> Identity:
     await claims.require_own(store, identity.name, identity.snapshots, restored=identity.restored)
     await marks.compare(ledger.marks, store)
     return identity
+
+
+class Permit:
+    """Leave to delete what the ledger of this name has called garbage.
+
+    It lapses, since a coordinator may be paused while a restore puts the same keys into another store at the
+    same address.
+    """
+
+    def __init__(self, ledger: Ledger, store: Store, name: str) -> None:
+        self._ledger, self._store, self._name = ledger, store, name
+        self._until = 0.0
+
+    async def __call__(self) -> None:
+        while (now := time.monotonic()) >= self._until:
+            if (await require_own(self._ledger, self._store)).name != self._name:
+                raise Unavailable("the ledger has been replaced since it named what to delete")
+            self._until = max(self._until, now + PERMIT_S)
 
 
 async def claim(ledger: Ledger, store: Store) -> None:

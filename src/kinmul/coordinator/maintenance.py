@@ -76,8 +76,9 @@ async def empty_prefixes(ledger: Ledger, store: Store) -> tuple[int, int]:
 
     It never lists the whole bucket. A prefix that it fails on is due again when its lease has run out.
     """
+    permit = bucket.Permit(ledger, store, (await ledger.identity()).name)
     if taken := await ledger.garbage.take_due(PREFIXES_PER_PASS):
-        await bucket.require_own(ledger, store)
+        await permit()
     due = iter(taken)
     found: dict[str, bool] = {}
 
@@ -85,7 +86,7 @@ async def empty_prefixes(ledger: Ledger, store: Store) -> tuple[int, int]:
         try:
             for prefix in due:
                 if held := bool(await store.keys(f"{prefix}/")):
-                    await store.delete_prefix(f"{prefix}/")
+                    await store.delete_prefix(f"{prefix}/", permit)
                 found[prefix] = held
         except KinmulError as error:
             log.warning("deleting from the store is put off: %s", error)
@@ -113,11 +114,12 @@ class OrphanScan:
 
     async def sweep_page(self, ledger: Ledger, store: Store) -> bool:
         """Whether the round has another page."""
+        permit = bucket.Permit(ledger, store, (await ledger.identity()).name)
         found = await store.page("", self._after, self._keys_per_page)
         for prefix in await ledger.garbage.emptied_among(list(set(map(prefix_of, found)))):
-            await bucket.require_own(ledger, store)
+            await permit()
             log.info("deleting what was written to %s after its deletion", prefix)
-            await store.delete_prefix(f"{prefix}/")
+            await store.delete_prefix(f"{prefix}/", permit)
         self._after = found[-1] if len(found) == self._keys_per_page else ""
         return bool(self._after)
 

@@ -184,12 +184,15 @@ class Store:
 
         await self._call(self._listings, keys[0], delete)
 
-    async def delete_prefix(self, prefix: str) -> None:
+    async def delete_prefix(self, prefix: str, permit: Callable[[], Awaitable[None]] | None = None) -> None:
+        """`permit` is awaited before each request that deletes objects, also a repeated one."""
         if not prefix.strip("/"):
             raise ValueError("an empty prefix would delete the whole store")
 
         async def delete(bucket: S3Store, attempt: Attempt) -> None:
             async for page in obstore.list(bucket, prefix, chunk_size=DELETE_BATCH):
+                if permit:
+                    await permit()
                 await obstore.delete_async(bucket, [entry["path"] for entry in page])
                 attempt.progress(postpone_backup=True)
             await obstore.delete_async(bucket, [prefix.rstrip("/")])  # some stores list an empty folder
