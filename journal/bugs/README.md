@@ -38,7 +38,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 90
+## Settled: 94
 
 | | bug | found by |
 | --- | --- | --- |
@@ -107,6 +107,10 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
 | N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a tester |
 | N53 | [One unfound object stops the replicated store's erasure](N53-an-unfound-object-stops-the-erasure.md) | a tester |
+| N55 | [A refused restore has already upgraded the ledger](N55-a-refused-restore-migrates.md) | a tester |
+| N56 | [`doctor` finds nothing while every worker is incompatible](N56-doctor-misses-incompatible-workers.md) | a tester |
+| N57 | [A request that waited at a paused coordinator undoes later changes](N57-a-request-given-up-undoes-later-ones.md) | a tester |
+| N58 | [One unreadable file in a backup stops `restore --despite-damage` and `backup --verify`](N58-an-unreadable-file-stops-a-restore.md) | a tester |
 | N59 | [A coordinator that was paused while it collected deletes restored cohorts](N59-a-paused-collector-deletes-what-was-restored.md) | a tester |
 | N85 | [Two different files are taken for one](N85-two-files-taken-for-one.md) | a tester |
 | N86 | [Rows with markers' names in one level are taken for samples](N86-marker-names-in-one-level.md) | a tester |

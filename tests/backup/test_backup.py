@@ -14,6 +14,7 @@ import pytest
 
 import kinmul
 from kinmul.ledger import dump
+from kinmul.ledger.connect import short_connection
 from kinmul.ops.backup import transfer
 from kinmul.ops.backup.archive import Archive
 from kinmul.store.client import Store
@@ -129,6 +130,31 @@ def test_a_damaged_backup_is_restored_only_on_request(origin: Origin, tmp_path: 
                 return []
 
         assert np.array_equal(wait_until(read, "the tile to be recomputed")[0], product(A, B))
+
+
+def test_a_file_that_cannot_be_read_counts_as_damaged(origin: Origin, tmp_path: Path) -> None:
+    def spoil(path: Path) -> None:
+        path.unlink()
+        path.symlink_to("/proc/self/mem")  # which answers as a bad sector does
+
+    run(origin.cluster, "backup", tmp_path)
+    spoil(objects(tmp_path, "tables/*/*")[0])
+    assert run(origin.cluster, "backup", tmp_path, "--verify")["copied"] == 1
+    for rows in tmp_path.glob("snapshots/*/jobs.rows"):
+        spoil(rows)
+    assert "choose another snapshot" in run(origin.cluster, "restore", tmp_path, status=1)["message"]
+
+
+def test_a_refused_restore_does_not_upgrade_the_ledger(origin: Origin, tmp_path: Path) -> None:
+    run(origin.cluster, "backup", tmp_path)
+    with short_connection(origin.cluster.config, 120) as ledger:
+        ledger.execute("ALTER TABLE turns RENAME TO aside; DELETE FROM migrations WHERE name ~ '^120'")
+        try:
+            assert "only into a fresh one" in run(origin.cluster, "restore", tmp_path, status=1)["message"]
+            assert not ledger.execute("SELECT FROM migrations WHERE name ~ '^120'").rowcount
+        finally:
+            ledger.execute("DROP TABLE IF EXISTS turns; ALTER TABLE aside RENAME TO turns")
+            ledger.execute("INSERT INTO migrations VALUES ('120_turns.sql') ON CONFLICT DO NOTHING")
 
 
 def test_later_backups_copy_only_what_is_new_or_has_rotted(origin: Origin, tmp_path: Path) -> None:

@@ -328,3 +328,70 @@ def test_late_copies_of_an_administrators_requests_undo_nothing(cluster):
     client.release_worker(worker)
     draining()
     assert wait_until(cluster.states, "the API")[worker] != "draining"
+
+
+def given_up(client, deed):
+    """The deed's change is sent and never answered. Gives a function that lets it arrive after all."""
+    held = []
+
+    def hold(request):
+        if not request.url.path.endswith("/keys"):
+            held.append(request)
+            raise InterruptedError
+
+    client._service.http.event_hooks["request"].append(hold)
+    with pytest.raises(InterruptedError):
+        deed()
+    client._service.http.event_hooks["request"].remove(hold)
+
+    def arrive():
+        with httpx.Client(timeout=60) as http:
+            assert not http.send(held[0]).is_server_error
+
+    return arrive
+
+
+def test_a_change_that_was_given_up_undoes_none_that_followed_it(cluster):
+    admin, worker = cluster.connect(), cluster.workers[0].name
+    ann = cluster.connect(admin.add_user("hasty"))
+    admin.add_user("colleague")
+    cohort = ann.upload(SMALL)
+    cohort.share_with(lab := ann.add_to_group("lab", "hasty"))
+    late = [
+        given_up(ann, lambda: cohort.share_with("colleague")),
+        given_up(ann, lambda: ann.add_to_group(lab, "colleague")),
+        given_up(admin, lambda: admin.drain_worker(worker)),
+        given_up(admin, lambda: admin.replace_token("colleague")),
+    ]
+    cohort.stop_sharing_with("colleague")
+    ann.remove_from_group(lab, "colleague")
+    admin.release_worker(worker)
+    bob = cluster.connect(admin.replace_token("colleague"))
+    for arrive in late:
+        arrive()
+    assert cohort.id not in [each.id for each in bob.cohorts()]
+    assert wait_until(cluster.states, "the API")[worker] != "draining"
+
+
+def test_an_erasure_that_was_refused_or_given_up_does_not_follow_a_revocation(cluster):
+    admin = cluster.connect()
+    cohort = cluster.connect(admin.add_user("staying")).upload(SMALL)
+
+    def refused():
+        with pytest.raises(kinmul.Refused, match="valid token"):
+            admin.erase_user("staying")
+
+    late = [late_copy_of(admin, refused), given_up(admin, lambda: admin.erase_user("staying"))]
+    admin.revoke_user("staying")
+    for arrive in late:
+        arrive()
+    assert [item.id for item in admin.user_data("staying")] == [cohort.id]
+
+
+def test_changes_to_one_group_that_overtake_each_other_are_all_made(cluster):
+    admin, names = cluster.connect(), [f"member{number}" for number in range(16)]
+    for name in names:
+        admin.add_user(name)
+    with ThreadPoolExecutor(16) as threads:
+        [group] = set(threads.map(lambda name: admin.add_to_group("crowd", name), names))
+    assert {*names} < {*next(each for each in admin.groups() if each.name == group).members}

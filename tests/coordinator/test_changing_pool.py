@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 import kinmul
-from kinmul.ops import configure, ports
+from kinmul.ops import configure, doctor, ports
 from tests.cluster import wait_until
 from tests.coordinator.long_job import cohorts, exact, uploaded
 from tests.links import link
@@ -124,6 +124,7 @@ def test_a_worker_of_another_protocol_gets_no_work_and_the_reason_is_shown(servi
         cluster.wait_for_state("incompatible", worker)
         [shown] = [each for each in client.workers() if each.name == worker.name]
         assert "protocol 0" in shown.note and "upgrade" in shown.note
+        assert "protocol 0" in "".join(doctor._workers(cluster.config))
         job = client.submit(a, b, reuse=False)
         assert (job.result(timeout=100)[:] == exact()).all()
         assert worker.name not in job.report()["workers"]

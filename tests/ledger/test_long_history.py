@@ -156,6 +156,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.sharing.unshare(BUSIEST, job_id(0), f"{BUSIEST}:new")
     await ledger.sharing.remove_member(BUSIEST, f"{BUSIEST}:new", "newcomer")
     await ledger.sharing.delete_group(BUSIEST, f"{BUSIEST}:new")
+    await ledger.users.issue_key()
     await ledger.users.set_token("newcomer", None, "key")
     await ledger.erasure.erase("admin", "newcomer")
 

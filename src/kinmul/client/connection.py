@@ -10,7 +10,7 @@ from kinmul.client.cohort import Cohort
 from kinmul.client.deriving import StoredSource, counting_s, derive
 from kinmul.client.job import Job
 from kinmul.client.pairs import Pairs
-from kinmul.client.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, fresh_key, path_of, validated
+from kinmul.client.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, path_of, validated
 from kinmul.client.sparse import SparseTable
 from kinmul.client.table import Table
 from kinmul.client.transfer import Progress
@@ -486,9 +486,9 @@ class Client:
         terms = validated(models.TokenTerms, lifetime_s=days and days * DAY_S, renewable=renewable)
         path = path_of("users", name) + "/token"
         try:
-            return self._service.call(models.Token, "POST", path, terms, query=fresh_key()).token
+            return self._service.call_in_turn(models.Token, "POST", path, terms).token
         except RefusedOnRepeat:  # another try of this very call may have made a token that nobody saw
-            return self._service.call(models.Token, "POST", path, terms, query=fresh_key()).token
+            return self._service.call_in_turn(models.Token, "POST", path, terms).token
 
     def revoke_user(self, name: str) -> None:
         """Stops a user's token from working. Their cohorts and tables stay."""
@@ -509,7 +509,7 @@ class Client:
         Others lose their access at once, but keep the results that they have computed from those cohorts.
         A long history is deleted in the background, and `user_data` lists what is left.
         """
-        self._service.call(type(None), "DELETE", path_of("users", name) + "/data")
+        self._service.change("DELETE", path_of("users", name) + "/data")
 
     def drain_worker(self, name: str) -> None:
         """Gives a worker no new work until it is released."""

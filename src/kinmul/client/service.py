@@ -4,7 +4,7 @@ import math
 import os
 import random
 import ssl
-import uuid
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache
@@ -47,10 +47,6 @@ def earlier_version(lacking: str) -> Refused:
         f"the service's answer has no {lacking!r}, which this client needs, so it probably runs an earlier "
         "version of kinmul; ask its operator to upgrade it, or use a client of its version",
     )
-
-
-def fresh_key() -> dict[str, str]:
-    return {"key": uuid.uuid4().hex}
 
 
 def path_of(kind: str, name: str) -> str:
@@ -177,8 +173,18 @@ class ServiceConnection:
                 raise
 
     def change(self, method: str, path: str) -> None:
+        self.call_in_turn(type(None), method, path)
+
+    def call_in_turn(self, answer: type[T], method: str, path: str, body: BaseModel | None = None) -> T:
         """Sends a change with a key of its own, so that a try which arrives late undoes no later change."""
-        self.call(type(None), method, path, query=fresh_key())
+        deadline = time.monotonic() + self.timeout_s
+        while True:
+            key = self.call(models.IssuedKey, "POST", "/keys").key
+            try:
+                return self.call(answer, method, path, body, query={"key": key})
+            except Refused as refusal:
+                if models.OVERTAKEN not in str(refusal) or time.monotonic() > deadline:
+                    raise
 
     def _exists(self, path: str) -> bool:
         try:

@@ -1,5 +1,6 @@
 """The ledger's rows as files, one a table, in PostgreSQL's COPY text. Any server version reads them."""
 
+import contextlib
 import os
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ _DEADLINE_S = 1800
 _SCRATCH = "kinmul_restore"  # a schema that exists only inside a restore's transaction
 
 # These tables describe the running cluster, or are derived.
-_LEFT_OUT = ("machines", "marks", "members", "migrations", "snapshots", "store_room", "totals")
+_LEFT_OUT = ("machines", "marks", "members", "migrations", "snapshots", "store_room", "totals", "turns")
 
 _COLUMNS = """
 SELECT attname FROM pg_attribute
@@ -112,7 +113,8 @@ def write(config: Config, folder: Path) -> Dump:
 
 
 def require_fresh(config: Config) -> None:
-    with short_connection(config) as connection:
+    """It changes nothing, so the ledger may be that of an earlier version, or have no tables yet."""
+    with short_connection(config) as connection, contextlib.suppress(psycopg.errors.UndefinedTable):
         _require_fresh(connection)
 
 

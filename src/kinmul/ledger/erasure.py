@@ -11,6 +11,7 @@ import msgspec
 from kinmul.errors import Refused
 from kinmul.ledger.audit import LOG
 from kinmul.ledger.database import Database
+from kinmul.ledger.idempotency import FRESH, IS_FRESH, change
 from kinmul.ledger.sharing import IN_TURN, dissolve
 from kinmul.ledger.users import ADMIN, EXPIRED
 
@@ -81,9 +82,10 @@ _SHARES = f"(owner = %(name)s OR recipient = ANY ({_THEIR_GROUPS} || %(name)s::t
 # Whatever others could read is closed to them at once, however long the deleting then takes.
 _ERASE = f"""
 {IN_TURN}
-WITH marked AS (
+WITH {FRESH}, marked AS (
     UPDATE users SET erased = true, token_hash = NULL, token_expires_at = NULL
     WHERE name = %(name)s AND name <> %(admin)s AND NOT erased AND (token_hash IS NULL OR {EXPIRED})
+        AND {IS_FRESH}
     RETURNING name
 ) {LOG} SELECT %(user)s, 'erase', name, name, NULL FROM marked;
 UPDATE cohorts SET shared = false WHERE id = ANY (ARRAY(
@@ -104,9 +106,10 @@ class Erasure:
         values = {"user": admin, "name": name, "before": before, "limit": limit}
         return await self._database.read(StoredItem, _LIST, values)
 
-    async def erase(self, admin: str, name: str) -> bool:
+    async def erase(self, admin: str, name: str, key: str | None = None) -> bool:
         """False if there is no such user. The collector deletes what this call leaves."""
-        rows = await self._database.run(_ERASE, {"user": admin, "name": name, "admin": ADMIN.name})
+        values = {"user": admin, "name": name, "admin": ADMIN.name, "key": key}
+        rows = await change(self._database, name, _ERASE, values)
         if rows and not rows[0]["erased"]:
             raise Refused(
                 "bad-input",

@@ -1,8 +1,36 @@
-"""Changes that are made once for each key, however often and however late they are asked for."""
+"""Changes that are made once for each key, however often and however late they are asked for.
+
+A key that the ledger has issued also bears a turn. Its change is refused once one with a later turn has been
+made to the same thing, so a request that its sender gave up cannot undo what they did next.
+"""
+
+import re
+import secrets
+import zlib
+from collections.abc import Mapping
+from typing import Any
+
+from kinmul.errors import Refused
+from kinmul.ledger.database import Database, Row
+from kinmul.protocol.models import OVERTAKEN
+
+SLOTS = 4096  # things that share one only cost each other a second try
+_TURN = re.compile(r"^turn-([0-9]{1,18})-", re.MULTILINE)  # its user's name may stand on a line before it
+
+_ISSUE = (
+    "INSERT INTO turns VALUES (-1, 1) ON CONFLICT (slot) DO UPDATE SET turn = turns.turn + 1 RETURNING turn"
+)
+# A change without a turn counts as later than all that were handed out.
+_TAKE_TURN = """
+INSERT INTO turns SELECT %(slot)s, least(%(turn)s::bigint, coalesce(max(turn), 0) + 1)
+FROM turns WHERE slot = -1
+ON CONFLICT (slot) DO UPDATE SET turn = greatest(turns.turn, excluded.turn);
+"""
 
 # A part of a WITH clause, and the condition that goes with it. Where %(key)s is NULL, that always holds.
 FRESH = """fresh AS (
     INSERT INTO idempotency_keys SELECT %(key)s WHERE %(key)s IS NOT NULL
+        AND NOT EXISTS (SELECT FROM turns WHERE slot = %(slot)s AND turn > %(turn)s::bigint)
     ON CONFLICT DO NOTHING RETURNING 1)"""
 IS_FRESH = "(%(key)s IS NULL OR EXISTS (SELECT FROM fresh))"
 
@@ -10,3 +38,18 @@ IS_FRESH = "(%(key)s IS NULL OR EXISTS (SELECT FROM fresh))"
 def once(change: str) -> str:
     """`change` must end in its WHERE clause."""
     return f"WITH {FRESH} {change} AND {IS_FRESH};"
+
+
+async def issue_key(database: Database) -> str:
+    [row] = await database.run(_ISSUE)
+    return f"turn-{row['turn']}-{secrets.token_hex(12)}"
+
+
+async def change(database: Database, thing: str, sql: str, values: Mapping[str, Any]) -> list[Row]:
+    """Runs statements that have `FRESH` in them, and whose `values` have the key."""
+    found = _TURN.search(values["key"] or "")
+    place = {"slot": zlib.crc32(thing.encode(errors="replace")) % SLOTS, "turn": found and int(found[1])}
+    rows = await database.run(_TAKE_TURN + sql, {**values, **place})
+    if found and not await database.run("SELECT 1 FROM idempotency_keys WHERE key = %(key)s", values):
+        raise Refused("bad-input", OVERTAKEN)
+    return rows

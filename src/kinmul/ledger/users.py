@@ -8,7 +8,7 @@ from kinmul.config import PolicySettings
 from kinmul.errors import Refused
 from kinmul.ledger.audit import LOG
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import FRESH, IS_FRESH
+from kinmul.ledger.idempotency import FRESH, IS_FRESH, change, issue_key
 
 UNUSED_RENEWALS = 10  # of one token; older ones stop working
 
@@ -132,10 +132,14 @@ class Users:
         """False if there is no such user. Nothing changes if `key` was used before."""
         values = {"name": name, "hash": token_hash, "key": key, "by": by}
         terms = {"lifetime_s": lifetime_s, "renewable": renewable}
-        rows = await self._database.run(_SET_TOKEN, {**values, **terms, **self._defaults})
+        rows = await change(self._database, name, _SET_TOKEN, {**values, **terms, **self._defaults})
         if token_hash and rows and rows[0]["erased"]:
             raise Refused("bad-input", f"{name} was erased, and the name is not used again; add another user")
         return bool(rows)
+
+    async def issue_key(self) -> str:
+        """For one change of a share, a group, a user or a worker."""
+        return await issue_key(self._database)
 
     async def renew(self, name: str, old_hash: str, token_hash: str) -> datetime | None:
         """Lets a new token replace the old one when it is first used, and returns when it will expire."""

@@ -31,6 +31,7 @@ from kinmul.ops.admin import admin_client
 from kinmul.ops.ceph import reports, rules
 from kinmul.ops.postgres_ha import promotion
 from kinmul.ops.ray_node import Drivers, self_certified
+from kinmul.protocol.tasks import PROTOCOL
 from kinmul.store import durability as store_durability
 from kinmul.store.claims import ForeignBucket
 from kinmul.store.client import Store
@@ -165,6 +166,8 @@ def _coordinators(config: Config) -> Iterator[str]:
                 yield f"{node.name} runs kinmul {version} and this machine {__version__}; upgrade the older"
             if down := [worker["name"] for worker in pool if worker["state"] == "down"]:
                 yield f"{node.name} cannot reach {_some(down)}; restart them, or see `kinmul workers --help`"
+            if other := [worker["name"] for worker in pool if worker["state"] == "incompatible"]:
+                yield f"{node.name} cannot use {_some(other)}, which run another version; upgrade the older"
 
 
 def _workers(config: Config) -> Iterator[str]:
@@ -178,6 +181,8 @@ def _workers(config: Config) -> Iterator[str]:
         )
     for version, count in Counter(one.version for one in pool if one.version != __version__).items():
         yield f"{count} workers run kinmul {version} and this machine {__version__}; upgrade the older"
+    for protocol, count in Counter(one.protocol for one in pool if one.protocol != PROTOCOL).items():
+        yield f"{count} workers speak protocol {protocol} and this machine {PROTOCOL}; upgrade the older"
     for one in pool:
         if one.quarantined:
             yield f"{one.name} is quarantined: {one.quarantined}; test its machine, then release it"

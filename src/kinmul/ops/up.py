@@ -181,7 +181,7 @@ class _Cluster:
             if isinstance(error, httpx.HTTPStatusError) and REMEDY in error.response.text:
                 self.refusal = f"The nodes run, but {error.response.json()['message']}."
             return -1
-        absent = ("down", "draining")
+        absent = ("down", "draining", "incompatible")
         joined = ({one["name"] for one in pool if one["state"] not in absent} for pool in pools)
         return len(set.intersection(*joined))
 

@@ -519,6 +519,13 @@ class NewUser(TokenTerms):
     admin: bool = False
 
 
+OVERTAKEN = "a later change was made meanwhile, and this one was not; ask again with a new key"
+
+
+class IssuedKey(ResponseBody):
+    key: str
+
+
 class Token(ResponseBody):
     name: str
     token: str

@@ -33,6 +33,15 @@ async def renew_token(request: Request, user: Caller, service: Served) -> models
     return models.Token(name=user.name, token=token, expires_at=expires_at)
 
 
+@router.post("/keys")
+async def issue_key(_: Caller, service: Served) -> models.IssuedKey:
+    """Returns a key for one change of a share, a group, a user or a worker.
+
+    That change is refused if one with a later key has reached the same thing first.
+    """
+    return models.IssuedKey(key=await service.ledger.users.issue_key())
+
+
 @router.get("/users")
 async def list_users(user: Caller, service: Served) -> list[models.UserInfo]:
     require_admin(user)
@@ -89,14 +98,14 @@ async def list_user_data(
 
 
 @router.delete("/users/{name}/data", status_code=204)
-async def erase_user(name: Reference, user: Caller, service: Served) -> None:
+async def erase_user(name: Reference, user: Caller, service: Served, key: models.Key | None = None) -> None:
     """Deletes the cohorts, jobs, shares and groups of a user whose token was revoked or has expired.
 
     Others lose their access at once. A long history is deleted in the background.
     """
     require_admin(user)
     _require_not_configured(name)
-    if not await service.ledger.erasure.erase(user.name, name):
+    if not await service.ledger.erasure.erase(user.name, name, key):
         raise not_found("user", name)
     log.info("%s erased the user %s", user.name, name)
 

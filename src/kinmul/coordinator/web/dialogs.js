@@ -1,6 +1,6 @@
 // Asking before a change, and sharing. The page refreshes whenever a dialog closes.
 
-import { call, freshKey } from "./api.js";
+import { call } from "./api.js";
 import { button, byId, failure, html, note, show } from "./dom.js";
 
 // Shows a request's refusal in the element with this ID.
@@ -28,7 +28,10 @@ export function ask(question, answer, method, path) {
 // `path` leads to the cohort or the job.
 export function shareDialog(what, path) {
   const id = path.split("/")[1];
-  const change = (method, who) => call(`shares/${id}/${encodeURIComponent(who)}?key=${freshKey()}`, undefined, method);
+  const change = async (method, who) => {
+    const { key } = await call("keys", undefined, "POST");
+    return call(`shares/${id}/${encodeURIComponent(who)}?key=${key}`, undefined, method);
+  };
   const endPublic = async () => call(path, { shared: false, revision: (await call(path)).revision }, "PATCH");
   const line = (who, end) => html("li", {}, who, button("Take back", id + who, () => thenList(end)));
 

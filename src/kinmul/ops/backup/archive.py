@@ -5,7 +5,9 @@ snapshots/NAME/manifest.json, snapshots/NAME/TABLE.rows
 """
 
 import contextlib
+import errno
 import fcntl
+import hashlib
 import os
 import secrets
 import shutil
@@ -23,6 +25,12 @@ from kinmul.store.keys import digest_of, holds
 _MANIFEST = "manifest.json"
 _SEAL = "manifest.blake3"
 _DRAFT = ".draft"
+_DAMAGED = (
+    errno.ENOENT,
+    errno.EIO,
+    errno.EBADMSG,
+    errno.EUCLEAN,
+)  # the last two are a filesystem's checksums
 
 
 class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,10 +76,13 @@ class Archive:
 
     def read(self, key: str) -> bytes | None:
         """None unless it is there and sound."""
-        with contextlib.suppress(FileNotFoundError):
+        try:
             data = (self._objects / key).read_bytes()
-            return data if holds(key, data, digest_of(key)) else None
-        return None
+        except OSError as error:
+            if error.errno not in _DAMAGED:
+                raise
+            return None
+        return data if holds(key, data, digest_of(key)) else None
 
     def write(self, key: str, data: bytes) -> None:
         """It gets its name only once it is whole on disk, so that later backups can go by the name."""
@@ -158,9 +169,17 @@ def _count_lines(path: Path) -> int:
 
 
 def file_digest(path: Path) -> str:
-    return blake3().update_mmap(path).hexdigest()
+    """It does not map the file, since a bad sector would then end the process."""
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, blake3).hexdigest()  # type: ignore[type-var]
 
 
 def _require_sound(path: Path, wanted: str) -> None:
-    if not path.exists() or file_digest(path) != wanted:
+    try:
+        sound = file_digest(path) == wanted
+    except OSError as error:
+        if error.errno not in _DAMAGED:
+            raise
+        sound = False
+    if not sound:
         raise Corrupt(f"{path} is missing or fails its hash; choose another snapshot, or delete this one")

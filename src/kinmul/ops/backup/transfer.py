@@ -129,8 +129,8 @@ async def restore(
             f"snapshot {name} was made by kinmul {manifest.version}, whose ledger has migrations that "
             f"{__version__} lacks, {unknown}; upgrade kinmul",
         )
-    ledger = await _migrate(config)
     await asyncio.to_thread(dump.require_fresh, config)  # without a lock, since the cluster may be in use
+    ledger = await _migrate(config)
     # A claim is for good, and the remedy for a database that refuses the rows is another database.
     await asyncio.to_thread(dump.require_loadable, config, rows, manifest.migrations)
     store, report = Store(config), TransferReport(name, len(manifest.objects) + len(manifest.lost))
