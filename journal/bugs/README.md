@@ -38,7 +38,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 94
+## Settled: 95
 
 | | bug | found by |
 | --- | --- | --- |
@@ -118,6 +118,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N88 | [The R example gives a cut table its final name](N88-the-r-example-names-a-cut-table.md) | a tester |
 | N89 | [A marker's copy counts twice unless it is written the same way](N89-a-copy-of-a-marker-counts-twice.md) | a tester |
 | N90 | [Small faults of the client and the readers](N90-small-faults-of-the-client.md) | a tester |
+| N91 | [After a spell of reset connections, sound workers stay down](N91-a-reset-connection-keeps-a-worker-down.md) | a tester |
 | H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | the review |
 | H7 | [A short pause of a head restarts jobs](H7-a-short-pause-of-a-head-restarts-jobs.md) | the review |
 | H11 | [A done table cannot be read while its holders cannot reach the store](H11-a-done-table-cannot-be-read-while-its-holders-cannot-reach-the-store.md) | the review |

@@ -1,6 +1,7 @@
 """The driver leaves no detached actor behind on an operator's Ray, however a worker's removal is timed."""
 
 import asyncio
+import itertools
 
 from kinmul.config import Node
 from kinmul.engine import driver
@@ -46,3 +47,15 @@ def test_a_driver_is_not_killed_before_its_workers_have_had_their_time_to_leave(
     monkeypatch.setattr(ray_node.sys, "executable", "true")
     with Children(tmp_path) as children:
         assert ray_node.start_program(children, "driver", setup).grace_s > LEAVE_S
+
+
+async def test_a_worker_is_asked_again_if_its_description_never_comes(ray, monkeypatch):
+    """So it is on a connection that only the worker's end has lost."""
+    monkeypatch.setattr(driver, "DESCRIBE_S", 0.01, raising=False)
+    answers = itertools.chain([asyncio.Event().wait], itertools.repeat(ray._describe))
+    ray._describe = lambda: next(answers)()
+    ray.may_create.set()
+    ray.archived.set()
+    running = await started()
+    await asyncio.wait_for(ray.described.wait(), 60)
+    await running.remove_workers()

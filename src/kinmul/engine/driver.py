@@ -37,6 +37,7 @@ log = logging.getLogger(__name__)
 # Ray queues calls to a frozen actor without bound, and the actor works through them all when it thaws.
 UNANSWERED_CALLS = 64
 DRAIN_S = 7  # for each step of leaving; a worker gives itself a little less
+DESCRIBE_S = 5
 RETRY_S = 0.5
 PEER_S = 5  # for another driver to say whether it stays
 FAILED_START_S = 30  # until the next try, which gives its node time to hear of the failure
@@ -140,7 +141,7 @@ class Driver:
             try:
                 async with actor.creating:
                     actor.handle = actor.handle or await asyncio.to_thread(self._create, actor.placement)
-                described = _decode_description(await actor.handle.describe.remote())
+                described = _decode_description(await _describe(actor.handle))
                 if isinstance(described, str):
                     log.error("%s cannot start: %s", actor.placement.name, described)
                     actor.failure = described
@@ -288,6 +289,15 @@ def _living_nodes() -> list[RayNode]:
         for node in ray.nodes()  # type: ignore[no-untyped-call, unused-ignore]
         if node["Alive"]
     ]
+
+
+async def _describe(handle: Any) -> bytes:
+    """It asks again, since only traffic shows that the other end has lost the connection."""
+    patience_s = DESCRIBE_S
+    while True:
+        with contextlib.suppress(TimeoutError):
+            return bytes(await asyncio.wait_for(handle.describe.remote(), patience_s))
+        patience_s = min(2 * patience_s, 12 * DESCRIBE_S)  # the calls queue at a frozen worker
 
 
 async def _send(socket: web.WebSocketResponse, message: bytes) -> None:
