@@ -1,13 +1,20 @@
 # L9: A bit that flips before the store loses a cohort or tile
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
 **How it showed.** One bit that flips between hashing and storing loses a confirmed cohort or tile. A cohort's index is stored unchecked.
 
-**Cause.** `store/client.py`, `coordinator/confirming.py`, `ops/backup/transfer.py`.
+**Cause.** A writer compared the store's MD5 with that of its own buffer, so a bit that had flipped in the buffer passed. A cohort's index, the counts
+of its markers and everything that a restore writes were not compared at all. A backup never read back what it wrote.
 
-**Fix.** None has been tried yet. The review suggests this: Check the digest after the store's MD5, or let a second machine read it back.
+**Fix.** Every write that will be called stored compares the store's MD5 with the buffer's, and after that the buffer with the digest in its key
+(`store/client.py`). If the buffer has changed, a worker or a restore reads the object again and writes it once more, and a coordinator answers 503.
+The index's digest is computed apart from the buffer that is sent. A worker hashes a chunk again after it has counted its missing calls. A backup reads
+each object and its manifest back, and makes no snapshot if one has changed. The chunks of a derived cohort were safe until their completion, which
+is an upload's. The ledger's rows have no digest before they are dumped, so a bit that flips in them inside `kinmul backup` or `restore` is not noticed.
 
-**Test.** `tests/cases/bit_flip_before_the_store.py`, which is expected to fail.
+**Cost.** One more hash of each tile, and one more expansion and two hashes of each chunk. A restore also computes an MD5, and reads each object back
+from an S3 whose ETags are none. A backup reads each new object once more, from the page cache. None of it was timed.
 
-**For users.** A confirmed cohort or table is later reported as corrupt, after a fault in a machine's memory. Use ECC memory, and keep your genotype files.
+**Test.** `tests/store/test_flipped_bits.py` flips a bit in memory and on the link, in each of five kinds of write. Two tests at the end of
+`tests/backup/test_claims.py` do so in a backup and a restore, and `tests/worker/test_confirming.py` has the missing calls. Each was seen to fail without the fix.

@@ -3,11 +3,10 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 30
+## Open: 29
 
 | | bug | found by |
 | --- | --- | --- |
-| L9 | [A bit that flips before the store loses a cohort or tile](L9-a-bit-that-flips-before-the-store-loses-a-cohort-or-tile.md) | the review |
 | L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
@@ -38,7 +37,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 95
+## Settled: 96
 
 | | bug | found by |
 | --- | --- | --- |
@@ -66,6 +65,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | L6 | [After a restore, surviving workers vouch for objects that the new store never got](L6-survivors-vouch-from-memory.md) | the review |
 | L7 | [A restore at once deletes the tables whose expiry has passed](L7-a-restore-deletes-expired-tables.md) | the review |
 | L8 | [`--out` and `--unrelated` replace genotype files](L8-out-replaces-genotypes.md) | the review |
+| L9 | [A bit that flips before the store loses a cohort or tile](L9-a-bit-that-flips-before-the-store-loses-a-cohort-or-tile.md) | the review |
 | L10 | [A node that was briefly on an old disk causes lasting loss](L10-a-node-that-was-briefly-on-an-old-disk-causes-lasting-loss.md) | the review |
 | L11 | [The only ledger or store answers from an old or a new disk](L11-the-only-ledger-or-store-answers-from-an-old-or-a-new-disk.md) | the review |
 | L13 | [Two primaries take one timeline number](L13-two-primaries-take-one-timeline.md) | the review |

@@ -347,3 +347,37 @@ async def test_a_pass_of_the_collector_that_was_paused_deletes_nothing_that_was_
     ledger.marks, store.keys = original.desk.ledger.marks, list_and_pause
     await maintenance.empty_prefixes(ledger, store)
     assert replaced.is_set() and await copy.objects(cohort) == 2
+
+
+@pytest.mark.parametrize("spoilt", ["manifest.json", f"{chunks.digest(CHUNK)}.draft"])
+async def test_a_backup_in_which_a_bit_flips_makes_no_snapshot_and_the_next_is_whole(
+    sites: list[Site], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, spoilt: str
+):
+    (original, copy), write = sites, Path.write_bytes
+    cohort = await original.upload()
+    with monkeypatch.context() as patch, pytest.raises(Unavailable, match="changed while it was written"):
+        patch.setattr(
+            Path,
+            "write_bytes",
+            lambda path, data: write(path, flipped(data) if path.name == spoilt else data),
+        )
+        await original.back_up(tmp_path)
+    assert Archive(tmp_path).names() == []
+    await copy.restore(await original.back_up(tmp_path))
+    assert await copy.objects(cohort) == 2
+
+
+async def test_an_object_in_which_a_bit_flips_during_a_restore_is_read_again(
+    sites: list[Site], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+):
+    original, copy = sites
+    key = keys.cohort_chunk(await original.upload(), chunks.digest(CHUNK))
+    archive = await original.back_up(tmp_path)
+    read, faults = archive.read, {key: flipped(CHUNK)}
+    monkeypatch.setattr(archive, "read", lambda key: faults.pop(key, None) or read(key))
+    await copy.restore(archive)
+    assert await copy.store.get(key) == CHUNK and not faults
+
+
+def flipped(data: bytes) -> bytes:
+    return data[:-9] + bytes([data[-9] ^ 1]) + data[-8:]

@@ -21,3 +21,11 @@ async def test_a_chunk_that_a_worker_compresses_wrongly_is_not_confirmed(monkeyp
     worker = Confirmations(SimpleNamespace(store=store, inputs=AsyncMock(), name="worker-0"))
     answer = await worker.answer(Confirm("cohort", len(PACKED), 4, 0, chunks.digest(PACKED)))
     assert (bool(answer.unavailable), store.put.called) == (miscompresses, not miscompresses)
+
+
+async def test_figures_of_genotypes_that_changed_after_their_check_are_not_confirmed():
+    store = AsyncMock()
+    store.get_chunk.return_value = chunks.Chunk(b"\3" + PACKED[1:], chunks.compress(PACKED))
+    worker = Confirmations(SimpleNamespace(store=store, inputs=AsyncMock(), name="worker-0"))
+    answer = await worker.answer(Confirm("cohort", len(PACKED), 4, 0, chunks.digest(PACKED)))
+    assert answer.unavailable

@@ -160,7 +160,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     plan, cost = await service.aside(_plan, request, pool)
     if plan.marker_counts:
         await bucket.require_own(service.ledger, service.store)
-        await service.store.put(keys.cohort_chunk(plan.a.id, plan.marker_counts), counts)
+        await service.store.put(keys.cohort_chunk(plan.a.id, plan.marker_counts), counts, check=True)
     rate = pool.rate
     work = Work(
         plan=plan,

@@ -59,8 +59,10 @@ class Confirmer:
         """Stores the cohort's index, and confirms every chunk that has not been confirmed on its arrival."""
         requests = [Confirm(cohort_id, samples, markers, *each, earlier) for each in enumerate(digests)]
         index = chunks.write_index(samples, markers, digests)
-        key = keys.cohort_chunk(cohort_id, chunks.digest(index))
-        storing = asyncio.create_task(self._store.put(key, index))
+        digest = chunks.cohort_digest(samples, markers, digests)  # not from that buffer, which it is to test
+        storing = asyncio.create_task(
+            self._store.put(keys.cohort_chunk(cohort_id, digest), index, check=True)
+        )
         try:
             await self._forget_absent(cohort_id, requests)
             results = await self.confirm_chunks(user, requests)
@@ -79,7 +81,7 @@ class Confirmer:
             storing.cancel()
         return CohortFacts(
             id=cohort_id,
-            digest=chunks.digest(index),
+            digest=digest,
             samples=samples,
             markers=markers,
             max_square_norm=max(result.max_square_norm for result in results.values()),

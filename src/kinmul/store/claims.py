@@ -39,7 +39,7 @@ async def note_prefixes(store: Store, keys: Collection[str]) -> set[str]:
             with contextlib.suppress(Corrupt):  # a damaged list must not stop the restore
                 earlier.update((await store.get_checked(key, expected)).decode().split())
     if listed := "\n".join(sorted(own)).encode():
-        await store.put(RESTORES + digest(listed), listed)
+        await store.put(RESTORES + digest(listed), listed, check=True)
     return earlier - own
 
 

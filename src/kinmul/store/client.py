@@ -67,6 +67,13 @@ class Mismatch(Corrupt):
     """The store returned the object without an error, but it has another digest."""
 
 
+class Changed(Unavailable):
+    """The writer's own buffer no longer has its digest, and the store may hold those bytes."""
+
+    def __init__(self, key: str) -> None:
+        super().__init__(f"{key} changed in a machine's memory before it was stored; try again")
+
+
 class _Broken(TryAgain):
     """The endpoint reported an internal error, or cut the body short."""
 
@@ -97,13 +104,15 @@ class Store:
         An object that matches the digest in its key is left alone. So work that is repeated sends nothing
         again, and a faulty writer cannot replace a sound object.
 
-        With `check` it also makes sure that these very bytes arrived, for a caller that will drop its own.
+        With `check` it also makes sure that the store has bytes with the key's digest, or these very bytes if
+        the key has none. It raises `Changed` if `data` has changed since the caller hashed it. Whatever
+        will be called stored must be written so.
         """
         sent, sending = False, 0
 
         async def write(bucket: S3Store, attempt: Attempt) -> None:
             nonlocal sent, sending
-            if (mode := await _write_mode(bucket, attempt, key, data)) is None:
+            if (mode := await _write_mode(bucket, attempt, key, data, check=check)) is None:
                 await _restore_folder(bucket, key)
                 return
             slow = time.monotonic() - attempt.began > attempt.hedge_delay_s
@@ -315,6 +324,13 @@ def _is_input(key: str) -> bool:
     return key.startswith("cohorts/")
 
 
+async def again_if_changed(read_and_put: Callable[[], Awaitable[T]]) -> T:
+    """On an S3 without conditional writes, the spoilt bytes may have replaced another writer's sound ones."""
+    with contextlib.suppress(Changed):
+        return await read_and_put()
+    return await read_and_put()
+
+
 def connect(config: Config, endpoint: str) -> S3Store:
     """The bucket at one endpoint, with obstore's own retries and timeout out of the policy's way."""
     options: ClientConfig = {
@@ -338,7 +354,7 @@ def connect(config: Config, endpoint: str) -> S3Store:
     )
 
 
-async def _write_mode(bucket: S3Store, attempt: Attempt, key: str, data: Data) -> Mode | None:
+async def _write_mode(bucket: S3Store, attempt: Attempt, key: str, data: Data, *, check: bool) -> Mode | None:
     """None if what is stored should stay. Only bytes that match the key's digest may replace others."""
     if not (digest := digest_of(key)):
         return "overwrite"
@@ -349,7 +365,11 @@ async def _write_mode(bucket: S3Store, attempt: Attempt, key: str, data: Data) -
         return "create"
     except _Broken:  # it may have rotted
         return "overwrite" if holds(key, data, digest) else "create"
-    return "overwrite" if holds(key, data, digest) else None
+    if holds(key, data, digest):
+        return "overwrite"
+    if check:
+        raise Changed(key)
+    return None
 
 
 async def _write(bucket: S3Store, key: str, data: Data, mode: Mode) -> str | None:
@@ -386,9 +406,15 @@ async def _restore_folder(bucket: S3Store, key: str) -> None:
 
 
 async def _arrived(bucket: S3Store, attempt: Attempt, key: str, data: Data, etag: str | None) -> bool:
-    """Most stores answer a write with the MD5 of what they got. From the others it is read back."""
+    """Most stores answer a write with the MD5 of what they got. From the others it is read back.
+
+    That shows only that the store has what the buffer holds now. So the digest is tested after it.
+    """
     md5 = await asyncio.to_thread(hashlib.md5, data, usedforsecurity=False)
-    return md5.hexdigest() == (etag or "").strip('"') or await _download(bucket, attempt, key) == data
+    same = md5.hexdigest() == (etag or "").strip('"') or await _download(bucket, attempt, key) == data
+    if (digest := digest_of(key)) and not await asyncio.to_thread(holds, key, data, digest):
+        raise Changed(key)
+    return same
 
 
 async def _download(bucket: S3Store, attempt: Attempt, key: str, size: int | None = None) -> bytes:

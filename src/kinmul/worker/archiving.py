@@ -8,7 +8,7 @@ from collections.abc import Callable
 from kinmul.errors import Corrupt, KinmulError, Refused
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.store import keys
-from kinmul.store.client import Store
+from kinmul.store.client import Store, again_if_changed
 from kinmul.worker.cache import Recent
 from kinmul.worker.tile_files import TileFiles
 
@@ -84,15 +84,19 @@ class Copier:
         job, digest, _ = key
         try:
             async with self._turns:
-                data = await self._files.get(job, digest) or await self._from_store(job, digest)
-                if data is None:
+                if not await again_if_changed(lambda: self._put(job, digest)):
                     return False
-                await self._store.put(keys.table_tile(job, digest), data, check=True)
         finally:
             del self._copying[key]
         self._files.mark_archived(job, digest)
         self._stored.put(key, True, 1)
         return True
+
+    async def _put(self, job: str, digest: str) -> bool:
+        data = await self._files.get(job, digest) or await self._from_store(job, digest)
+        if data is not None:
+            await self._store.put(keys.table_tile(job, digest), data, check=True)
+        return data is not None
 
     async def _from_store(self, job: str, digest: str) -> bytes | None:
         """Another holder may have copied it. Only `put` says that such a write is complete."""

@@ -10,7 +10,7 @@ from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.protocol.tasks import Confirm, Confirmed
 from kinmul.store import keys
-from kinmul.store.client import Store
+from kinmul.store.client import Store, again_if_changed
 from kinmul.worker.cache import Recent
 from kinmul.worker.context import Equipment
 
@@ -54,7 +54,7 @@ class Confirmations:
 
 async def _confirm(equipment: Equipment, request: Confirm) -> Confirmed:
     try:
-        return Confirmed(*await _confirm_chunk(equipment, request))
+        return Confirmed(*await again_if_changed(lambda: _confirm_chunk(equipment, request)))
     except BadChunk as error:
         return Confirmed(bad=str(error))
     except Refused as error:
@@ -68,6 +68,8 @@ async def _confirm_chunk(equipment: Equipment, request: Confirm) -> tuple[int, i
     cohort, digest, store = request.cohort, request.digest, equipment.store
     packed, stored = await _read(store, request)
     figures = await asyncio.to_thread(_measure, packed, request.markers)
+    if await asyncio.to_thread(chunks.digest, packed) != digest:  # the figures are kept with the cohort
+        raise Corrupt(f"chunk {request.index:,} has changed while a worker measured it")
     if stored is packed:
         stored = await asyncio.to_thread(_compress, packed, request)
     await store.put(keys.cohort_chunk(cohort, digest), stored, check=True)

@@ -19,7 +19,7 @@ import msgspec
 from blake3 import blake3
 
 from kinmul.disks import sync
-from kinmul.errors import Corrupt, Refused
+from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.store.keys import digest_of, holds
 
 _MANIFEST = "manifest.json"
@@ -85,12 +85,15 @@ class Archive:
         return data if holds(key, data, digest_of(key)) else None
 
     def write(self, key: str, data: bytes) -> None:
-        """It gets its name only once it is whole on disk, so that later backups can go by the name."""
+        """It gets its name only once it is sound on disk, so that later backups can go by the name."""
         path = self._objects / key
         path.parent.mkdir(parents=True, exist_ok=True)
         draft = path.with_suffix(".draft")
         draft.write_bytes(data)
         sync(draft)
+        if not holds(key, draft.read_bytes(), digest_of(key)):
+            draft.unlink()
+            raise _changed(path)
         draft.replace(path)
 
     def draft(self) -> Path:
@@ -102,7 +105,9 @@ class Archive:
 
     def commit(self, draft: Path, name: str, manifest: SnapshotManifest) -> None:
         (draft / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
-        (draft / _SEAL).write_text(file_digest(draft / _MANIFEST))
+        (draft / _SEAL).write_text(blake3(msgspec.json.encode(manifest)).hexdigest())
+        if file_digest(draft / _MANIFEST) != (draft / _SEAL).read_text(errors="replace"):
+            raise _changed(draft / _MANIFEST)
         folders = {self._objects / parent for key in manifest.objects for parent in Path(key).parents}
         sync(*draft.iterdir(), draft, *folders, self._root, self._root.absolute().parent)
         draft.rename(self._snapshots / name)
@@ -172,6 +177,13 @@ def file_digest(path: Path) -> str:
     """It does not map the file, since a bad sector would then end the process."""
     with path.open("rb") as file:
         return hashlib.file_digest(file, blake3).hexdigest()  # type: ignore[type-var]
+
+
+def _changed(path: Path) -> Unavailable:
+    return Unavailable(
+        f"{path} changed while it was written, so no snapshot was made; test this machine's memory and disk, "
+        "and back up again"
+    )
 
 
 def _require_sound(path: Path, wanted: str) -> None:

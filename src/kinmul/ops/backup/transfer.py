@@ -15,7 +15,7 @@ from kinmul.ops.backup.archive import Archive, SnapshotManifest, file_digest, ne
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.draining import drain_archive
 from kinmul.store import claims, keys
-from kinmul.store.client import Store
+from kinmul.store.client import Store, again_if_changed
 
 Progress = Callable[[int, int], None]  # objects done, and in all
 
@@ -141,12 +141,12 @@ async def restore(
 
     async def put(key: str) -> None:
         if data := await asyncio.to_thread(archive.read, key):
-            await store.put(key, data)
+            await store.put(key, data, check=True)
             report.count(data)
         else:
             report.lost.append(key)
 
-    await _each(manifest.objects, put, progress)
+    await _each(manifest.objects, lambda key: again_if_changed(lambda: put(key)), progress)
     if report.lost and not despite_damage:
         raise Corrupt(
             f"{len(report.lost)} of the backup's {len(manifest.objects)} objects are missing or fail their "
