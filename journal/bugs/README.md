@@ -3,14 +3,13 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 29
+## Open: 28
 
 | | bug | found by |
 | --- | --- | --- |
 | L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
-| N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
 | N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
@@ -37,7 +36,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 96
+## Settled: 97
 
 | | bug | found by |
 | --- | --- | --- |
@@ -99,6 +98,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N31 | [A PostgreSQL that hides warnings has an unreplicated commit confirmed](N31-hidden-warning-confirms-an-unreplicated-commit.md) | the review |
 | N35 | [A diverged standby stays with a former candidate, and never votes](N35-a-diverged-standby-never-votes.md) | a tester |
 | N40 | [The erasure destroys the objects that an earlier state of `names.sqlite` lacks](N40-the-names-go-back.md) | the review |
+| N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
 | N45 | [After an upgrade or a restore, the first machine to start checks itself](N45-the-first-machine-after-an-upgrade-checks-itself.md) | a tester |
 | N46 | [One flipped bit in a coordinator gives a filtered cohort with another person's genotypes](N46-a-coordinator-changes-what-a-filter-chose.md) | a tester |
 | N47 | [The client raises a raw error against an earlier service](N47-a-raw-error-against-an-earlier-service.md) | a tester |

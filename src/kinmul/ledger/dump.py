@@ -18,6 +18,7 @@ from kinmul.ledger.connect import short_connection
 Connection = psycopg.Connection[Any]
 
 _DEADLINE_S = 1800
+_STORED_DEADLINE_S = 120  # a store node does not compact while it waits
 _SCRATCH = "kinmul_restore"  # a schema that exists only inside a restore's transaction
 
 # These tables describe the running cluster, or are derived.
@@ -110,6 +111,12 @@ def write(config: Config, folder: Path) -> Dump:
             counts=counts,
             history=_names(connection, "SELECT name FROM snapshots ORDER BY position"),
         )
+
+
+def stored(config: Config) -> tuple[list[tuple[str, str]], list[tuple[str, str]]]:
+    """The cohorts and the tiles that were confirmed as stored and are still wanted, as `Dump` lists them."""
+    with short_connection(config, _STORED_DEADLINE_S) as connection:
+        return connection.execute(_COHORTS).fetchall(), connection.execute(_TILES).fetchall()
 
 
 def require_fresh(config: Config) -> None:

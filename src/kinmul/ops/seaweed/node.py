@@ -21,7 +21,7 @@ from kinmul.ledger import room
 from kinmul.ops import agreement, history
 from kinmul.ops.children import Children, require_alive, tail
 from kinmul.ops.polling import Poll
-from kinmul.ops.seaweed import names, progress, volumes
+from kinmul.ops.seaweed import names, progress, volumes, wanted
 from kinmul.ops.seaweed.disk import Disk
 from kinmul.ops.seaweed.programs import Seaweed
 from kinmul.ops.seaweed.survey import EVERY_S, Survey
@@ -36,7 +36,7 @@ LONGEST_WRITE_S = 60  # matters only if `policy.erase_within_s` is under two min
 GARBAGE, GARBAGE_WHEN_FULL = 0.3, 0.002  # the deleted share of a volume from which it is compacted
 GARBAGE_WHEN_SHORT = 0.02  # while jobs wait for room, or little is left
 CHECK_AT_START_S = 10  # for the indexes, newest first. The others wait for their compaction, or the erasure
-RETRY_S, RETRY_IN_DOUBT_S = 60, 3600  # after an erasure that failed, and one that found damage
+RETRY_S, RETRY_IN_DOUBT_S = 60.0, 3600.0  # after an erasure that failed, and one that found damage
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
@@ -223,8 +223,8 @@ class Upkeep:
         self._config, self._node, self._supervisor, self._survey = config, node, supervisor, supervisor.survey
         self._ready, self._erased = disk.directory / "ready", disk.directory / "erased"
         self._period_s = config.policy.erase_within_s / 2  # nameless bytes are spared for the other half
-        has_ledger = config.external.ledger_dsn or config.nodes_of("ledger")
-        self._short_of_room = Poll(self._report_room, 1) if has_ledger else None
+        self._has_ledger = bool(config.external.ledger_dsn or config.nodes_of("ledger"))
+        self._short_of_room = Poll(self._report_room, 1) if self._has_ledger else None
         self._progress = progress.Progress(disk)
         Poll(self._progress.advance, progress.EVERY_S)
 
@@ -280,7 +280,11 @@ class Upkeep:
         spared_from = max(time.monotonic() - max(self._period_s, LONGEST_WRITE_S), self._supervisor.began)
         self._in_doubt = []
         self._mend(list(volumes.of(self._disk.volumes)))
-        self._announce(doubt := self._doubt())
+        try:
+            doubt, retry_s = self._doubt() or self._ledgers_doubt(), RETRY_IN_DOUBT_S
+        except Unavailable as error:
+            doubt, retry_s = f"it cannot tell whether nameless bytes are still wanted ({error})", RETRY_S
+        self._announce(doubt)
         age_s = time.monotonic() - spared_from
         purge = f"volume.fsck -reallyDeleteFromVolume -forcePurging -cutoffTimeAgo={age_s:.1f}s -tempPath=."
         purged = (
@@ -290,7 +294,7 @@ class Upkeep:
         if self._compact(everything=True) and purged:
             self._erased.touch()
         else:
-            retry_s = min(self._period_s, RETRY_IN_DOUBT_S if doubt else RETRY_S)
+            retry_s = min(self._period_s, retry_s if doubt else RETRY_S)
             log.warning("deleted objects could not all be erased; trying again in %.0f s", retry_s)
             os.utime(self._erased, (time.time() - self._period_s + retry_s,) * 2)
 
@@ -312,6 +316,30 @@ class Upkeep:
             self._supervisor.shell(*(f"fs.mkdir {bucket}{path[:-1]}" for path in sorted(lost)[:500]))
             lasting = first.keys() & self._supervisor.meanwhile(self._faults_of_names).keys()
         return first[min(lasting)] if lasting else ""
+
+    def _ledgers_doubt(self) -> str:
+        """Nameless bytes may be those of any object that the ledger refers to and the names lack."""
+
+        def named() -> set[str]:
+            return {path[1:] for path in self._supervisor.read_names().needles.values()}
+
+        look, meanwhile = partial(wanted.lacking, self._config, named), self._supervisor.meanwhile
+        if not (self._has_ledger and meanwhile(self._has_nameless_bytes) and (first := meanwhile(look))):
+            return ""
+        lasting = first & meanwhile(look)  # what was being deleted is no longer in the ledger
+        return f"the ledger refers to {min(lasting)}, which the store cannot find" if lasting else ""
+
+    def _has_nameless_bytes(self) -> bool:
+        needles = self._supervisor.read_names().needles
+        try:
+            return any(
+                (number, key) not in needles
+                for number, path in volumes.of(self._disk.volumes).items()
+                if "_" in path.stem  # the others belong to no bucket
+                for key in volumes.indexed(path)
+            )
+        except OSError:
+            return True
 
     def _faults_of_names(self) -> dict[str, str]:
         """A sentence for each path. That of a folder ends with a slash."""
