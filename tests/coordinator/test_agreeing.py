@@ -8,6 +8,7 @@ import pytest
 
 from kinmul.coordinator import deriving
 from kinmul.coordinator.selecting import Selector
+from kinmul.engine.client import CALL_S
 from kinmul.errors import Unavailable
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import numbers
@@ -104,3 +105,16 @@ async def test_a_count_is_spread_over_the_pool_but_not_in_tiny_requests(samples,
     cohort = msgspec.structs.replace(PARENT, samples=samples, markers=60_000)
     counts = await deriving.Deriver(workers, workers, workers).count("user", cohort)
     assert len(asked) == requests and (counts == [samples, 0, 0, 0]).all()
+
+
+async def test_a_worker_is_given_the_time_to_read_what_it_counts():
+    workers, given = Workers(a=b"", b=b""), []
+
+    async def call(actor, method, payload, hold_s=0):
+        given.append(hold_s + CALL_S)
+        return bytes(16 * deriving.COUNTED_MARKERS)
+
+    workers.call = call
+    cohort = msgspec.structs.replace(PARENT, samples=512, markers=8_000_000)
+    await deriving.Deriver(workers, workers, workers).count("user", cohort)
+    assert min(given) >= 512 * 2_000_000 / deriving.SLOWEST_BYTES_S

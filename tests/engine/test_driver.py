@@ -2,10 +2,17 @@
 
 import asyncio
 import itertools
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
 
 from kinmul.config import Node
-from kinmul.engine import driver
-from kinmul.engine.messages import LEAVE_S
+from kinmul.engine import driver, messages
+from kinmul.engine.client import Engine
+from kinmul.engine.messages import LEAVE_S, Answer, Call, encode
+from kinmul.errors import Unavailable
 from kinmul.ops import ray_node
 from kinmul.ops.children import Children
 from tests.engine.fake_ray import CONFIG
@@ -59,3 +66,17 @@ async def test_a_worker_is_asked_again_if_its_description_never_comes(ray, monke
     running = await started()
     await asyncio.wait_for(ray.described.wait(), 60)
     await running.remove_workers()
+
+
+async def test_a_message_that_would_close_the_connection_fails_only_its_own_call(monkeypatch, ray):
+    monkeypatch.setattr(messages, "LARGEST_MESSAGE", 1000)
+    running, socket = driver.Driver(CONFIG, None), AsyncMock()
+    monkeypatch.setattr(running, "_call", AsyncMock(return_value=encode(Answer(7, bytes(1000)))))
+    await running._forward(socket, encode(Call(7, "actor", "count", b"")))
+    with pytest.raises(Unavailable, match="answer has 1,0"):
+        msgspec.msgpack.decode(socket.send_bytes.call_args.args[0], type=Answer).result()
+
+    engine = Engine(CONFIG, Node(name="coordinator-0", role="coordinator", host="127.0.0.1", port=0))
+    engine._routes["actor"] = SimpleNamespace(socket=socket, waiting={})
+    with pytest.raises(Unavailable, match="call to a worker has 1,0"):
+        await engine.call("actor", "derive", bytes(1000))

@@ -9,6 +9,7 @@ import contextlib
 import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Sequence
+from functools import partial
 
 import msgspec
 
@@ -172,15 +173,18 @@ class Confirmer:
         return name in self._pool.sessions and self._pool.sessions[name].live
 
 
-async def call_while_live(pool: Pool, engine: Engine, name: str, method: str, payload: bytes) -> bytes:
+async def call_while_live(
+    pool: Pool, engine: Engine, name: str, method: str, payload: bytes, hold_s: float = 0
+) -> bytes:
     """Calls a worker, and raises `Unreachable` as soon as it is no longer live.
 
     A worker that is down gives the store no work, so asking another one takes no token from the budget.
     """
     call: asyncio.Task[bytes] | None = None
+    ask = partial(engine.call, hold_s=hold_s) if hold_s else engine.call
     try:
         while (session := pool.sessions.get(name)) and session.live:
-            call = call or asyncio.create_task(engine.call(session.member.actor, method, payload))
+            call = call or asyncio.create_task(ask(session.member.actor, method, payload))
             if (await asyncio.wait([call], timeout=LATE_S))[0]:
                 return call.result()
             pool.send(name)  # which shows whether it is alive

@@ -11,6 +11,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from itertools import product
 from operator import attrgetter
 from typing import TypeVar
 
@@ -36,9 +37,13 @@ Answers = dict[bytes, list[Member]]  # who has given each
 MOST_MARKERS = 1 << 23  # so that one cohort's counts take at most 256 MiB of a coordinator's memory
 COUNTED_ROWS = 2048  # in one request to a worker, whose answer is then a 32nd of the size of what it reads
 FEWEST_COUNTED_ROWS = 512  # and then an eighth
+# An answer has 16 bytes a marker. It shares the connection to a driver, and its heartbeat, with all jobs.
+COUNTED_MARKERS = 1 << 20  # in one request to a worker
+ANSWERS_BYTES = 256 << 20  # that one count may have under way
 TASKS_PER_USER = 32
 REQUESTS_PER_USER = 2
 SLOWEST_BYTES_S = 5e6  # at which a worker is still taken to be reading
+CALL_BYTES = 60_000_000  # what it reads at that rate in the time that any call has
 
 log = logging.getLogger(__name__)
 
@@ -73,16 +78,20 @@ class Deriver:
         rows = np.arange(cohort.samples) if rows is None else rows
         step = _counted_rows(len(rows), cohort.markers, self._pool.live_count)
 
-        async def count_some(some: Numbers) -> None:
-            request = CountCalls(cohort, numbers.compress(some))
-            answer = await self._agreed("count", lambda _: request, _timeout_s(cohort, some))
-            total[:] += np.frombuffer(answer, "<i4", total.size).reshape(total.shape)
+        async def count_some(corner: tuple[int, int]) -> None:
+            at, first = corner
+            some, part = rows[at : at + step], total[first : first + COUNTED_MARKERS]
+            request = CountCalls(cohort, numbers.compress(some), (first, first + len(part)))
+            answer = await self._agreed("count", lambda _: request, _read_bytes(cohort, some))
+            part += np.frombuffer(answer, "<i4", part.size).reshape(part.shape)
             if checksums is not None:
                 checksums.append(int.from_bytes(answer[-count_sums.BYTES :]))
 
         async with self._user_turns[user]:
             total = np.zeros((cohort.markers, 4), np.int64)
-            await self._for_each(count_some, [rows[at : at + step] for at in range(0, len(rows), step)])
+            corners = product(range(0, len(rows), step), range(0, cohort.markers, COUNTED_MARKERS))
+            at_once = ANSWERS_BYTES // (16 * min(cohort.markers, COUNTED_MARKERS))
+            await self._for_each(count_some, list(corners), at_once)
         return total
 
     async def derive(self, user: str, requests: Sequence[Derive], *, stage: bool = True) -> list[str]:
@@ -96,14 +105,16 @@ class Deriver:
             def with_answers(made: Iterable[bytes]) -> Derive:
                 return msgspec.structs.replace(request, stage_if=tuple(made) if stage else ())
 
-            timeout_s = _timeout_s(request.parent, numbers.expand(request.rows, request.parent.samples))
-            agreed[request.index] = (await self._agreed("derive", with_answers, timeout_s)).decode()
+            read_bytes = _read_bytes(request.parent, numbers.expand(request.rows, request.parent.samples))
+            agreed[request.index] = (await self._agreed("derive", with_answers, read_bytes)).decode()
 
         async with self._user_turns[user]:
             await self._for_each(derive_one, requests)
         return [agreed[request.index] for request in requests]
 
-    async def _for_each(self, work: Callable[[T], Awaitable[None]], items: Sequence[T]) -> None:
+    async def _for_each(
+        self, work: Callable[[T], Awaitable[None]], items: Sequence[T], at_once: int = TASKS_PER_USER
+    ) -> None:
         """A few at a time, so that no request waits at a worker for so long that it looks late."""
         waiting = list(items)
 
@@ -111,7 +122,7 @@ class Deriver:
             while waiting:
                 await work(waiting.pop())
 
-        width = min(TASKS_PER_USER, max(2, self._pool.live_count), len(waiting))
+        width = min(TASKS_PER_USER, at_once, max(2, self._pool.live_count), len(waiting))
         tasks = [asyncio.create_task(take_turns()) for _ in range(width)]
         try:
             await asyncio.gather(*tasks)
@@ -120,13 +131,13 @@ class Deriver:
                 task.cancel()
 
     async def _agreed(
-        self, method: str, request: Callable[[Iterable[bytes]], CountCalls | Derive], timeout_s: float
+        self, method: str, request: Callable[[Iterable[bytes]], CountCalls | Derive], read_bytes: int
     ) -> bytes:
         """The first answer that two machines give. `request` is told the answers that there are so far."""
         answers: Answers = {}
         while True:
             payload = msgspec.msgpack.encode(request(answers))
-            member, answer = await self._ask(method, payload, answers, timeout_s)
+            member, answer = await self._ask(method, payload, answers, read_bytes)
             answers.setdefault(answer, []).append(member)
             if len(set(map(self._places(), answers[answer]))) > 1:
                 del answers[answer]
@@ -134,7 +145,7 @@ class Deriver:
                 return answer
 
     async def _ask(
-        self, method: str, payload: bytes, answers: Answers, timeout_s: float
+        self, method: str, payload: bytes, answers: Answers, read_bytes: int
     ) -> tuple[Member, bytes]:
         """One more worker's answer."""
         if len(self._pool.sessions) == 1:
@@ -148,9 +159,14 @@ class Deriver:
                 raise Unavailable(f"two machines must agree on a cohort's genotypes, and {_lack(answers)}")
             await asyncio.sleep(LATE_S)
 
+        timeout_s = DEADLINE_S + read_bytes / SLOWEST_BYTES_S
+        hold_s = max(0, read_bytes - CALL_BYTES) / SLOWEST_BYTES_S
+
         async def send(attempt: Attempt) -> tuple[Member, bytes]:
             try:
-                answer = await call_while_live(self._pool, self._engine, attempt.endpoint, method, payload)
+                answer = await call_while_live(
+                    self._pool, self._engine, attempt.endpoint, method, payload, hold_s
+                )
             except Corrupt as error:  # it may be this worker's disk or link, and not the store
                 raise TryAgain(str(error)) from error
             return members[attempt.endpoint], answer
@@ -203,9 +219,9 @@ def _counted_rows(rows: int, markers: int, workers: int) -> int:
     return -(-share // chunks.chunk_rows(markers)) * chunks.chunk_rows(markers)
 
 
-def _timeout_s(cohort: CohortFacts, rows: Numbers) -> float:
+def _read_bytes(cohort: CohortFacts, rows: Numbers) -> int:
     touched = len(np.unique(rows // chunks.chunk_rows(cohort.markers)))
-    return DEADLINE_S + touched * chunks.CHUNK_BYTES / SLOWEST_BYTES_S
+    return touched * chunks.CHUNK_BYTES
 
 
 def _lack(answers: Answers) -> str:

@@ -88,11 +88,12 @@ class Engine:
         if (connection := self._routes.get(actor)) is None:
             raise Unavailable(f"{actor} is not running under any head that answers")
         number = next(self._numbers)
+        message = messages.require_small(encode(Call(number, actor, method, payload)), "a call to a worker")
         connection.waiting[number] = asyncio.get_running_loop().create_future()
         answer = connection.waiting[number]
         try:
             async with asyncio.timeout(hold_s + CALL_S):
-                await connection.socket.send_bytes(encode(Call(number, actor, method, payload)))
+                await connection.socket.send_bytes(message)
                 return (await answer).result()
         except (TimeoutError, ConnectionError) as error:
             raise Unavailable(f"{actor} did not answer: {type(error).__name__}") from None

@@ -231,7 +231,7 @@ class Driver:
     async def _forward(self, socket: web.WebSocketResponse, message: bytes) -> None:
         call = _decode_call(message)
         try:
-            answer = await self._call(call.actor, message)
+            answer = messages.require_small(await self._call(call.actor, message), "a worker's answer")
         except Unavailable as error:
             answer = encode(Answer.failed(call.number, error))
         await _send(socket, answer)

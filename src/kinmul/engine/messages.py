@@ -77,4 +77,11 @@ def authorization(config: Config) -> dict[str, str]:
     return {"Authorization": f"Bearer {config.secrets.pool_key}"}
 
 
+def require_small(message: bytes, what: str) -> bytes:
+    """The other end would close the connection, which all calls to all workers share."""
+    if len(message) >= LARGEST_MESSAGE:
+        raise Unavailable(f"{what} has {len(message):,} bytes, and must have under {LARGEST_MESSAGE:,}")
+    return message
+
+
 encode = msgspec.msgpack.Encoder().encode

@@ -18,11 +18,14 @@ BYTES = 8
 _SLAB = 1 << 16  # numbers that are weighed at a time, so that their weights take little memory
 
 
-def checksum(cohort: str, counts: NDArray[np.integer], rows: NDArray[np.int64]) -> int:
-    """Of `counts`, which is (markers, 4), over these samples of the cohort with this digest."""
+def checksum(cohort: str, counts: NDArray[np.integer], rows: NDArray[np.int64], marker: int = 0) -> int:
+    """Of `counts`, which is (markers, 4), over these samples of the cohort with this digest.
+
+    The counts begin at `marker`. The samples are weighed with the first marker only, so that they count once.
+    """
     first = int(rows.min())
-    samples = _weighed(f"samples of {cohort}", np.bincount(rows - first), first)
-    return total([samples, _weighed(f"counts of {cohort}", counts.ravel(), 0)])
+    samples = 0 if marker else _weighed(f"samples of {cohort}", np.bincount(rows - first), first)
+    return total([samples, _weighed(f"counts of {cohort}", counts.ravel(), 4 * marker)])
 
 
 def total(checksums: Iterable[int]) -> int:

@@ -180,6 +180,7 @@ class CountCalls(Message, frozen=True):
 
     cohort: CohortFacts
     rows: bytes
+    span: tuple[int, int] | None = None  # the first marker, a multiple of 4, and the one after the last
 
 
 class Derive(Message, frozen=True):

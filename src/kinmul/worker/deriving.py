@@ -37,18 +37,20 @@ class Derivations:
     async def count_with_checksum(self, request: CountCalls) -> bytes:
         """The counts, and then their checksum."""
         counts, cohort = await self.count(request), request.cohort
-        rows = numbers.expand(request.rows, cohort.samples)
+        rows, first = numbers.expand(request.rows, cohort.samples), request.span[0] if request.span else 0
         found = await asyncio.to_thread(
-            count_sums.checksum, cohort.digest, np.frombuffer(counts, "<i4"), rows
+            count_sums.checksum, cohort.digest, np.frombuffer(counts, "<i4"), rows, first
         )
         return counts + found.to_bytes(count_sums.BYTES)
 
     async def count(self, request: CountCalls) -> bytes:
         """How often each code occurs at each marker, as little-endian int32."""
-        markers, effort = request.cohort.markers, Effort(time.time())
+        first, end = request.span or (0, request.cohort.markers)
+        markers, columns, effort = end - first, slice(first // 4, chunks.row_bytes(end)), Effort(time.time())
         async with self._turns:
             counts = np.zeros((markers, 4), "<i4")
-            async for rows in _gathered(self._rows(request.cohort, request.rows, effort)):
+            whole = self._rows(request.cohort, request.rows, effort)
+            async for rows in _gathered(np.ascontiguousarray(each[:, columns]) async for each in whole):
                 counts += await self._threads.run(effort, partial(self._count_twice, rows, markers))
             return counts.tobytes()
 
