@@ -33,4 +33,4 @@ Test: `test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in`, o
 than the ballast. The other time it compacted, but probably freed too little, since ext4's reserved blocks swallowed 20 MB. docs/store.md warns of both.
 
 **Not known.** The twelve nodes were not filled again, and why their leading master changed twice was not found. A disk that another program fills at one stroke, from
-more than twice the reserve, leaves no time to make the file.
+more than twice the reserve, left no time to make the file; since [H16](bugs/H16-a-disk-filled-at-one-stroke-never-opens-again.md) it is always there.

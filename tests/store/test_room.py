@@ -164,6 +164,21 @@ async def test_a_deletion_makes_room_on_a_disk_that_has_none_left_to_compact_in(
         assert await unreadable(store, kept) == []
 
 
+async def test_a_deletion_makes_room_on_a_disk_that_was_filled_at_one_stroke(tmp_path: Path) -> None:
+    """It had over three times the reserve free, so the node had no warning."""
+    with on_disks(Stores.of(tmp_path, 1), [1024 * MIB]) as stores:
+        store, folder, kept = Store(stores.config), tmp_path / NAME, {}
+        for _ in range(30):
+            kept |= await fill(store, "kept", 1)
+            await fill(store, "spare", 2, 4 * MIB)
+        assert shutil.disk_usage(folder).free > 500 * MIB
+        subprocess.run(["fallocate", "-l", str(shutil.disk_usage(folder).free), folder / "hog"])
+        wait_until(lambda: "the store is full" in stores.output(NAME), "the store to close")
+        await store.delete_prefix("tables/spare/")
+        await until(lambda: takes_a_write(store))
+        assert await unreadable(store, kept) == []
+
+
 async def test_the_room_of_a_small_node_counts_while_it_is_away(tmp_path: Path) -> None:
     """Or it could never catch up."""
     with on_disks(Stores.of(tmp_path, 3), [2048 * MIB, 2048 * MIB, 1152 * MIB]) as stores:

@@ -23,6 +23,7 @@ _FS_SYNC_FL = 0x8
 _FLAGS = struct.Struct("i")
 
 SETTLE_S = 10  # for the writes that were under way when the store closed
+_BALLAST_STEP = 8 * MIB
 
 
 def volume_bytes(total: int, settings: StoreSettings) -> int:
@@ -46,15 +47,17 @@ def usable_bytes(free: int, volume: int) -> int:
 
 
 class Ballast:
-    """A file that holds the room for one compaction while the disk is nearly full.
+    """A file that holds the room for one compaction, until nothing else on the disk is free.
 
     SeaweedFS compacts a volume only if the disk has room for all of it, its deleted objects included. The
-    writes under way when the store closes can use up the reserve, and no deletion would then free anything.
+    writes under way when the store closes can use up the reserve, and so can another program at any moment.
+    No deletion would then free anything. While the disk has room, the file follows the largest volume.
     """
 
-    def __init__(self, file: Path, volume: int) -> None:
-        self._file, self._reserve = file, reserve_bytes(volume)
+    def __init__(self, file: Path, volume: int, volumes: Path) -> None:
+        self._file, self._volumes, self._reserve = file, volumes, reserve_bytes(volume)
         self._size = ballast_bytes(volume)
+        self._held = 0  # a file that is there already may be a copy with holes, so it is allocated again
         self._had_room_at = -math.inf  # no write is under way when a node starts
 
     def adjust(self) -> None:
@@ -62,14 +65,24 @@ class Ballast:
         free, now = shutil.disk_usage(self._file.parent).free, time.monotonic()
         if free >= self._size:
             self._had_room_at = now
-        if now - self._had_room_at > SETTLE_S or free > 3 * self._reserve:
+        if now - self._had_room_at > SETTLE_S:
             self._file.unlink(missing_ok=True)
-        elif 2 * self._size <= free <= 2 * self._reserve and not self._is_whole():
-            with contextlib.suppress(OSError), self._file.open("wb") as file:
-                os.posix_fallocate(file.fileno(), 0, self._size)
+            return
+        self._held *= self._file.exists()
+        wanted = self._size if free <= 2 * self._reserve else min(self._size, ballast_bytes(self._largest()))
+        if (self._held < wanted <= free // 2) or (wanted < self._held and free > 3 * self._reserve):
+            with contextlib.suppress(OSError), self._file.open("ab") as file:
+                os.posix_fallocate(file.fileno(), 0, wanted)
+                file.truncate(wanted)
+                self._held = wanted
 
-    def _is_whole(self) -> bool:
-        return self._file.exists() and self._file.stat().st_size >= self._size
+    def _largest(self) -> int:
+        """The size of the largest volume, rounded up so that the file changes seldom."""
+        largest = 0
+        for path in self._volumes.glob("*.dat"):
+            with contextlib.suppress(OSError):
+                largest = max(largest, path.stat().st_size)
+        return -(-largest // _BALLAST_STEP) * _BALLAST_STEP
 
 
 class Disk:
@@ -80,7 +93,7 @@ class Disk:
         self.names = self.data / "names.sqlite"
         self.in_use = self.volumes / "in-use"  # absent from a new or emptied folder
         self.volume_bytes = volume_bytes(shutil.disk_usage(directory).total, settings)
-        self.ballast = Ballast(directory / "ballast", self.volume_bytes)
+        self.ballast = Ballast(directory / "ballast", self.volume_bytes, self.volumes)
 
     def prepare(self) -> str | None:
         """Makes the folders. Returns why a power cut could lose confirmed objects, if it could."""
