@@ -1,13 +1,17 @@
 # H15: `up --tls` on an existing folder breaks the folder
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
 **How it showed.** `kinmul up --tls` on an existing folder breaks that folder for plain `up` too.
 
-**Cause.** `ops/layout.py`, `up.py`.
+**Cause.** TLS takes the distribution's PostgreSQL, which cannot read the bundled one's data. `up` saved the new configuration before it started anything, and no
+option takes TLS back. A mistyped `--ray` or `--set external.ledger_dsn` likewise dropped nodes from the configuration for good.
 
-**Fix.** None has been tried yet. The review suggests this: Refuse before saving.
+**Fix.** `up` refuses before it saves if the PostgreSQL that it would run is missing, or is not of the ledger's major version (`ops/layout.py`). For a folder that an earlier
+kinmul broke, the refusal says what to delete. If a cluster that has run before fails to start or is interrupted first, `up` puts its former configuration back (`ops/up.py`).
+A SIGKILL at that time leaves the new one.
 
-**Test.** `tests/cases/up_with_tls_locks_folder.py`, which is expected to fail.
+**Cost.** Settings that were given to an interrupted start must be given again.
 
-**For users.** Plain `kinmul up` then fails too. Choose `--tls` when the folder is new, or keep a copy of `cluster.toml`.
+**Test.** In `tests/ops/test_up.py`: `test_tls_is_refused_for_a_ledger_that_its_postgresql_cannot_read` and
+`test_options_with_which_it_cannot_start_are_not_remembered`. Both failed without the fix.

@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 26
+## Open: 25
 
 | | bug | found by |
 | --- | --- | --- |
@@ -18,7 +18,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | H5 | [A cut-off standby blocks two healthy ledger nodes](H5-a-cut-off-standby-blocks-two-healthy-ledger-nodes.md) | the review |
 | H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
 | H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
-| H15 | [`up --tls` on an existing folder breaks the folder](H15-up-tls-on-an-existing-folder-breaks-the-folder.md) | the review |
 | S4 | [Erased genotypes stay in former workers' caches](S4-erased-genotypes-stay-in-former-workers-caches.md) | the review |
 | S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
 | S6 | [Small requests take gigabytes of a coordinator](S6-small-requests-take-gigabytes-of-a-coordinator.md) | the review |
@@ -34,7 +33,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 99
+## Settled: 100
 
 | | bug | found by |
 | --- | --- | --- |
@@ -124,6 +123,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | H12 | [An object that can never be read is never given up](H12-an-object-that-can-never-be-read-is-never-given-up.md) | the review |
 | H13 | [A job is half-run with one of two machines lost](H13-a-job-is-half-run-with-one-of-two-machines-lost.md) | the review |
 | H14 | [A clock that is put back stalls a dead owner's job](H14-a-clock-that-is-put-back-stalls-a-dead-owners-job.md) | the review |
+| H15 | [`up --tls` on an existing folder breaks the folder](H15-up-tls-on-an-existing-folder-breaks-the-folder.md) | the review |
 | H16 | [A disk filled at one stroke never opens again](H16-a-disk-filled-at-one-stroke-never-opens-again.md) | the review |
 | H17 | [A large job waits for room for ever](H17-a-large-job-waits-for-room-for-ever.md) | the review |
 | H18 | [A ledger node never starts again beside its orphaned PostgreSQL](H18-an-orphaned-postgresql.md) | the review |

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import stat
@@ -10,13 +11,14 @@ import time
 import types
 
 import numpy as np
+import psutil
 import pytest
 
-from kinmul.ops import doctor
+from kinmul.ops import configure, doctor
 from kinmul.ops.children import alive
 from kinmul.ops.configure import with_settings
 from tests import health, logs
-from tests.cluster import KINMUL, Cluster, command_line, tree, wait_until
+from tests.cluster import KINMUL, Cluster, command_line, local_configuration, tree, wait_until
 from tests.ops.products import multiplies
 
 
@@ -133,6 +135,31 @@ def test_it_restarts_nothing_stops_everything_and_carries_on_with_other_workers(
     client = cluster.connect()
     table = client.submit(client.cohort(cohort), client.cohort(cohort)).result(timeout=120)
     assert np.array_equal(table[:], samples.astype(np.int64) @ samples.T.astype(np.int64))
+
+
+def test_options_with_which_it_cannot_start_are_not_remembered(cluster):
+    cluster.stop()
+    before, option = cluster.config, "external.ledger_dsn=host=127.0.0.1 port=1"
+    with psutil.Popen([*KINMUL, "up", "--dir", str(cluster.dir), "--set", option]) as up:
+        try:
+            wait_until(lambda: cluster.config.external.ledger_dsn and len(tree(up)) > 2, "its nodes")
+        finally:
+            up.terminate()
+    assert cluster.config == before
+    cluster.start()
+
+
+def test_tls_is_refused_for_a_ledger_that_its_postgresql_cannot_read(tmp_path):
+    configure.save(local_configuration({"ledger": 1, "coordinator": 1}), saved := tmp_path / "cluster.toml")
+    before = saved.read_text()
+    (data := tmp_path / "ledger-0" / "data").mkdir(parents=True)
+    (data / "PG_VERSION").write_text("99\n")
+    argv = [*KINMUL, "up", "--dir", str(tmp_path), "--tls"]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1 and re.search(
+        "Run it without --tls|TLS needs the distribution's", done.stderr
+    )
+    assert saved.read_text() == before
 
 
 def test_no_node_outlives_a_killed_up(cluster):

@@ -4,7 +4,9 @@ import contextlib
 import ipaddress
 import itertools
 import os
+import re
 import shutil
+import subprocess
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -14,7 +16,7 @@ from msgspec.structs import replace
 
 from kinmul.config import GIB, MIB, Config, Node, Role, WorkerSettings, load
 from kinmul.net import certificates
-from kinmul.ops import configure, ports, store_node
+from kinmul.ops import configure, ports, postgres, store_node
 from kinmul.ops.ceph.programs import require_installed
 from kinmul.ops.children import NodeFailed
 
@@ -72,6 +74,8 @@ def on_this_machine(
     )
     for node in config.nodes_of("store"):
         store_node.require_usable(config, path.parent / node.name)
+    for node in config.nodes_of("ledger"):
+        _require_readable_ledger(config, path.parent / node.name / "data", path)
     if config.runs_ceph and not config.store.capacity_bytes:
         share = shutil.disk_usage(path.parent).free // 8  # three of these, beside the workers' half
         config = replace(config, store=replace(config.store, capacity_bytes=share))
@@ -118,6 +122,27 @@ def urls(config: Config) -> list[str]:
 
 def worker_count(config: Config) -> int:
     return config.external.ray_workers + sum(node.workers for node in config.nodes_of("worker"))
+
+
+def _require_readable_ledger(config: Config, data: Path, saved: Path) -> None:
+    """TLS takes the distribution's PostgreSQL, and no major version reads another's data."""
+    program = postgres.programs(config) / "postgres"
+    if not (data / "PG_VERSION").exists():
+        return
+    written = (data / "PG_VERSION").read_text(errors="replace").strip()
+    said = subprocess.run([program, "--version"], capture_output=True, text=True, timeout=60).stdout
+    if not (version := re.search(r"\d+", said)) or version[0] == written:
+        return
+    if not config.tls:
+        remedy = "If it was made with --tls, pass that"
+    elif saved.exists() and load(saved).tls:
+        remedy = f"If it was made without --tls, delete the table [tls] from {saved}"
+    else:
+        remedy = "Run it without --tls, and restore its backup into a new --dir that has --tls"
+    raise NodeFailed(
+        f"{data} was written by PostgreSQL {written}, which {program} (version {version[0]}) cannot read; "
+        f"nothing was changed. {remedy}, or put PostgreSQL {written} first on PATH and use --tls"
+    )
 
 
 def _without_external(config: Config, counts: dict[Role, int]) -> dict[Role, int]:

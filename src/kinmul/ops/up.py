@@ -36,7 +36,12 @@ _PORT_TAKEN_S = 10
 
 
 def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
-    """Blocks until SIGINT or SIGTERM. It never restarts a node."""
+    """Blocks until SIGINT or SIGTERM. It never restarts a node.
+
+    If a cluster that has run before does not start, it gets back the configuration that it had.
+    """
+    saved = directory / CONFIGURATION
+    former = load(saved) if saved.exists() and (directory / "logs").exists() else None
     removed = _removed_machines(config, directory / CONFIGURATION)
     configure.save_with_pool(config, directory / CONFIGURATION)
     if config.tls:
@@ -46,6 +51,7 @@ def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
         try:
             began = time.monotonic()
             cluster.start()
+            former = None
             if removed:
                 members.forget_machines(config, removed)
             configure.write_private(directory / DESCRIPTION, json.dumps(cluster.describe(), indent=1))
@@ -57,6 +63,8 @@ def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
         finally:
             (directory / DESCRIPTION).unlink(missing_ok=True)
             cluster.stop()
+            if former:
+                configure.save_with_pool(former, saved)
 
 
 def _removed_machines(config: Config, saved: Path) -> set[str]:
