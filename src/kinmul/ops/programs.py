@@ -1,5 +1,6 @@
 """The Python processes of coordinators, heads and workers. Each imports only what it needs."""
 
+import contextlib
 import gc
 import hashlib
 import itertools
@@ -7,6 +8,8 @@ import os
 import socket
 import sys
 import tempfile
+import threading
+import time
 from ipaddress import ip_address
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -19,9 +22,13 @@ from kinmul.engine.placement import Placement
 from kinmul.ops import logs
 from kinmul.ops.node import try_lock
 from kinmul.ops.ray_node import PRIVATE, SETUP_VARIABLE, Setup
+from kinmul.ops.worker_node import former_workers
+from kinmul.worker.former import empty_cache
 
 if TYPE_CHECKING:
     from kinmul.worker.service import Site, Worker
+
+_SETTLE_S = 10  # for a machine's workers to start
 
 
 def coordinator(setup: Setup) -> None:
@@ -72,7 +79,8 @@ def _on_own_node(placement: Placement) -> tuple[Config, "Site"]:
     machine = node.name if ip_address(ip).is_loopback else ip  # on loopback, nodes stand for machines
     port, directory = node.port + node.worker_names.index(name), Path(setup.directory, name)
     cores = setup.config.worker.cores or len(os.sched_getaffinity(0)) / node.workers
-    return setup.config, Site(name, machine, setup.node_start, ip, port, directory, cores)
+    former = former_workers(node, directory.parent) if name == node.worker_names[0] else ()
+    return setup.config, Site(name, machine, setup.node_start, ip, port, directory, cores, former=former)
 
 
 def _on_foreign_node(placement: Placement, config: Config) -> tuple[Config, "Site"]:
@@ -89,6 +97,8 @@ def _on_foreign_node(placement: Placement, config: Config) -> tuple[Config, "Sit
         )
     mark = hashlib.sha256(placement.node.ip.encode()).hexdigest()[:6]
     directory = _vacant_folder(root / f"{placement.node.hostname.split('.')[0]}-{mark}")
+    every_s = max(_SETTLE_S, config.policy.erase_within_s / 4)
+    threading.Thread(target=_empty_vacant_caches, args=(directory.parent, every_s), daemon=True).start()
     cores = config.worker.cores or placement.cores
     return config, Site(directory.name, machine, placement.start, ip, 0, directory, cores, temporary=True)
 
@@ -104,6 +114,17 @@ def _vacant_folder(machine: Path) -> Path:
         (machine / f"{machine.name}-{n}" for n in itertools.count()),
     )
     return next(filter(_try_to_lock, folders))
+
+
+def _empty_vacant_caches(machine: Path, every_s: float) -> None:
+    """Those of workers that were killed, and that nobody has replaced."""
+    while True:
+        time.sleep(every_s)
+        for folder in machine.glob(f"{machine.name}-*"):
+            with contextlib.suppress(OSError):
+                if (lock := try_lock(folder / "worker.lock")) is not None:
+                    os.close(lock)  # at once, or a worker that starts now would take another name
+                    empty_cache(folder)
 
 
 def _try_to_lock(folder: Path) -> bool:

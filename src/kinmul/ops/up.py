@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shlex
 import signal
 import socket
@@ -20,6 +21,7 @@ from kinmul.ledger.archive import unarchived_tiles
 from kinmul.ops import configure, draining, layout, ports, ray_node
 from kinmul.ops.admin import admin_client
 from kinmul.ops.children import Child, Children, NodeFailed, require_alive
+from kinmul.worker.former import empty_cache
 
 CONFIGURATION = "cluster.toml"
 DESCRIPTION = "cluster.json"
@@ -46,6 +48,7 @@ def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
     configure.save_with_pool(config, directory / CONFIGURATION)
     if config.tls:
         (directory / _AUTHORITY).write_text(config.tls.authority)
+    _hand_over_former_workers(config, directory)
     with Children(directory / "logs") as children:
         cluster = _Cluster(config, directory, children)
         try:
@@ -71,6 +74,26 @@ def _removed_machines(config: Config, saved: Path) -> set[str]:
     """The worker nodes that the operator has taken away since the last start. Each stood for a machine."""
     before = load(saved).nodes_of("worker") if saved.exists() else ()
     return {node.name for node in before} - {node.name for node in config.nodes_of("worker")}
+
+
+def _hand_over_former_workers(config: Config, directory: Path) -> None:
+    """Moves the workers' folders of removed nodes into the first node's, and back once their node returns.
+
+    A node erases what its former workers have left, and nobody would do so in a folder that has no node.
+    """
+    nodes = [node.name for node in config.nodes_of("worker")]
+    for folder in [tiles.parent for tiles in directory.glob("worker-*/worker-*/tiles")]:
+        if not (own := re.fullmatch(r"(worker-\d{3,})(-\d+)?", folder.name)):
+            continue
+        if own[1] not in nodes:
+            empty_cache(folder)
+        if (
+            nodes
+            and not (home := directory / (own[1] if own[1] in nodes else nodes[0]) / folder.name).exists()
+        ):
+            with contextlib.suppress(OSError):  # the operator may have given a node a disk of its own
+                home.parent.mkdir(exist_ok=True)
+                folder.rename(home)
 
 
 def _drain_archive(config: Config, say: Callable[[str], None]) -> None:

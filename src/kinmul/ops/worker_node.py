@@ -11,6 +11,7 @@ from kinmul.engine.messages import Status
 from kinmul.ops import ray_node
 from kinmul.ops.children import Children, NodeFailed, Stopping
 from kinmul.ops.ray_node import START_S, Drivers, Setup
+from kinmul.worker.former import empty_cache
 
 log = logging.getLogger(__name__)
 
@@ -22,11 +23,19 @@ _FAILED_STARTS = 5
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
+    for folder in former_workers(node, directory):
+        empty_cache(folder)  # nobody would expire it
     for name in node.worker_names:
         (directory / name / "cache").mkdir(parents=True, exist_ok=True)  # so that neighbours find it
     with ray_node.supervising() as children:
         config = ray_node.least_privileged(config, node, children)
         _Supervisor(children, Setup(config, node, str(directory), secrets.token_hex(6))).run()
+
+
+def former_workers(node: Node, directory: Path) -> tuple[Path, ...]:
+    """Their folders in the node's. A worker's name depends on how many its node hosts."""
+    folders = (tiles.parent for tiles in directory.glob("*/tiles"))
+    return tuple(folder for folder in folders if folder.name not in node.worker_names)
 
 
 class _Supervisor:

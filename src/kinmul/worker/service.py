@@ -46,6 +46,7 @@ from kinmul.worker.cache import DiskCache, Recent
 from kinmul.worker.context import Equipment, JobContext
 from kinmul.worker.deriving import Derivations
 from kinmul.worker.drills import Drill
+from kinmul.worker.former import FormerTiles
 from kinmul.worker.heap import Heap
 from kinmul.worker.held import Held
 from kinmul.worker.inputs import Inputs
@@ -94,6 +95,7 @@ class Site:
     directory: Path
     cores: float
     temporary: bool = False  # nobody else would remove its folder when it leaves
+    former: tuple[Path, ...] = ()  # the folders of former workers, whose tiles it looks after
 
 
 class Worker:
@@ -106,6 +108,7 @@ class Worker:
         self._callers: dict[str, Caller] = {}
         self._draining = False
         self._pulse = Pulse()
+        self._former = FormerTiles(site.former)
 
     async def start(self) -> None:
         kernel.prove()
@@ -200,6 +203,7 @@ class Worker:
             self._equipment.peers.cool_down(peer)
         for release in assignment.releases:
             self._equipment.tiles.release(release)
+            self._former.release(release)
         needs_spec = tuple(
             each.job for each in assignment.jobs if not self._apply(assignment.coordinator, each)
         )
@@ -211,6 +215,7 @@ class Worker:
             o for job in self._jobs_of(assignment.coordinator).values() for o in job.outcomes.values()
         )
         caller.told, holdings = self._condition(assignment.coordinator), self._equipment.tiles.holdings()
+        holdings += self._former.holdings()
         return replace(caller.told, outcomes=outcomes, needs_spec=needs_spec, holdings=holdings)
 
     def _condition(self, coordinator: str) -> Report:
