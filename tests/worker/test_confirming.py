@@ -1,5 +1,6 @@
 """An upload is confirmed only in a form from which its genotypes can be had again."""
 
+import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -7,6 +8,7 @@ import pytest
 
 from kinmul.genotypes import chunks
 from kinmul.protocol.tasks import Confirm
+from kinmul.store.client import Missing
 from kinmul.worker.confirming import Confirmations
 
 PACKED = bytes(4096)
@@ -29,3 +31,25 @@ async def test_figures_of_genotypes_that_changed_after_their_check_are_not_confi
     worker = Confirmations(SimpleNamespace(store=store, inputs=AsyncMock(), name="worker-0"))
     answer = await worker.answer(Confirm("cohort", len(PACKED), 4, 0, chunks.digest(PACKED)))
     assert answer.unavailable
+
+
+@pytest.mark.parametrize(("markers", "most"), [(8 << 20, 4), (64 << 20, 1), (68 << 20, 0)])
+async def test_a_worker_expands_only_as_many_chunks_at_once_as_fit_its_memory(markers, most):
+    store, reading, peak = AsyncMock(), 0, 0
+
+    async def get_chunk(*_):
+        nonlocal reading, peak
+        reading += 1
+        peak = max(peak, reading)
+        for _ in range(100):  # in which every request that may begin does
+            await asyncio.sleep(0)
+        reading -= 1
+        raise Missing("it is not staged")
+
+    store.get_chunk = get_chunk
+    worker = Confirmations(SimpleNamespace(store=store), 256 << 20)
+    answers = await asyncio.gather(
+        *(worker.answer(Confirm("c", 12, markers, n, "digest")) for n in range(12))
+    )
+    assert peak == most
+    assert all(answer.bad if most else "worker.memory_bytes" in answer.no_room for answer in answers)

@@ -6,6 +6,7 @@ import contextlib
 import numpy as np
 
 from kinmul import kernel
+from kinmul.config import WorkerSettings
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.protocol.tasks import Confirm, Confirmed
@@ -13,8 +14,13 @@ from kinmul.store import keys
 from kinmul.store.client import Store, again_if_changed
 from kinmul.worker.cache import Recent
 from kinmul.worker.context import Equipment
+from kinmul.worker.room import Room
 
 REMEMBERED = 4096  # requests
+COPIES = 4  # of a chunk at once: as it is stored, expanded, and twice more while the write tests its digest
+# A chunk of over `CHUNK_BYTES` is one sample. A product holds six samples at least, in 35% of a worker's
+# memory (`planning/memory.py`), so no job could use one that is over this share.
+LARGEST_SHARE = 1 / 16
 
 
 class BadChunk(Exception):
@@ -27,8 +33,12 @@ class Confirmations:
     That answer holds only while the store has the chunk: a restore puts another store at the same address.
     """
 
-    def __init__(self, equipment: Equipment) -> None:
-        self._equipment = equipment
+    def __init__(self, equipment: Equipment, memory_bytes: int = WorkerSettings().memory_bytes) -> None:
+        self._equipment, self._memory_bytes = equipment, memory_bytes
+        self._rooms = (
+            Room(memory_bytes // 8),
+            Room(memory_bytes // 8),
+        )  # so that no usual chunk waits for a large one
         self._known: Recent[Confirm, asyncio.Task[Confirmed]] = Recent(REMEMBERED)
 
     async def answer(self, request: Confirm) -> Confirmed:
@@ -40,7 +50,7 @@ class Confirmations:
             if not stored and self._known.get(request) is task:
                 self._known.discard(request)
         if (task := self._known.get(request)) is None:
-            task = asyncio.create_task(_confirm(self._equipment, request))
+            task = asyncio.create_task(self._confirm_within_memory(request))
             self._known.put(request, task, 1)
         try:
             result = await asyncio.shield(task)
@@ -50,6 +60,19 @@ class Confirmations:
         if result.bad or result.no_room or result.unavailable:  # the next try may fare better
             self._known.discard(request)
         return result
+
+    async def _confirm_within_memory(self, request: Confirm) -> Confirmed:
+        """A few bytes can expand to the whole chunk, and its uploader can choose the worker by its digest."""
+        size = chunks.chunk_bytes(request.samples, request.markers, request.index)
+        if size > max(chunks.CHUNK_BYTES, LARGEST_SHARE * self._memory_bytes):
+            return Confirmed(
+                no_room=f"one sample of {request.markers:,} markers takes {size:,} bytes, which no job "
+                f"could use with worker.memory_bytes = {self._memory_bytes:,}; split the markers and add the "
+                "tables"
+            )
+        with self._rooms[size > chunks.CHUNK_BYTES].claim(rank=0) as claim:
+            await claim.take(COPIES * size)
+            return await _confirm(self._equipment, request)
 
 
 async def _confirm(equipment: Equipment, request: Confirm) -> Confirmed:

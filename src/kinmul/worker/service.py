@@ -117,7 +117,7 @@ class Worker:
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # a few for each peer
         self._equipment = _equip(self._config, site)
-        self._confirmations = confirming.Confirmations(self._equipment)
+        self._confirmations = confirming.Confirmations(self._equipment, self._config.worker.memory_bytes)
         self._derivations = Derivations(self._equipment)
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
         self._server = _server(self._config, self._equipment)
