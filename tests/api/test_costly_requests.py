@@ -1,12 +1,23 @@
 """A small request can ask for much. It takes a bounded share of the service, and the others are served."""
 
+import asyncio
+import json
+import tracemalloc
+import zlib
 from collections.abc import Iterator
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from kinmul.config import MIB
+from kinmul.coordinator.http import sparse
+from kinmul.coordinator.http.gate import RequestGate
 from kinmul.genotypes import chunks
+from kinmul.ops import configure
+from kinmul.protocol import count_sums
+from kinmul.reducers import kinship, storage
 from tests.api.caller import Caller
 from tests.cluster import Cluster, running
 
@@ -31,3 +42,64 @@ def test_a_sample_that_no_worker_has_the_memory_for_is_refused_unread(cluster: C
     upload = api.ask("POST", "/uploads", key="wide", samples=1, markers=chunks.MAX_MARKERS)["id"]
     said = api.refused("no-room", "POST", f"/uploads/{upload}/complete", digests=["0" * 64])
     assert f"{MEMORY:,}" in said
+
+
+async def test_choices_are_expanded_only_in_their_turn():
+    served, release = [], asyncio.Event()
+
+    async def route(scope, receive, send):
+        served.append(scope["state"]["user"].name)
+        await release.wait()
+
+    async def receive():
+        return {"type": "http.request", "body": b"{}"}
+
+    async def user_of(request):
+        return SimpleNamespace(name=request.scope["user"])
+
+    gate = RequestGate(route, SimpleNamespace(config=configure.fresh([]), metrics=Mock()))
+    gate._user_of = user_of
+    paths = 10 * ["/v1/cohorts/c/counts", "/v1/uploads/u/derive"]
+    scope = {"type": "http", "method": "POST", "headers": []}
+    asked = [("mal", path) for path in paths] + [("bob", paths[0])]
+    tasks = [gate(scope | {"path": path, "user": user, "state": {}}, receive, None) for user, path in asked]
+    serving = asyncio.gather(*tasks)
+    while "bob" not in served and not serving.done():
+        await asyncio.sleep(0)
+    assert served == ["mal", "mal", "bob"]
+    release.set()
+    await serving
+    assert len(served) == len(asked)
+
+
+@pytest.mark.parametrize("transposed", [False, True])
+def test_the_closest_of_many_pairs_are_found_in_the_memory_of_a_few(transposed: bool):
+    pairs, rng = np.ones(3_000_000, kinship.PAIR), np.random.default_rng(0)
+    pairs["row"], pairs["column"] = np.divmod(np.arange(len(pairs)), 2000)
+    pairs["ibs0"][rng.integers(0, len(pairs), 30)] = 0
+    tiles = [storage.compress(storage.lay_out(some)) for some in np.array_split(pairs, 10)]
+    labels = zlib.compress(b"{}")
+    table = SimpleNamespace(transposed=transposed, row_labels=labels, column_labels=labels)
+    tracemalloc.start()
+    try:
+        found = json.loads(sparse._closest_json(table, tiles, 50))
+        assert tracemalloc.get_traced_memory()[1] < pairs.nbytes
+    finally:
+        tracemalloc.stop()
+    pairs = kinship.transposed(pairs) if transposed else pairs
+    closest = pairs[np.lexsort((pairs["column"], pairs["row"], pairs["ibs0"]))[:50]]
+    assert found["total"] == len(pairs)
+    assert [(int(each["iid1"]), int(each["iid2"])) for each in found["pairs"]] == closest[
+        ["row", "column"]
+    ].tolist()
+
+
+def test_the_checksum_of_two_distant_samples_takes_little_memory():
+    counts, rows = np.zeros((1, 4), np.int64), np.array([5, 20_000_000])
+    tracemalloc.start()
+    try:
+        both = count_sums.checksum("cohort", counts, rows)
+        assert tracemalloc.get_traced_memory()[1] < MIB
+    finally:
+        tracemalloc.stop()
+    assert both == count_sums.total(count_sums.checksum("cohort", counts, each) for each in np.split(rows, 2))

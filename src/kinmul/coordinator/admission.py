@@ -31,6 +31,7 @@ from kinmul.store import keys
 # The limits of small and of medium jobs, in seconds of the whole pool. A user's jobs are counted in each
 # class apart, so that their small ones do not wait behind their own large ones.
 SIZE_CLASSES_S = (1, 30)
+MOST_RELATED = 1 << 24  # samples. No plan has so many, but they are counted and listed before it is made
 
 log = logging.getLogger(__name__)
 
@@ -185,6 +186,12 @@ async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Requ
     if not request.reducer.has_terms:
         return request, b""
     cohort, checksums = request.a, list[int]()
+    if cohort.samples > MOST_RELATED:
+        raise Refused(
+            "bad-input",
+            f"cohort {cohort.id} has {cohort.samples:,} samples, and a relationship matrix may have "
+            f"{MOST_RELATED:,}; keep fewer",
+        )
     counts = await service.runner.deriver.count(resolved.user, cohort, checksums=checksums)
     request = msgspec.structs.replace(request, counts_checksum=count_sums.total(checksums))
 

@@ -75,12 +75,13 @@ class Deriver:
         `checksums`, and their total must go along to whoever uses it.
         """
         refuse_too_many_markers(cohort)
-        rows = np.arange(cohort.samples) if rows is None else rows
-        step = _counted_rows(len(rows), cohort.markers, self._pool.live_count)
+        samples = cohort.samples if rows is None else len(rows)
+        step = _counted_rows(samples, cohort.markers, self._pool.live_count)
 
         async def count_some(corner: tuple[int, int]) -> None:
             at, first = corner
-            some, part = rows[at : at + step], total[first : first + COUNTED_MARKERS]
+            some = np.arange(at, min(samples, at + step)) if rows is None else rows[at : at + step]
+            part = total[first : first + COUNTED_MARKERS]
             request = CountCalls(cohort, numbers.compress(some), (first, first + len(part)))
             answer = await self._agreed("count", lambda _: request, _read_bytes(cohort, some))
             part += np.frombuffer(answer, "<i4", part.size).reshape(part.shape)
@@ -89,7 +90,7 @@ class Deriver:
 
         async with self._user_turns[user]:
             total = np.zeros((cohort.markers, 4), np.int64)
-            corners = product(range(0, len(rows), step), range(0, cohort.markers, COUNTED_MARKERS))
+            corners = product(range(0, samples, step), range(0, cohort.markers, COUNTED_MARKERS))
             at_once = ANSWERS_BYTES // (16 * min(cohort.markers, COUNTED_MARKERS))
             await self._for_each(count_some, list(corners), at_once)
         return total

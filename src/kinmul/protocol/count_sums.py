@@ -23,9 +23,12 @@ def checksum(cohort: str, counts: NDArray[np.integer], rows: NDArray[np.int64], 
 
     The counts begin at `marker`. The samples are weighed with the first marker only, so that they count once.
     """
-    first = int(rows.min())
-    samples = 0 if marker else _weighed(f"samples of {cohort}", np.bincount(rows - first), first)
-    return total([samples, _weighed(f"counts of {cohort}", counts.ravel(), 4 * marker)])
+    # In slabs, since two samples may lie a billion apart.
+    slabs = [] if marker else np.split(rows, np.flatnonzero(np.diff(rows // _SLAB)) + 1)
+    samples = (
+        _weighed(f"samples of {cohort}", np.bincount(each - each.min()), int(each.min())) for each in slabs
+    )
+    return total([*samples, _weighed(f"counts of {cohort}", counts.ravel(), 4 * marker)])
 
 
 def total(checksums: Iterable[int]) -> int:

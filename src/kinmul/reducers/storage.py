@@ -25,6 +25,11 @@ def expand(data: bytes | memoryview) -> bytes:
     return bytes(blosc.decompress(data))
 
 
+def expanded_bytes(data: bytes) -> int:
+    """From Blosc's header."""
+    return int.from_bytes(data[4:8], "little")
+
+
 def compress_tile(entries: NDArray[np.int32]) -> bytes:
     """A table's tile is little-endian int32 in C order."""
     return compress(np.ascontiguousarray(entries, "<i4"))

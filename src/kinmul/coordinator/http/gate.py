@@ -10,7 +10,7 @@ import json
 import re
 import secrets
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 
@@ -19,6 +19,7 @@ from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from kinmul.config import MIB
+from kinmul.coordinator.deriving import REQUESTS_PER_USER as CHOICES_PER_USER
 from kinmul.coordinator.service import Service
 from kinmul.coordinator.turns import Queued, Turns
 from kinmul.errors import Refused, Unavailable
@@ -91,6 +92,8 @@ class RequestGate:
         self._requests = RequestLimit("requests", REQUESTS_PER_USER)
         self._bytes = RequestLimit("bytes", LABELS_BYTES)
         self._large_answers = Turns()
+        # A choice of a few kilobytes expands to over a hundred megabytes, so it waits as it was sent.
+        self._choices: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(CHOICES_PER_USER))
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         began, status = time.monotonic(), 0
@@ -139,7 +142,10 @@ class RequestGate:
                 await send(message)
 
             large = _LARGE_ANSWER.fullmatch(_request_line(scope))
-            async with self._large_answers.of(user.name) if large else nullcontext() as turn:
+            async with (
+                self._choices[user.name] if _CHOICE.fullmatch(_request_line(scope)) else nullcontext(),
+                self._large_answers.of(user.name) if large else nullcontext() as turn,
+            ):
                 request.state.turn = turn
                 await self._app(scope, replay, confirm)
 

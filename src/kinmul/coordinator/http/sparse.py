@@ -12,6 +12,7 @@ from typing import Annotated
 
 import numpy as np
 from fastapi import APIRouter, Query, Request, Response
+from numpy.typing import NDArray
 
 from kinmul.config import MIB
 from kinmul.coordinator import labels
@@ -27,6 +28,7 @@ from kinmul.store import keys
 SMALL_TILE_BYTES = 16 << 10  # for a larger tile, the URL and the request add under 5%
 STREAMS = 8  # from the store, for one request
 MOST_PAIRS_BYTES = 16 * MIB  # as stored, which is about two million pairs
+SORTED_PAIRS = 1 << 18  # at a time, beside the closest so far
 
 router = APIRouter(prefix="/v1/jobs/{job_id}", tags=["tables"])
 
@@ -94,7 +96,7 @@ async def related_pairs(
                 raise Refused("not-found", verdict.message)
             raise Unavailable(f"{verdict.message}; ask again")
         tiles += found.values()
-    size = 8 * size + labels.json_bytes(table.row_labels, table.column_labels)
+    size = sum(map(storage.expanded_bytes, tiles)) + labels.json_bytes(table.row_labels, table.column_labels)
     body = await service.offload.run(user.name, size, _closest_json, table, tiles, limit)
     return Response(body, media_type="application/json")
 
@@ -128,10 +130,26 @@ async def _bundle(service: Service, tiles: dict[int, bytes | None], request: Req
     return gzip_response(await service.aside(encode), request)
 
 
+def _closest(tiles: list[bytes], limit: int, *, transposed: bool) -> tuple[NDArray[np.void], int]:
+    """The closest pairs, and the number of all. A tile of equal samples expands 200-fold."""
+
+    def best(parts: list[NDArray[np.void]]) -> NDArray[np.void]:
+        pairs = np.concatenate(parts)
+        return pairs[np.lexsort((pairs["column"], pairs["row"], -kinship.coefficients(pairs)))[:limit]]
+
+    kept, total, sorted_at = [np.empty(0, kinship.PAIR)], 0, 0
+    for tile in tiles:
+        pairs = storage.expand_records(tile, kinship.PAIR)
+        for at in range(0, len(pairs), SORTED_PAIRS):
+            some = pairs[at : at + SORTED_PAIRS]
+            kept.append(kinship.transposed(some) if transposed else some.copy())
+            if (total := total + len(some)) - sorted_at >= SORTED_PAIRS:
+                kept, sorted_at = [best(kept)], total
+    return best(kept), total
+
+
 def _closest_json(table: TableRecord, tiles: list[bytes], limit: int) -> bytes:
-    pairs = np.concatenate([storage.expand_records(tile, kinship.PAIR) for tile in tiles])
-    pairs = kinship.transposed(pairs) if table.transposed else pairs
-    closest = pairs[np.lexsort((pairs["column"], pairs["row"], -kinship.coefficients(pairs)))[:limit]]
+    closest, total = _closest(tiles, limit, transposed=table.transposed)
     first, second = map(labels.without_markers, (table.row_labels, table.column_labels))
     values = zip(
         closest.tolist(), kinship.coefficients(closest).tolist(), kinship.degrees(closest), strict=True
@@ -150,4 +168,4 @@ def _closest_json(table: TableRecord, tiles: list[bytes], limit: int) -> bytes:
         )
         for (row, column, nsnp, hethet, ibs0, *_), value, degree in values
     ]
-    return models.RelatedPairs(total=len(pairs), pairs=listed).model_dump_json().encode()
+    return models.RelatedPairs(total=total, pairs=listed).model_dump_json().encode()
