@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 22
+## Open: 21
 
 | | bug | found by |
 | --- | --- | --- |
@@ -19,7 +19,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
 | H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
 | S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
-| S8 | [One user's unreadable chunks stall all uploads](S8-one-users-unreadable-chunks-stall-all-uploads.md) | the review |
 | S9 | [Labels escape the quota](S9-labels-escape-the-quota.md) | the review |
 | S10 | [One user takes all of the ledger's connections](S10-one-user-takes-all-of-the-ledgers-connections.md) | the review |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
@@ -30,7 +29,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 103
+## Settled: 104
 
 | | bug | found by |
 | --- | --- | --- |
@@ -130,6 +129,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | S4 | [Erased genotypes stay in former workers' caches](S4-erased-genotypes-stay-in-former-workers-caches.md) | the review |
 | S6 | [Small requests take gigabytes of a coordinator](S6-small-requests-take-gigabytes-of-a-coordinator.md) | the review |
 | S7 | [A small upload fills a worker's memory](S7-a-small-upload-fills-a-workers-memory.md) | the review |
+| S8 | [One user's unreadable chunks stall all uploads](S8-one-users-unreadable-chunks-stall-all-uploads.md) | the review |
 | S11 | [Half-sent requests crash a coordinator, or get others' jobs failed](S11-half-sent-requests.md) | the review |
 | R2 | [Python lacks the command line's notes](R2-notes-in-python.md) | the review |
 | R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | the review |

@@ -1,13 +1,16 @@
 # S8: One user's unreadable chunks stall all uploads
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
 **How it showed.** One user's unreadable chunks stall all uploads for 30 to 45 s.
 
-**Cause.** `coordinator/confirming.py`, `store/client.py`.
+**Cause.** A signed upload can carry a header of 900 kB, which the store sends back and the workers' HTTP client cannot read. That counted as a fault of the store, and was retried
+for 45 s. One user could hold all of a coordinator's places for confirming.
 
-**Fix.** None has been tried yet. The review suggests this: One user gets at most half of the slots.
+**Fix.** Such a chunk is bad at once (`store/client.py`). Whatever else may make chunks hang, one user gets three quarters of the places (`coordinator/confirming.py`).
+Half would have slowed a single upload, which uses two thirds.
 
-**Test.** `tests/cases/unreadable_chunks_stall_all_uploads.py`, which is expected to fail.
+**Cost.** One user's uploads together confirm 15 chunks at a time at a coordinator, where it was 20.
 
-**For users.** All uploads wait for up to 45 s at a time. Revoke that user.
+**Test.** `tests/api/test_costly_requests.py::test_a_chunk_with_a_header_too_long_to_read_is_bad` and
+`tests/coordinator/test_confirming_under_load.py::test_one_users_chunks_that_hang_leave_places_for_anothers`. Both failed without the fix.

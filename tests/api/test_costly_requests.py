@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import httpx
 import numpy as np
 import pytest
 
@@ -103,3 +104,13 @@ def test_the_checksum_of_two_distant_samples_takes_little_memory():
     finally:
         tracemalloc.stop()
     assert both == count_sums.total(count_sums.checksum("cohort", counts, each) for each in np.split(rows, 2))
+
+
+@pytest.mark.parametrize("header", ["Content-Disposition", "Content-Type"])
+def test_a_chunk_with_a_header_too_long_to_read_is_bad(cluster: Cluster, header: str):
+    api, data = Caller(cluster), bytes(100)
+    upload = api.ask("POST", "/uploads", key=header, samples=1, markers=400)["id"]
+    [[url]] = api.ask("POST", f"/uploads/{upload}/urls", chunks=[0])["urls"]
+    headers = {header: "a" * 900_000}
+    httpx.put(url, content=data, headers=headers, trust_env=False, timeout=60).raise_for_status()
+    api.refused("bad-input", "POST", f"/uploads/{upload}/complete", digests=[chunks.digest(data)])

@@ -104,3 +104,22 @@ async def test_any_number_of_frozen_workers_is_passed(service):
     service.open.set()
     service.frozen = set(list(service.sessions)[1:])
     assert (await service.confirm()).samples == CHUNKS * len(CHUNK)
+
+
+async def test_one_users_chunks_that_hang_leave_places_for_anothers(service):
+    read, confirmer = service.get_chunk, confirming.Confirmer(service, service, service, 2)
+
+    async def get_chunk(key, *rest):
+        return await (asyncio.Event().wait() if "hung" in key else read(key, *rest))
+
+    def confirm(user, cohort):
+        request = Confirm(cohort, len(CHUNK), MARKERS, 0, digest(CHUNK))
+        return asyncio.create_task(confirmer.confirm_chunks(user, [request]))
+
+    service.get_chunk = get_chunk
+    service.open.set()
+    hung = [confirm("mal", f"hung-{n}") for n in range(40)]
+    ended, _ = await asyncio.wait([*hung, other := confirm("bob", "sound")], return_when="FIRST_COMPLETED")
+    for task in hung:
+        task.cancel()
+    assert ended == {other} and not other.result()[0].bad

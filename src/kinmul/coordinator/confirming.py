@@ -44,7 +44,9 @@ class Confirmer:
         self._width = round(CHUNKS_PER_STORE * max(2, stores))
         self._policy = Policy("worker", min_delay_s=LATE_S, in_flight=self._width)
         # A user's further chunks wait here, so that they are not all ahead of another user's first.
-        self._user_turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(self._width))
+        # Some places are always left for the others, since a chunk can hold one until its deadline.
+        per_user = self._width * 3 // 4
+        self._user_turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(per_user))
         self._confirmed: OrderedDict[Confirm, Confirmed] = OrderedDict()
         self._adoptions: set[asyncio.Task[None]] = set()
 

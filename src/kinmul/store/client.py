@@ -56,7 +56,12 @@ GIVEN_UP_S = 30.0  # for which an input chunk is not tried again, so that its jo
 _PROBE = f"{PROBES}health"
 _BROKEN = ("<Code>InternalError<", "500 Internal Server Error", "IncompleteBody")
 # An uploader can add unsigned headers, such as an encryption key of their own. No retry gets past those.
-_UNREADABLE_UPLOAD = ("<Code>InvalidArgument<", "<Code>InvalidRequest<", "header contained non UTF-8")
+_UNREADABLE_UPLOAD = (
+    "<Code>InvalidArgument<",
+    "<Code>InvalidRequest<",
+    "header contained non UTF-8",
+    "TooLarge,",
+)
 
 
 class Missing(Corrupt):
