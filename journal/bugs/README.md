@@ -29,7 +29,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 104
+## Settled: 105
 
 | | bug | found by |
 | --- | --- | --- |
@@ -100,6 +100,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
 | N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a tester |
 | N53 | [One unfound object stops the replicated store's erasure](N53-an-unfound-object-stops-the-erasure.md) | a tester |
+| N54 | [After a restore, a worker that missed the change archives into the former store](N54-a-worker-archives-into-the-former-store.md) | a tester |
 | N55 | [A refused restore has already upgraded the ledger](N55-a-refused-restore-migrates.md) | a tester |
 | N56 | [`doctor` finds nothing while every worker is incompatible](N56-doctor-misses-incompatible-workers.md) | a tester |
 | N57 | [A request that waited at a paused coordinator undoes later changes](N57-a-request-given-up-undoes-later-ones.md) | a tester |

@@ -110,10 +110,10 @@ class Site:
 
 
 class Holders:
-    """The pool and the engine of an archiver. Its workers say that they have copied whatever is asked."""
+    """The pool and the engine of an archiver. Its workers copy whatever is asked to `store`."""
 
     def __init__(self, site: Site) -> None:
-        self.asked = 0
+        self.asked, self.store = 0, site.store
         self.sessions = {
             name: SimpleNamespace(member=SimpleNamespace(actor=name), answering=True, releases=[])
             for name in ("maker", "checker")
@@ -124,6 +124,8 @@ class Holders:
     async def call(self, actor: str, method: str, request: bytes) -> bytes:
         tiles = msgspec.msgpack.decode(request, type=Copy).tiles
         self.asked += len(tiles)
+        for job, digest, _ in tiles:
+            await self.store.put(keys.table_tile(job, digest), b"?")
         return msgspec.msgpack.encode(Copied(stored=tuple(range(len(tiles)))))
 
     async def copy_backlog(self) -> None:
@@ -320,6 +322,16 @@ async def test_no_tile_is_archived_to_or_missed_in_the_others_bucket(sites: list
     with pytest.raises(claims.ForeignBucket):
         await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
     assert copy.desk.server.sql("SELECT good FROM tiles") == [True] * 4
+
+
+async def test_a_tile_that_a_worker_puts_into_the_former_store_is_not_archived(sites: list[Site]):
+    former, present = sites
+    await present.unarchived_table()
+    holders = Holders(present)
+    holders.store = former.store
+    await holders.copy_backlog()
+    await holders.archiver._record()
+    assert holders.asked and present.unarchived() == 4
 
 
 async def test_a_pass_of_the_collector_that_was_paused_deletes_nothing_that_was_restored_meanwhile(

@@ -13,7 +13,7 @@ import msgspec
 import pytest
 
 from kinmul.coordinator import confirming
-from kinmul.errors import Refused
+from kinmul.errors import Refused, Unavailable
 from kinmul.genotypes.chunks import Chunk, chunk_rows, digest
 from kinmul.protocol.tasks import Address, Confirm
 from kinmul.scheduling.spreading import Homes
@@ -123,3 +123,13 @@ async def test_one_users_chunks_that_hang_leave_places_for_anothers(service):
     for task in hung:
         task.cancel()
     assert ended == {other} and not other.result()[0].bad
+
+
+async def test_a_chunk_that_a_worker_puts_into_the_former_store_is_not_confirmed(monkeypatch):
+    monkeypatch.setattr(confirming, "DEADLINE_S", 1)
+    service = Service()
+    service.open.set()
+    present = SimpleNamespace(put=service.put, has=lambda _: asyncio.sleep(0, False))
+    confirmer = confirming.Confirmer(service, service, present, 2)
+    with pytest.raises(Unavailable):
+        await confirmer.confirm("cohort", len(CHUNK), MARKERS, [digest(CHUNK)])

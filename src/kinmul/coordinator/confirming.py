@@ -143,6 +143,13 @@ class Confirmer:
                 raise Refused("no-room", result.no_room)
             if result.unavailable:
                 raise TryAgain(result.unavailable)
+            # A worker that was not restarted after a restore still writes to the former store.
+            if not result.bad and not await self._store.has(
+                keys.cohort_chunk(request.cohort, request.digest)
+            ):
+                raise TryAgain(
+                    "what it stored is not in this store; restart it with the present configuration"
+                )
             return result
 
         deadline = time.monotonic() + DEADLINE_S

@@ -24,6 +24,7 @@ from kinmul.errors import KinmulError, Refused, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.archive import TILES_AT_ONCE, UnarchivedTile
 from kinmul.protocol.tiles import Copied, Copy, Release
+from kinmul.store import keys
 from kinmul.store.client import Store
 
 log = logging.getLogger(__name__)
@@ -154,6 +155,7 @@ class Archiver:
             else:
                 actor = self._pool.sessions[call.holder].member.actor
                 answer = _decode_answer(await self._engine.call(actor, "archive", request))
+                await self._require_here([tiles[position] for position in answer.stored])
         except (KeyError, KinmulError, msgspec.DecodeError) as error:
             answer = Copied(unavailable=repr(error))
         if answer.no_room:
@@ -166,6 +168,14 @@ class Archiver:
         self._start_calls()
         if not self._tasks - {asyncio.current_task()}:
             self.wake()
+
+    async def _require_here(self, tiles: list[UnarchivedTile]) -> None:
+        """A worker that was not restarted after a restore still writes to the former store."""
+        looks = (self._store.has(keys.table_tile(tile.table_id, tile.digest)) for tile in tiles)
+        if not all(await asyncio.gather(*looks)):
+            raise Unavailable(
+                "what it stored is not in this store; unless it was deleted, restart that worker"
+            )
 
     async def _record(self) -> None:
         for table_id, stored in (await self._marked()).items():
