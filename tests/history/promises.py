@@ -7,17 +7,17 @@ import math
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from itertools import combinations
 
 from tests.history import sharing, stalls, truth
-from tests.history.record import ENDED, Call, History, Life
-from tests.history.stalls import STALL_S
+from tests.history.record import ENDED, RECOVERY_S, Call, History, Life
+from tests.history.stalls import NOTICE_S, STALL_S
 from tests.history.truth import Question, Recipe
 
 SPARE_SHARE = 0.12
 MATRIX_ERROR = 1e-7
 FORMULA_ERROR = 1e-11  # of the checker's own floating point
 UNEXPLAINED_QUEUE_S = 10
-NOTICE_S = 20  # for so long after its return a worker may still be taken for lost
 
 
 def accepted_jobs_end(history: History) -> Iterator[str]:
@@ -221,7 +221,7 @@ def confirmed_data_stays(history: History) -> Iterator[str]:
         if call.outcome in ("crash", "unauthorized", "no-room", "bad-input") and not expected:
             yield f"no fault excuses {call}"
         if call.outcome == "unavailable" and (
-            call.start >= audited or not history.faults_during(call.start, call.end)
+            call.start >= audited or not stalls.may_go_unanswered(history, call)
         ):
             yield f"nothing was wrong, and yet: {call}"
     for life in history.jobs.values():
@@ -272,10 +272,23 @@ def deleted_tables_leave_the_store(history: History) -> Iterator[str]:
 
 
 def may_have_lost_tiles(history: History, life: Life, earlier: Call, later: Call) -> bool:
-    """A running job computes a tile again, under a new epoch, if both of its holders were struck."""
-    faults = history.faults_during(life.submission.start, later.end, NOTICE_S)
+    """A running job computes a tile again, under a new epoch, if both of its holders were struck.
+
+    The record does not name them. But a worker that was down throughout held nothing, and two that were never
+    away together, nor lost their disks, never left a tile without a holder. Without a head, all are away.
+    """
+    began = life.submission.start
+    faults = history.faults_during(began, later.end, NOTICE_S)
     struck = set().union(*(fault.named("worker") for fault in faults))
-    return later.got["epoch"] > earlier.got["epoch"] and len(struck) >= 2
+    away = []
+    for fault in faults:
+        keeps_disk = fault.kind in ("kill", "freeze")  # a drill may end in a quarantine
+        if not (keeps_disk and fault.start < began and later.end < fault.end):
+            back = fault.end + NOTICE_S if keeps_disk else math.inf
+            away += [(name, fault.start, back) for name in fault.named("worker")]
+        away += [("all", fault.start, fault.end + RECOVERY_S) for _ in fault.named("head")]
+    at_once = any(a[0] != b[0] and a[1] < b[2] and b[1] < a[2] for a, b in combinations(away, 2))
+    return later.got["epoch"] > earlier.got["epoch"] and len(struck) >= 2 and at_once
 
 
 def tables_are_archived(history: History, audited: float) -> Iterator[str]:

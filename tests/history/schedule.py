@@ -103,7 +103,7 @@ class Schedule:
             length = self.random.uniform(
                 *((0, 10) if kind in ("kill", "empty disk", "old disk") else (8, 25))
             )
-            stops_all = kind == "full disk" and role in REFILL_S  # which would only excuse stalls
+            stops_all = kind == "full disk" and role == "store"  # which would only excuse stalls
             length += LONG_S * (self.random.random() < self._long_share and not stops_all)
             refill = REFILL_S.get(role, 0) * (kind in ("empty disk", "old disk"))
             detail = f" by {self.random.choice(CLOCK_ERRORS_S):+} s" if kind == "wrong clock" else ""

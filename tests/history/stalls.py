@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
-from tests.history.record import ENDED, Call, Fault, History, Life
+from tests.history.record import ENDED, RECOVERY_S, Call, Fault, History, Life
 
 Span = tuple[float, float]
 
@@ -16,6 +16,10 @@ Span = tuple[float, float]
 # store, head and coordinator in turn none of MOST_S.
 STALL_S = 60
 MOST_S = 90
+NOTICE_S = (
+    20  # a worker's loss is noticed within this, and for so long after its return it may be taken for lost
+)
+LEDGER_ONLY = ("status", "cancel", "inventory", "lend", "take-back", "unshare", "replace-token", "audit-log")
 
 
 def idle_spans(history: History) -> list[Span]:
@@ -79,6 +83,23 @@ def unexcused(history: History, start: float, end: float, lost_workers: int) -> 
             return
 
 
+def may_go_unanswered(history: History, call: Call) -> bool:
+    """Whether faults of the nodes that the call needs are an excuse for `Unavailable`.
+
+    A bearable fault is one only while the service adapts to its beginning or its end, however long it lasts.
+    """
+    needed = {"coordinator", "ledger", "etcd"} | (
+        set() if call.op in LEDGER_ONLY else {"store", "head", "worker"}
+    )
+    faults = [one for one in history.faults_during(call.start, call.end) if needed & set(one.nodes.values())]
+    for fault in faults:
+        adapting_s = NOTICE_S if _only_workers(fault) else RECOVERY_S
+        if any(call.start - adapting_s < change < call.end for change in (fault.start, fault.end)):
+            return True
+    together = ([one for one in faults if one.start <= fault.start < one.end] for fault in faults)
+    return not all(_bearable(now, spare_workers(history), history.setting["replicated"]) for now in together)
+
+
 def spare_workers(history: History) -> int:
     """How many the service as a whole must do without."""
     return max(1, len(history.setting["workers"]) // 4)
@@ -99,8 +120,8 @@ def _only_workers(fault: Fault) -> bool:
 
 
 def _bearable(faults: list[Fault], lost_workers: int, replicated: bool) -> bool:
-    # The guides say that one full node stops all writes: any store node, or the ledger's primary.
-    if any(fault.fills("store") or fault.fills("ledger") for fault in faults):
+    # The guides say that one full store node stops all writes.
+    if any(fault.fills("store") for fault in faults):
         return False
     down = Counter({name: role for fault in faults for name, role in fault.nodes.items()}.values())
     return down.pop("worker", 0) <= lost_workers and max(down.values(), default=0) <= int(replicated)

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.history import stalls
-from tests.history.record import Call, Fault, History
+from tests.history import promises, stalls
+from tests.history.record import Call, Fault, History, Life
 from tests.history.schedule import OF_MACHINES, Machines, Schedule
 
 
@@ -66,3 +66,48 @@ def test_calls_are_futile_only_while_some_are_under_way_and_none_is_answered() -
     assert stalls.futile_spans(calls) == [(0, 40), (60, 85)]
     answered = Call("read", "ada", {}, 19, 20, "ok", None)
     assert stalls.futile_spans([*calls, answered]) == [(0, 15), (20, 40), (60, 85)]
+
+
+def test_one_full_ledger_disk_is_no_excuse_where_there_are_three() -> None:
+    full = down(0, 200, "ledger-0", kind="full disk")
+    assert stalled(history(full), 0, 61)
+    assert not stalled(history(full, replicated=False), 0, 200)
+
+
+def excused(op: str, at: float, *faults: Fault) -> bool:
+    return stalls.may_go_unanswered(history(*faults), Call(op, "ada", {}, at, at + 15, "unavailable", None))
+
+
+def test_a_worker_that_stays_frozen_excuses_no_unanswered_call() -> None:
+    frozen = down(0, 500, "worker-0", kind="freeze")
+    assert excused("upload", 10, frozen)
+    assert not excused("upload", 21, frozen)
+    assert not excused("status", 10, frozen)
+
+
+def test_a_replica_that_stays_away_excuses_calls_only_for_a_while() -> None:
+    away = down(0, 500, "ledger-0")
+    assert [excused("status", at, away) for at in (50, 61, 480, 490, 561)] == [
+        True,
+        False,
+        False,
+        True,
+        False,
+    ]
+    assert excused("status", 300, away, down(100, 400, "ledger-1"))
+    assert not excused("status", 300, away, down(290, 310, "store-0"))
+
+
+def stripes_may_fall(*faults: Fault) -> bool:
+    """Of a job that was submitted at 100, between its reports at 200 and at 210."""
+    calls = [Call("status", "ada", {}, at, at, "ok", {"epoch": at}) for at in (100, 200, 210)]
+    return promises.may_have_lost_tiles(history(*faults), Life("j", calls[0]), *calls[1:])
+
+
+def test_stripes_may_fall_only_if_two_workers_that_could_hold_a_tile_were_without_it_at_once() -> None:
+    killed = down(202, 208, "worker-1")
+    assert stripes_may_fall(down(190, 205, "worker-0"), killed)
+    assert stripes_may_fall(down(120, 125, "worker-0", kind="empty disk"), killed)
+    assert not stripes_may_fall(down(120, 125, "worker-0"), killed)
+    assert not stripes_may_fall(down(0, 500, "worker-0", kind="freeze"), killed)
+    assert not stripes_may_fall(down(190, 195, "worker-1"), killed)
