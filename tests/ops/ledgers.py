@@ -18,7 +18,7 @@ from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
 from kinmul.ledger.connect import SUPERUSER
-from kinmul.ops import configure
+from kinmul.ops import configure, doctor
 from kinmul.ops.children import alive
 from kinmul.ops.credentials import Credentials
 from kinmul.ops.postgres_ha.etcd import Etcd
@@ -28,6 +28,7 @@ from tests.cluster import KINMUL, freeze_tree, local_configuration, signal_all, 
 T = TypeVar("T")
 
 TIMEOUT_S = 150
+TIMELINE = "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
 
 
 def until(what: str, condition: Callable[[], T], timeout_s: float = TIMEOUT_S) -> T:
@@ -55,7 +56,11 @@ class Ledgers:
             argv = [*KINMUL, "node", node.role, "--name", node.name]
             argv += ["--config", str(self.root / "cluster.toml"), "--dir", str(self.folder(node))]
             with (self.root / f"{node.name}.log").open("ab") as log:
-                self.processes[node] = subprocess.Popen(argv, stdout=log, stderr=log)
+                self.processes[node] = subprocess.Popen(argv, stdout=log, stderr=log, group=self.group(node))
+
+    def group(self, node: Node) -> int | None:
+        """The group ID that the node runs with, if not ours."""
+        return None
 
     def signal(self, number: signal.Signals, *nodes: Node) -> list[psutil.Process]:
         roots = [psutil.Process(self.processes[n].pid) for n in nodes if self.processes[n].poll() is None]
@@ -86,20 +91,35 @@ class Ledgers:
 
     def revive_and_see_no_primary(self, *, without: Node) -> None:
         """Fails unless the others say that they are waiting for that node, and take no write."""
-
-        def complaints() -> int:
-            said = "".join(self.said(node, "patroni") for node in self.replicas)
-            return said.count(f"no primary until {without.name} is back")
-
-        def has_primary() -> bool:
-            with contextlib.suppress(psycopg.OperationalError):
-                return bool(self.ask("SELECT 1"))
-            return False
-
-        before = complaints()
+        complaint = f"no primary until {without.name} is back"
+        before = self._complaints(complaint)
         self.wake(*(node for node in self.config.nodes if node != without))
-        until("a decision", lambda: has_primary() or complaints() > before)
-        assert not has_primary()
+        until("a decision", lambda: self.has_primary() or self._complaints(complaint) > before)
+        assert not self.has_primary()
+
+    def revive_and_accept_the_loss(self) -> str:
+        """Fails unless they take no write until the operator has spoken. Returns what they waited for."""
+        self.wake(*self.config.nodes)
+        file = self.root / "cluster.toml"
+
+        def awaited() -> str:
+            assert not self.has_primary()
+            said = " ".join(doctor.examine(self.config, file, None)["failover"])
+            return said if "accept-loss" in said and self._complaints("no primary, since") > before else ""
+
+        before = self._complaints("no primary, since")
+        said = until("a decision", awaited)
+        subprocess.run([*KINMUL, "accept-loss", "--config", file], check=True)
+        self.await_whole()
+        return said
+
+    def has_primary(self) -> bool:
+        with contextlib.suppress(psycopg.OperationalError):
+            return bool(self.ask("SELECT 1"))
+        return False
+
+    def _complaints(self, text: str) -> int:
+        return "".join(self.said(node, "patroni") for node in self.replicas).count(text)
 
     def wake(self, *nodes: Node) -> None:
         self.signal(signal.SIGCONT, *(node for node in nodes if node in self.processes))
@@ -192,8 +212,8 @@ class Ledgers:
 
 
 @contextlib.contextmanager
-def running(config: Config, root: Path) -> Iterator[Ledgers]:
-    ledgers = Ledgers(config, root)
+def running(config: Config, root: Path, kind: type[Ledgers] = Ledgers) -> Iterator[Ledgers]:
+    ledgers = kind(config, root)
     try:
         with logs.watched(root):
             ledgers.start(*config.nodes)

@@ -22,7 +22,7 @@ from kinmul.coordinator.service import Service
 from kinmul.coordinator.watchdog import noted_crash
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
-from kinmul.ledger import Ledger
+from kinmul.ledger import Ledger, heartbeats
 from kinmul.net.listener import Listener
 from kinmul.net.tls import api_context
 from kinmul.store.client import Store
@@ -60,6 +60,7 @@ async def serve(config: Config, node: Node, folder: Path) -> None:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_http(service, node).serve())
                 tasks.create_task(engine.run())
+                tasks.create_task(heartbeats.send(config))
                 await _migrate(ledger)
                 tasks.create_task(_repeat(maintenance.compare, service))
                 if crash := noted_crash(folder):

@@ -1,6 +1,9 @@
 """How far each replica's log reaches, asked of PostgreSQL itself."""
 
+import contextlib
 import re
+import time
+from collections.abc import Iterator
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Any
@@ -13,6 +16,8 @@ from kinmul.ledger import connect
 
 # A file in the folder of a node whose disk may be an old copy, until that node has caught up.
 SUSPECT = "suspect"
+
+Position = tuple[int, int]  # in the log: a timeline, then a count of bytes
 
 _STANDBY = f"""
 SELECT (pg_stat_file('../{SUSPECT}', true)).size IS NOT NULL,
@@ -37,10 +42,22 @@ SELECT pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) 
 FROM pg_stat_replication WHERE application_name = %s
 """
 
+# A transactional message is a write that touches no table.
+_MARK = """
+SELECT ('x' || left(pg_walfile_name(mark), 8))::bit(32)::int, (mark - '0/0')::bigint
+FROM pg_logical_emit_message(true, 'kinmul', '') AS mark
+"""
+# A standby on an earlier timeline may report more than it was sent.
+_FLUSHED = """
+SELECT (max(least(flush_lsn, sent_lsn)) - '0/0')::bigint AS flushed FROM pg_stat_replication
+WHERE application_name = ANY(%s) AND flush_lsn IS NOT NULL AND sent_lsn IS NOT NULL
+GROUP BY application_name ORDER BY flushed DESC OFFSET %s LIMIT 1
+"""
+
 
 @dataclass(frozen=True)
 class Standby:
-    position: tuple[int, int]  # timeline, then bytes of log replayed
+    position: Position  # up to which it has replayed
     suspect: bool
     idle: bool = True  # it has replayed all that it holds
     sources: frozenset[str] = frozenset()  # the HOST:PORT that it streams from, or will
@@ -51,7 +68,7 @@ class ReplicationProgress:
     """Positions in the primary's log, in bytes."""
 
     oldest: int  # that the primary still holds
-    end: tuple[int, int]  # with its timeline first
+    end: Position
     replayed: int  # by one standby; 0 unless it is streaming
     stranded: bool  # the log that this standby needs next is gone
     diverged: bool = False  # it has replayed log that the primary does not have
@@ -99,6 +116,28 @@ def size(config: Config, primary: Node) -> int | None:
     return int(total)
 
 
+def commits(config: Config, primary: Node, every_s: float) -> Iterator[Position]:
+    """Commits again and again, until the node fails or is no primary. It has no deadline.
+
+    It yields at first, and whenever a majority have synced more of the log: the last of these commits that
+    they hold, or byte 0 of the timeline. No commit waits for them, so none is left waiting if they are gone.
+    """
+    names = [node.name for node in config.nodes_of("ledger")]
+    with contextlib.suppress(psycopg.Error), _patient(config, primary) as connection:
+        connection.execute("SET synchronous_commit = local")
+        before = held = 0
+        [(timeline, mark)] = connection.execute(_MARK)
+        yield timeline, held
+        while True:
+            while before < mark:
+                time.sleep(every_s)
+                for (flushed,) in connection.execute(_FLUSHED, [names, len(names) // 2 - 1]).fetchall():
+                    if flushed > before:
+                        before, held = flushed, mark if flushed >= mark else held
+                        yield timeline, held
+            [(timeline, mark)] = connection.execute(_MARK)
+
+
 def _ends(history: str) -> dict[int, int]:
     """For each ancestor in a timeline's history file, the byte at which the next one branched off."""
     lines = re.findall(r"^(\d+)\t(\w+)/(\w+)", history, re.MULTILINE)
@@ -108,3 +147,8 @@ def _ends(history: str) -> dict[int, int]:
 def _connect(config: Config, node: Node, **options: str) -> AbstractContextManager[psycopg.Connection[Any]]:
     dsn = connect.dsn_of(config, (node,))
     return connect.with_deadline(make_conninfo(dsn, user=connect.SUPERUSER, dbname="postgres", **options), 3)
+
+
+def _patient(config: Config, node: Node) -> psycopg.Connection[Any]:
+    dsn = make_conninfo(connect.dsn_of(config, (node,)), user=connect.SUPERUSER, dbname="postgres")
+    return psycopg.connect(dsn, autocommit=True, connect_timeout=60, client_encoding="utf8")

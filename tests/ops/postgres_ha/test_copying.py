@@ -36,6 +36,14 @@ def no_checkpoint_ends(ledgers: Ledgers, primary: Node) -> Iterator[None]:
             checkpointer.resume()
 
 
+def discard_the_log(ledgers: Ledgers) -> None:
+    as_superuser(ledgers, "ALTER SYSTEM SET wal_keep_size = 0")
+    as_superuser(ledgers, "SELECT pg_reload_conf()")
+    for _ in range(3):
+        as_superuser(ledgers, "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
+        as_superuser(ledgers, "CHECKPOINT")
+
+
 def await_copies(ledgers: Ledgers, primary: Node, count: int) -> None:
     query = "SELECT pid FROM pg_stat_progress_basebackup"
     until("the copies to begin", lambda: len(ledgers.ask(query, primary)) >= count)
@@ -45,11 +53,7 @@ def test_the_primarys_disk_may_be_lost_while_both_standbys_copy_it(ledgers: Ledg
     primary, *standbys = ledgers.roles()
     ledgers.write(20)
     ledgers.kill(*standbys)
-    as_superuser(ledgers, "ALTER SYSTEM SET wal_keep_size = 0")
-    as_superuser(ledgers, "SELECT pg_reload_conf()")
-    for _ in range(3):
-        as_superuser(ledgers, "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
-        as_superuser(ledgers, "CHECKPOINT")
+    discard_the_log(ledgers)
     with no_checkpoint_ends(ledgers, primary):
         ledgers.start(*standbys)
         await_copies(ledgers, primary, 2)
@@ -79,6 +83,16 @@ def test_a_former_primary_still_votes_after_a_copy_that_failed(ledgers: Ledgers)
     (ledgers.folder(former) / "data" / "pg_wal" / history.name).write_bytes(history.read_bytes())
     ledgers.revive()
     assert not ledgers.lost()
+
+
+def test_a_standby_that_must_copy_the_data_no_longer_says_that_it_is_ready(ledgers: Ledgers) -> None:
+    primary, stranded, _ = ledgers.roles()
+    ledgers.cut_off(stranded)
+    discard_the_log(ledgers)
+    with no_checkpoint_ends(ledgers, primary):
+        ledgers.wake(stranded)
+        await_copies(ledgers, primary, 1)
+        assert not (ledgers.folder(stranded) / "ready").exists()
 
 
 def test_a_copy_that_was_not_synced_is_not_trusted(ledgers: Ledgers) -> None:

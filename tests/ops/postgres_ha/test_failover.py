@@ -6,6 +6,7 @@ from kinmul.ledger import durability
 from kinmul.ops.children import alive, send
 from kinmul.ops.postgres_ha import leases, patroni
 from tests.ops.ledgers import Ledgers, until
+from tests.ops.sick_ledgers import await_trusted
 
 
 def test_a_killed_primary_is_replaced_and_rejoins(ledgers: Ledgers) -> None:
@@ -60,6 +61,19 @@ def test_a_frozen_primary_is_replaced_and_confirms_nothing_when_it_thaws(ledgers
         ledgers.write(20)
         ledgers.signal(signal.SIGCONT, primary)
         ledgers.await_whole()
+    assert not ledgers.lost()
+
+
+def test_a_replaced_primary_is_ended_even_while_its_patroni_is_frozen(ledgers: Ledgers) -> None:
+    """Thawed, that would take the lock whenever it is free, and the standbys would copy its old data."""
+    primary, *_ = ledgers.roles()
+    await_trusted(ledgers)
+    family = [process for process in ledgers.signal(signal.SIGSTOP, primary) if alive(process)]
+    servers = [process for process in family if process.name() == "postgres"]
+    send([process for process in family if "patroni" not in process.cmdline()], signal.SIGCONT)
+    until("etcd", lambda: ledgers.etcd().delete_prefix(patroni.LEADER_KEY) is None)  # as it would be in 20 s
+    until("its PostgreSQL to end", lambda: not any(map(alive, servers)), 60)
+    ledgers.await_whole()
     assert not ledgers.lost()
 
 

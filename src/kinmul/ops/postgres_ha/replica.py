@@ -4,6 +4,7 @@ Unless it stopped cleanly, its disk may be an old copy, so it is suspect until i
 """
 
 import contextlib
+import errno
 import logging
 import signal
 import sys
@@ -15,8 +16,9 @@ from kinmul.ledger import positions
 from kinmul.ops import configure, credentials, history, postgres
 from kinmul.ops.children import Child, Children, NodeFailed, Stopping
 from kinmul.ops.postgres import Server
-from kinmul.ops.postgres_ha import copying, leases, patroni, promotion, timelines
+from kinmul.ops.postgres_ha import copying, health, leases, losses, patroni, promotion, timelines
 from kinmul.ops.postgres_ha.etcd import Etcd
+from kinmul.ops.postgres_ha.health import Health
 
 log = logging.getLogger(__name__)
 
@@ -27,7 +29,9 @@ _LEADERLESS_POLLS = 20  # an election takes about 5
 _STALLED_POLLS = 60
 _MISDIRECTED_POLLS = 20  # a sound standby turns to a new leader within one
 _RETRY_POLLS = 20  # between attempts to copy the data from the same primary
+_ASIDE_POLLS = 20
 _NO_TARGET = (0, 0)
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
 
 class Replica:
@@ -45,6 +49,8 @@ class Replica:
         self._lease = leases.Lease(server, self._etcd)
         witness = self._etcd, server.directory, self._name
         threading.Thread(target=timelines.witness, args=witness, daemon=True).start()
+        threading.Thread(target=losses.witness, args=(self._etcd, server), daemon=True).start()
+        self._health = Health(server, self._etcd)
         self._target = _NO_TARGET  # where the primary's log ended at some moment since we started
         self._replayed = self._stalls = self._exits = self._leaderless = self._misdirected = 0
         self._source: Node | None = None  # the primary whose data is to be copied next
@@ -53,21 +59,51 @@ class Replica:
     def run(self) -> None:
         try:
             while True:
-                self._children.wait_for(
-                    "etcd, and a ledger node that holds data", self._can_start, timeout_s=_START_S
-                )
-                if self._server.has_data:
-                    self._run_patroni()
-                else:
-                    self._await_source()
-                if source := self._source:
-                    copied = copying.copy(self._server, self._children, self._etcd, source)
-                    self._source, self._retry_in = None, {} if copied else {source.name: _RETRY_POLLS}
+                try:
+                    self._serve()
+                except OSError as error:
+                    if error.errno not in _NO_ROOM:
+                        raise
+                    self._await_room()
         except Stopping:
             # Written after PostgreSQL's end, so any disk that has it holds all that this run acknowledged.
             self._children.stop_all()
             if self._server.has_data and not self._suspect.exists():
                 configure.write_private(self._stopped, self._lease.run)
+
+    def _serve(self) -> None:
+        """Returns whenever PostgreSQL must be started again."""
+        self._children.wait_for(
+            "etcd, and a ledger node that holds data", self._can_start, timeout_s=_START_S
+        )
+        if self._server.has_data:
+            self._run_patroni()
+        else:
+            self._await_source()
+        if source := self._source:
+            copied = copying.copy(self._server, self._children, self._etcd, source)
+            self._source, self._retry_in = None, {} if copied else {source.name: _RETRY_POLLS}
+
+    def _await_room(self) -> None:
+        self._children.stop_all()
+        self._server.ready.unlink(missing_ok=True)
+        log.warning("the disk is full; make room in %s, and this node will go on", self._server.directory)
+        self._children.pause(_POLL_S)
+        while health.disk_fault(self._server.directory):
+            self._children.pause(_POLL_S)
+
+    def _stand_aside(self) -> None:
+        """Lets the others hold their election without us, since we may be ahead of them and would win it."""
+        self._health.gave_way = None
+        self._server.ready.unlink(missing_ok=True)
+        with contextlib.suppress(Unavailable):
+            self._etcd.swap({patroni.LEADER_KEY: self._name}, {patroni.LEADER_KEY: None})
+        for _ in range(_ASIDE_POLLS):
+            self._children.pause(_POLL_S)
+            with contextlib.suppress(Unavailable):
+                leader = patroni.leader(self._etcd)
+                if leader and positions.size(self._server.config, self._nodes[leader]):
+                    return
 
     def _run_patroni(self) -> None:
         children = self._children
@@ -89,6 +125,8 @@ class Replica:
         log.warning("%s", self._watch(child))
         child.process.kill()
         children.stop_all()
+        if self._health.gave_way:
+            self._stand_aside()
 
     def _await_source(self) -> None:
         """Returns when there is a primary to copy from, or no node holds data any more."""
@@ -116,6 +154,7 @@ class Replica:
             if disks == dict.fromkeys(self._nodes, "new") and self._name == next(iter(self._nodes)):
                 for key in ("initialize", "history", "status"):  # of a ledger that was given up
                     self._etcd.delete_prefix(patroni.PREFIX + key)
+                self._etcd.delete_prefix(losses.CONFIRMED)
                 log.info("creating the ledger")
                 server.create()
         return False
@@ -159,13 +198,17 @@ class Replica:
                 server.forget_unfollowed_timelines()
             with contextlib.suppress(Unavailable):
                 self._track_progress()
-                if self._stalls > _STALLED_POLLS and self._find_source():
-                    return "this standby cannot follow the primary; copying its data anew"
+                if self._stalls > _STALLED_POLLS:
+                    server.ready.unlink(missing_ok=True)
+                    if self._find_source():
+                        return "this standby cannot follow the primary; copying its data anew"
             if self._misdirected > _MISDIRECTED_POLLS:  # as when its log has diverged; it could not vote
                 return "this standby stays connected to a node that it no longer follows; restarting it"
             if (stopping := stopping + 1 if server.says("stopping") else 0) > _STALLED_POLLS:
                 return "PostgreSQL hangs while shutting down; killing it"
-        self._exits += 1
+        if reason := self._health.gave_way:
+            return f"this node has made way for another, since {reason}"
+        self._exits += not health.disk_fault(server.directory)
         if self._exits > _MAX_EXITS:
             raise NodeFailed(child.last_words())
         return child.last_words()

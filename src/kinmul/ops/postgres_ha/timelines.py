@@ -38,6 +38,11 @@ def witness(etcd: Etcd, directory: Path, name: str) -> None:
         time.sleep(_POLL_S)
 
 
+def latest(etcd: Etcd) -> int:
+    """The number that the last candidate has claimed, or 0."""
+    return _numbers(etcd.read(_PREFIX)).get(_CLAIM, 0)
+
+
 class Claim:
     """One candidate's claim. Call `witnesses` before asking for any vote."""
 
@@ -58,12 +63,13 @@ class Claim:
             sys.exit(f"another candidate has claimed a timeline since {self._name} stood")
         return self._known.keys() - {_CLAIM}
 
-    def secure(self, data: Path, voters: Mapping[str, Standby], nodes: int) -> bool:
+    def secure(self, data: Path, voters: Mapping[str, Standby], nodes: int, after: int = 0) -> bool:
         """Whether PostgreSQL will now take a number of its own. If not, call `witnesses` and this again."""
         own = voters[self._name].position[0]
         if not self._ours or self._latest != self._ours:
             heard = (int(file.stem, 16) for file in data.glob("pg_wal/*.history"))
-            number = max(*self._known.values(), *heard, *(each.position[0] for each in voters.values())) + 1
+            followed = (voter.position[0] for voter in voters.values())
+            number = max(after, *self._known.values(), *heard, *followed) + 1
             self._earlier, self._ours = self._latest, f"{number} {secrets.token_hex(8)}"
             expected = {patroni.LEADER_KEY: self._name, _PREFIX + _CLAIM: self._latest}
             self._etcd.swap(expected, {_PREFIX + _CLAIM: self._ours})

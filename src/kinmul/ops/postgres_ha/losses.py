@@ -1,0 +1,95 @@
+"""Noticing that no disk of the ledger may hold its last commits, and the operator's word to go on regardless.
+
+An election outlives one disk that has forgotten. If more are empty, that is plain to see. If they are old, it
+shows only against a position that the primary had confirmed, which etcd and each node's marker remember.
+"""
+
+import contextlib
+import tempfile
+import time
+from collections.abc import Collection, Mapping
+from pathlib import Path
+
+from kinmul.config import Config
+from kinmul.errors import Unavailable
+from kinmul.ledger import positions
+from kinmul.ledger.positions import Position, Standby
+from kinmul.ops import credentials, history
+from kinmul.ops.postgres import Server
+from kinmul.ops.postgres_ha import leases, patroni
+from kinmul.ops.postgres_ha.etcd import Etcd
+
+# A file in the folder of a node whose data the ledger begins with, until another node has copied it.
+ONLY_COPY = "only-copy"
+EMPTY = Standby((0, 0), suspect=True)  # the vote of a node without data
+CONFIRMED = "/kinmul/confirmed/"  # for each node, the highest confirmed position that it knows of
+_ACCEPTED = "/kinmul/accepted-loss"  # the leases' values when the operator spoke; any restart changes them
+REMEDY = "put the right disks back, or run `kinmul accept-loss` to go on with what is left"
+_ELECTION_S = 120
+_POLL_S = 1
+
+
+def confirmed(etcd: Etcd) -> Position:
+    """The log up to here was on a majority of the disks."""
+    return divmod(max(map(int, etcd.read(CONFIRMED).values()), default=0), 1 << 64)
+
+
+def publish(etcd: Etcd, name: str, position: Position) -> None:
+    etcd.put(CONFIRMED + name, str(position[0] << 64 | position[1]))
+
+
+def witness(etcd: Etcd, server: Server) -> None:
+    """Keeps the confirmed position in this node's marker, for when etcd forgets it. Runs in a thread."""
+    place = server.config, server.node, server.directory
+    while True:
+        with contextlib.suppress(Unavailable, OSError):
+            known, own = confirmed(etcd), divmod(history.last_count(*place), 1 << 64)
+            if own > known:
+                publish(etcd, server.node.name, own)
+            elif known > own:
+                history.record_count(*place, known[0] << 64 | known[1])
+        time.sleep(_POLL_S)
+
+
+def possible_loss(voters: Mapping[str, Standby], nodes: Collection[str], reached: Position) -> str | None:
+    """Why the best of a quorum of voters may lack confirmed commits. None if it cannot."""
+    holders = {name for name, voter in voters.items() if voter != EMPTY}
+    if len(holders) < len(nodes) - len(nodes) // 2:
+        others = " and ".join(sorted({*nodes} - holders))
+        return f"the ledger's last commits may have been only on the lost disks of {others}"
+    if (best := max(voter.position for voter in voters.values())) < reached:
+        return (
+            f"the ledger had confirmed commits up to byte {reached[1]} of timeline {reached[0]}, but its "
+            f"disks are old, and the newest ends at byte {best[1]} of timeline {best[0]}"
+        )
+    return None
+
+
+def is_accepted(etcd: Etcd) -> bool:
+    return etcd.read(_ACCEPTED).get("") == _runs(etcd)
+
+
+def accept(etcd: Etcd) -> None:
+    """It holds until any ledger node restarts, so it never covers a later loss."""
+    etcd.put(_ACCEPTED, _runs(etcd))
+
+
+def await_primary(config: Config, etcd: Etcd) -> None:
+    nodes, deadline = {node.name: node for node in config.nodes_of("ledger")}, time.monotonic() + _ELECTION_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(Unavailable):
+            if (leader := patroni.leader(etcd)) and positions.size(config, nodes[leader]):
+                return
+        time.sleep(0.5)
+    raise Unavailable(f"the ledger has no primary after {_ELECTION_S} s; see what `kinmul doctor` says")
+
+
+def operators_etcd(config: Config) -> Etcd:
+    """For a command, which has no folder with credentials."""
+    members = config.nodes_of("etcd")
+    with tempfile.TemporaryDirectory() as folder:
+        return Etcd(members, credentials.issue(config, members[0], Path(folder)))
+
+
+def _runs(etcd: Etcd) -> str:
+    return "\n".join(sorted(etcd.read(leases.PREFIX).values()))
