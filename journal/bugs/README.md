@@ -3,19 +3,16 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 21
+## Open: 17
 
 | | bug | found by |
 | --- | --- | --- |
-| L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
-| H4 | [A sick ledger primary is never replaced](H4-a-sick-ledger-primary-is-never-replaced.md) | the review |
-| H5 | [A cut-off standby blocks two healthy ledger nodes](H5-a-cut-off-standby-blocks-two-healthy-ledger-nodes.md) | the review |
 | H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
 | H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
 | S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
@@ -26,10 +23,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R5 | [A restore revives tokens, and three more ways in](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
-| T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 105
+## Settled: 111
 
 | | bug | found by |
 | --- | --- | --- |
@@ -60,6 +56,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | L9 | [A bit that flips before the store loses a cohort or tile](L9-a-bit-that-flips-before-the-store-loses-a-cohort-or-tile.md) | the review |
 | L10 | [A node that was briefly on an old disk causes lasting loss](L10-a-node-that-was-briefly-on-an-old-disk-causes-lasting-loss.md) | the review |
 | L11 | [The only ledger or store answers from an old or a new disk](L11-the-only-ledger-or-store-answers-from-an-old-or-a-new-disk.md) | the review |
+| L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
 | L13 | [Two primaries take one timeline number](L13-two-primaries-take-one-timeline.md) | the review |
 | L14 | [A power cut while a standby copies leaves a torn copy, which is trusted](L14-a-torn-copy-is-trusted.md) | the review |
 | L15 | [A filtered cohort that was stored under a name is deleted with its parent](L15-a-named-cohort-goes-with-its-parent.md) | the review |
@@ -106,6 +103,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N57 | [A request that waited at a paused coordinator undoes later changes](N57-a-request-given-up-undoes-later-ones.md) | a tester |
 | N58 | [One unreadable file in a backup stops `restore --despite-damage` and `backup --verify`](N58-an-unreadable-file-stops-a-restore.md) | a tester |
 | N59 | [A coordinator that was paused while it collected deletes restored cohorts](N59-a-paused-collector-deletes-what-was-restored.md) | a tester |
+| N65 | [A replaced primary may take the lock again without an election](N65-a-replaced-primary-may-take-the-lock-again.md) | a tester |
+| N66 | [A standby that cannot follow the primary says that it is ready](N66-a-standby-that-cannot-follow-says-ready.md) | a tester |
 | N85 | [Two different files are taken for one](N85-two-files-taken-for-one.md) | a tester |
 | N86 | [Rows with markers' names in one level are taken for samples](N86-marker-names-in-one-level.md) | a tester |
 | N87 | [IDs in a `.fam` are cut at Unicode spaces](N87-ids-cut-at-unicode-spaces.md) | a tester |
@@ -113,6 +112,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N89 | [A marker's copy counts twice unless it is written the same way](N89-a-copy-of-a-marker-counts-twice.md) | a tester |
 | N90 | [Small faults of the client and the readers](N90-small-faults-of-the-client.md) | a tester |
 | N91 | [After a spell of reset connections, sound workers stay down](N91-a-reset-connection-keeps-a-worker-down.md) | a tester |
+| H4 | [A sick ledger primary is never replaced](H4-a-sick-ledger-primary-is-never-replaced.md) | the review |
+| H5 | [A cut-off standby blocks two healthy ledger nodes](H5-a-cut-off-standby-blocks-two-healthy-ledger-nodes.md) | the review |
 | H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | the review |
 | H7 | [A short pause of a head restarts jobs](H7-a-short-pause-of-a-head-restarts-jobs.md) | the review |
 | H8 | [Counting a very wide cohort cuts the coordinator off](H8-counting-a-very-wide-cohort-cuts-the-coordinator-off.md) | the review |
@@ -135,6 +136,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R2 | [Python lacks the command line's notes](R2-notes-in-python.md) | the review |
 | R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | the review |
 | T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | the review |
+| T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T4 | [A test's disk image gives EIO after its power cut](T4-a-remounted-image-gives-eio.md) | the review |
 | T5 | [A store node that returns may be the last to erase](T5-a-returning-node-erases-late.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |

@@ -29,7 +29,7 @@ from kinmul.ledger import durability as ledger_durability
 from kinmul.ops import layout, ports
 from kinmul.ops.admin import admin_client
 from kinmul.ops.ceph import reports, rules
-from kinmul.ops.postgres_ha import promotion
+from kinmul.ops.postgres_ha import losses, promotion
 from kinmul.ops.ray_node import Drivers, self_certified
 from kinmul.protocol.tasks import PROTOCOL
 from kinmul.store import durability as store_durability
@@ -104,6 +104,10 @@ def _failover(config: Config) -> Iterator[str]:
     """Whether the standbys alone could prove that they hold every commit."""
     if not connect.is_replicated(config):
         return
+    with contextlib.suppress(Unavailable):  # only ledger machines need to reach etcd
+        if loss := promotion.awaited_loss(config, losses.operators_etcd(config)):
+            yield f"the ledger has no primary, since {loss}; {losses.REMEDY}"
+            return
     nodes = config.nodes_of("ledger")
     standbys = {node.name: standby for node in nodes if (standby := positions.standby(config, node))}
     if promotion.is_quorum(standbys.values(), len(nodes)):

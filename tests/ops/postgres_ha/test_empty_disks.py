@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from kinmul.ops import history
 from tests.ops.ledgers import Ledgers, configuration, running, until
 
 
@@ -16,11 +17,14 @@ def test_an_emptied_standby_and_a_lagging_one_wait_for_the_primary(ledgers: Ledg
     assert not ledgers.lost()
 
 
-def test_the_last_copy_refills_the_others_even_with_etcd_emptied_too(ledgers: Ledgers) -> None:
+def test_the_last_copy_refills_the_others_only_on_the_operators_word(ledgers: Ledgers) -> None:
+    """Even with etcd emptied too. This copy lacks nothing, but no node can know that."""
     primary, standby, _ = ledgers.roles()
     ledgers.kill(*ledgers.config.nodes)
     ledgers.empty(primary, standby, *ledgers.etcds)
-    ledgers.revive()
+    for node in (primary, standby):  # as on new machines
+        history.held_data(ledgers.config, node, ledgers.folder(node)).unlink()
+    assert "lost disks" in ledgers.revive_and_accept_the_loss()
     assert not ledgers.lost()
 
 

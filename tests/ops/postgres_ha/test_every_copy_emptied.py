@@ -83,6 +83,5 @@ def test_a_refusal_does_not_outlast_the_return_of_a_disk(ledgers: Ledgers, etcd:
     ledgers.start(*others)
     until("both to wait", lambda: len(leases.disks(etcd)) == len(others))
     ledgers.roll_back(found)
-    ledgers.start(found)
-    ledgers.await_whole()
+    ledgers.revive_and_accept_the_loss()
     assert not ledgers.lost()

@@ -2,8 +2,9 @@
 
 import pytest
 
-from kinmul.ops.postgres_ha import patroni
-from tests.ops.ledgers import Ledgers, until
+from kinmul.ops import history
+from kinmul.ops.postgres_ha import losses, patroni
+from tests.ops.ledgers import TIMELINE, Ledgers, until
 
 
 @pytest.mark.parametrize("missing", [1, 200])
@@ -46,12 +47,33 @@ def test_they_do_not_wait_for_a_timeline_that_no_disk_holds(ledgers: Ledgers) ->
     primary, old, other = ledgers.roles()
     ledgers.snapshot(old)
     before = until("etcd", lambda: [ledgers.etcd().read(patroni.HISTORY_KEY)])[0]
+    (timeline,) = ledgers.ask(TIMELINE)
     ledgers.kill(primary)
     until("a new timeline", lambda: ledgers.etcd().read(patroni.HISTORY_KEY) != before)
+    until("a commit on it", lambda: losses.confirmed(ledgers.etcd())[0] > timeline)
     ledgers.kill(old, other)
     ledgers.roll_back(old)
     ledgers.empty(other)
     ledgers.start(primary)
     until("the leader to be deposed", lambda: patroni.leader(ledgers.etcd()) is None)
-    ledgers.revive()
+    assert "disks are old" in ledgers.revive_and_accept_the_loss()
+    assert not ledgers.lost()
+
+
+def test_two_old_disks_and_a_stale_one_are_recognised_even_after_a_power_cut(ledgers: Ledgers) -> None:
+    """No disk has the last commits, and etcd has forgotten. The markers beside the folders have not."""
+    primary, other, stale = ledgers.roles()
+    ledgers.kill(stale)
+    ledgers.snapshot(primary)
+    ledgers.snapshot(other)
+    kept = ledgers.confirmed.copy()
+    ledgers.write(20)
+    (timeline,), (end,) = ledgers.ask(TIMELINE), ledgers.ask("SELECT pg_current_wal_lsn() - '0/0'")
+    place = ledgers.config, other, ledgers.folder(other)
+    until("a marker to know", lambda: history.last_count(*place) >= timeline << 64 | int(end))
+    ledgers.kill(primary, other, *ledgers.etcds)
+    ledgers.roll_back(primary)
+    ledgers.roll_back(other)
+    ledgers.confirmed = kept
+    assert "disks are old" in ledgers.revive_and_accept_the_loss()
     assert not ledgers.lost()

@@ -5,6 +5,7 @@ from itertools import combinations, product
 import pytest
 
 from kinmul.ledger.positions import Standby
+from kinmul.ops.postgres_ha.losses import EMPTY, possible_loss
 from kinmul.ops.postgres_ha.promotion import choose
 
 BEFORE, AFTER = (1, 100), (1, 200)
@@ -38,3 +39,14 @@ def test_a_later_timeline_beats_a_longer_log() -> None:
     }
     assert choose("deposed", voters, 3) != "deposed"
     assert choose("b", voters, 3) == "b"
+
+
+@pytest.mark.parametrize("count", [2, 3, 4, 5])
+def test_empty_disks_are_a_possible_loss_exactly_if_a_commit_could_have_missed_all_others(count: int) -> None:
+    names = [str(index) for index in range(count)]
+    for status in product(["absent", "empty", "data"], repeat=count):
+        states = dict(zip(names, status, strict=True))
+        voters = {name: Standby(BEFORE, True) for name in names if states[name] == "data"}
+        missed = any(not voters.keys() & holders for holders in combinations(names, count // 2 + 1))
+        voters |= {name: EMPTY for name in names if states[name] == "empty"}
+        assert bool(possible_loss(voters, names, BEFORE)) == missed

@@ -3,9 +3,8 @@
 import shutil
 
 from kinmul.config import Node
-from tests.ops.ledgers import Ledgers, until
-
-TIMELINE = "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
+from kinmul.ops import history
+from tests.ops.ledgers import TIMELINE, Ledgers, until
 
 
 def timeline(ledgers: Ledgers) -> int:
@@ -31,6 +30,8 @@ def test_a_number_that_only_one_postgresql_has_heard_of_is_not_taken_again(ledge
     ledgers.kill(*standbys, *ledgers.etcds)
     forget_the_log_since_the_snapshot(ledgers, other)
     ledgers.empty(first, *ledgers.etcds)
+    for node in ledgers.replicas:  # or they would know that commits on that timeline are gone, and wait
+        history.record_count(ledgers.config, node, ledgers.folder(node), 0)
     ledgers.revive()
     assert timeline(ledgers) > taken
     assert not ledgers.lost()

@@ -2,7 +2,8 @@
 
 A confirmed commit is on a majority of the nodes. So the candidate must be level with enough nodes to meet
 any majority, and they must have stopped following the old primary, which can then confirm nothing more.
-A suspect node may have returned on an old disk, so it takes one node more.
+A suspect node may have returned on an old disk, so it takes one node more. If more disks than one have
+forgotten, no election can help, and `losses` has the candidate wait for the operator.
 """
 
 import contextlib
@@ -16,14 +17,15 @@ from pathlib import Path
 
 from kinmul.config import Config, Node, load
 from kinmul.errors import Unavailable
-from kinmul.ledger import positions
-from kinmul.ledger.positions import Standby
+from kinmul.ledger import connect, positions
+from kinmul.ledger.positions import Position, Standby
+from kinmul.ops.configure import write_private
 from kinmul.ops.credentials import Credentials
-from kinmul.ops.postgres_ha import leases, patroni, timelines
+from kinmul.ops.postgres_ha import leases, losses, patroni, timelines
 from kinmul.ops.postgres_ha.etcd import Etcd
 
 CONFIG_FILE = "promotion.toml"
-_EMPTY = Standby((0, 0), suspect=True)
+_FIRST_TIMELINE = 1  # of data that no primary of a replicated ledger has written to
 _POLL_S = 0.1
 _MAX_POLLS = 6000  # then another node may try
 
@@ -39,6 +41,45 @@ def choose(candidate: str, voters: Mapping[str, Standby], nodes: int) -> str | N
     if candidate not in voters or not is_quorum(voters.values(), nodes):
         return None
     return max(voters, key=lambda name: (voters[name].position, name == candidate))
+
+
+def awaited_loss(config: Config, etcd: Etcd) -> str | None:
+    """The loss for which an election waits, as a command on any machine can see it."""
+    nodes = config.nodes_of("ledger")
+    reached, voters = losses.confirmed(etcd), _empty_voters(etcd)
+    for node in nodes:
+        if (standby := positions.standby(config, node)) and standby.idle:
+            voters[node.name] = standby
+    if (leader := patroni.leader(etcd)) and leader not in voters:  # a primary, which its standbys may lag
+        return None
+    best = max((voter.position for voter in voters.values()), default=(0, 0))
+    if not is_quorum(voters.values(), len(nodes)) or best[0] <= _FIRST_TIMELINE:
+        return None
+    return losses.possible_loss(voters, [node.name for node in nodes], reached)
+
+
+def accept_loss(config: Config) -> str | None:
+    """The loss that was accepted, if an election waited for that. Returns once there is a primary."""
+    if not connect.is_replicated(config):
+        return None
+    etcd = losses.operators_etcd(config)
+    if loss := awaited_loss(config, etcd):
+        losses.accept(etcd)
+        losses.await_primary(config, etcd)
+    return loss
+
+
+def _empty_voters(etcd: Etcd) -> dict[str, Standby]:
+    return {name: losses.EMPTY for name, disk in leases.disks(etcd).items() if disk != "data"}
+
+
+def _may_begin_anew(etcd: Etcd, directory: Path, own: Standby, reached: Position) -> bool:
+    """Whether the ledger is to begin with this node's data, because it is new or the operator has said so."""
+    only_copy = directory / losses.ONLY_COPY
+    if losses.is_accepted(etcd) or (own.position[0] == _FIRST_TIMELINE and not reached[0]):
+        write_private(only_copy, "")  # it may have to be elected again before anybody has copied it
+        return True
+    return only_copy.exists() and own.position >= reached
 
 
 def _poll(config: Config, candidate: Node, node: Node, votes: dict[str, Standby | None]) -> None:
@@ -83,16 +124,19 @@ def main(directory: Path, name: str) -> None:
             for node in () if polling else nodes.values():
                 threading.Thread(target=_poll, args=(config, nodes[name], node, votes), daemon=True).start()
             polling = True
-            voters = {each: _EMPTY for each, disk in leases.disks(etcd).items() if disk != "data"}
-            voters |= {each: vote for each, vote in votes.items() if vote}
+            voters = _empty_voters(etcd) | {each: vote for each, vote in votes.items() if vote}
             voters = {each: vote for each, vote in voters.items() if each in witnesses}
             chosen = choose(name, voters, len(nodes))
             if patroni.leader(etcd) != name:
                 time.sleep(5)  # Patroni is about to end this process; failing first would bar us for 20 s
                 sys.exit(f"{name} is no longer the leader")
-            ready = chosen == name and _remove_partial_segments(directory / "data", voters[name])
-            if ready and claim.secure(directory / "data", voters, len(nodes)):
-                return
+            if chosen == name and _remove_partial_segments(directory / "data", voters[name]):
+                loss = losses.possible_loss(voters, nodes, reached := losses.confirmed(etcd))
+                if not loss or _may_begin_anew(etcd, directory, voters[name], reached):
+                    if claim.secure(directory / "data", voters, len(nodes), after=reached[0]):
+                        return
+                elif polls % 80 == 0:
+                    print(f"no primary, since {loss}; {losses.REMEDY}", file=sys.stderr)
             if chosen and chosen != name and not patroni.hand_over(etcd, name, chosen):
                 sys.exit(f"{name} is behind {chosen}")
             if not chosen and polls % 80 == 0:

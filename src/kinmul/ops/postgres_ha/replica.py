@@ -11,6 +11,7 @@ import sys
 import threading
 
 from kinmul.config import Node
+from kinmul.disks import sync
 from kinmul.errors import Unavailable
 from kinmul.ledger import positions
 from kinmul.ops import configure, credentials, history, postgres
@@ -42,6 +43,7 @@ class Replica:
         self._server, self._children, self._name = server, children, server.node.name
         self._nodes = {node.name: node for node in config.nodes_of("ledger")}
         self._suspect, self._stopped = server.directory / positions.SUSPECT, server.data / "kinmul.stopped"
+        self._only_copy = server.directory / losses.ONLY_COPY
         self._suspect.touch()
         self._credentials = credentials.issue(config, server.node, server.directory)
         configure.save(config, server.directory / promotion.CONFIG_FILE)
@@ -131,6 +133,7 @@ class Replica:
     def _await_source(self) -> None:
         """Returns when there is a primary to copy from, or no node holds data any more."""
         self._suspect.touch()
+        self._only_copy.unlink(missing_ok=True)
         log.info("this node has no data, and will copy the primary's")
         while True:
             with contextlib.suppress(Unavailable):
@@ -197,6 +200,9 @@ class Replica:
             if not (server.data / "postmaster.pid").exists():
                 server.forget_unfollowed_timelines()
             with contextlib.suppress(Unavailable):
+                if self._only_copy.exists() and self._can_copy(leases.disks(self._etcd)):
+                    self._only_copy.unlink()
+                    sync(server.directory)
                 self._track_progress()
                 if self._stalls > _STALLED_POLLS:
                     server.ready.unlink(missing_ok=True)
