@@ -63,7 +63,7 @@ SAFEGUARDS = {
     ),
     "a spoiled tile is made elsewhere": Sabotage(
         "scheduling/judging.py",
-        "tile.spoiled[source.slot] += 1",
+        "self._state.strike(source)",
         "pass",
         "coordinator/test_vouchers.py::test_a_checker_that_spoils_vouchers_does_not_stop_a_job_on_two_machines",
         "entries of",
@@ -216,6 +216,7 @@ SAFEGUARDS |= {
 
 # These only save time or bytes. Each is named with the test that shows what it gains.
 LAST_WAVE = "test_last_wave.py -k needs_no_timeout"
+HALF_ALIVE = "test_half_alive.py -k"
 TEXTBOOK = f"{LAST_WAVE} and textbook"
 POLICIES = {
     "parity": ("products.py", 'if plan.scheme == "polynomial" else', "if False else", LAST_WAVE),
@@ -304,7 +305,26 @@ POLICIES = {
     "the pace is measured": ("lateness.py", "pace.update()", "pass", "than_its_forecast"),
     "a first task may fetch": ("lateness.py", " + run.cold * self._fetch_s", "", "fetch_its_inputs"),
     "hung tasks are given up": ("lateness.py", "HUNG_S = 120.0", "HUNG_S = 1e9", "test_hung_tile_tasks.py"),
-    "rest after an error": ("job.py", "now + REST_S", "now", "fail_at_once"),
+    "rest after an error": ("job.py", "now + rest_s", "now", "fail_at_once"),
+    "a worker that fails alone rests longer": (
+        "job.py",
+        "min(2 * rest_s, LONGEST_REST_S)",
+        "REST_S",
+        f"{HALF_ALIVE} few_tasks",
+    ),
+    "cut-off workers count as down": (
+        "judging.py",
+        "self._links.failed(run, source.slot)",
+        "pass",
+        f"{HALF_ALIVE} large_code",
+    ),
+    "machines take turns": (
+        "state.py",
+        "if count >= STRIKES",
+        "if False",
+        f"{HALF_ALIVE} only_independent",
+    ),
+    "a mended link is used again": ("job.py", "self._links.expire()", "pass", f"{HALF_ALIVE} mended"),
     "groups share": ("job.py", "self._groups.share()", "pass", "is_behind"),
     "parity is no backlog": ("state.py", "self.queues[:needed]", "self.queues", "is_behind"),
     "a lost group's stripes move": ("groups.py", "if not group.present() or", "if", "lost_whole"),
@@ -342,7 +362,12 @@ POLICIES = {
         "if 1e9 <",
         "one_member",
     ),
-    "vacancies are filled": ("job.py", "self._groups.fill_vacancies()", "pass", "a_point_moves"),
+    "vacancies are filled": (
+        "job.py",
+        "self._groups.fill_vacancies()\n        self._groups.grow",
+        "self._groups.grow",
+        "a_point_moves",
+    ),
     "the window": ("products.py", "if len(slot.held) < self._window:", "if True:", "far_ahead"),
     "parity is outside the window": (
         "products.py",

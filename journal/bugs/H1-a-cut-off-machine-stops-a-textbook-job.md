@@ -1,13 +1,13 @@
 # H1: A cut-off machine stops a textbook job
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**How it showed.** A textbook job makes no tile while one machine is cut off from the other workers, although its code can spare them (P3, in the brief's own words).
+**How it showed.** A textbook job made no tile while one machine was cut off from the other workers, although its code could spare them.
 
-**Cause.** The cut-off machine gets every check, and is preferred as decoder: `scheduling/tiles.py`, `judging.py`.
+**Cause.** The cut-off machine was the only one whose replies went into no tile, so it alone was independent and got every check. A fetch that went unanswered was held against one tile and one worker, and nothing was learned about the link.
 
-**Fix.** None has been tried yet. The review suggests this: Pass over whoever failed at this tile; count a source that sound machines find silent as down.
+**Fix.** `scheduling/links.py` keeps a job's failed fetches by pair of workers. It leaves out one end of each link that keeps failing, beginning with the worker that explains the most, and the rest of its machine or its side of the partition. These count as down, so their points move and their replies are made again. The choice is made afresh with each failure, which undoes a wrong guess, and workers on two machines always remain. A failure counts for nothing if either worker was away meanwhile. All are forgotten after a minute, and then after twice as long each time, up to 16 minutes. Who may pass a tile has not changed: a machine that is left out still counts as one of the pool's. A job that cannot go on says which worker gets no answer from which.
 
-**Test.** `tests/cases/cut_off_machine_stops_textbook_code.py`, which is expected to fail.
+**Cost.** Each job finds a cut for itself, which takes one or more timeouts of 3 to 24 s if it meets one. A sound worker may be left out for a while, and a mended one waits until the failures are forgotten.
 
-**For users.** A job makes no progress while one machine cannot reach the other workers. Stop that machine's workers.
+**Test.** `tests/scheduling/test_half_alive.py`, and the simulator with lasting faults, `tests/scheduling/lasting.py`. Before the fix, 31 of its first 300 schedules failed. On a real cluster with a firewall, the job that had never ended took 3.4 s, and six jobs that were cut in mid-run took 3.6 to 5.0 s.

@@ -3,16 +3,13 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 17
+## Open: 14
 
 | | bug | found by |
 | --- | --- | --- |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
-| H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
-| H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
-| H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
 | H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
 | H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
 | S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
@@ -25,7 +22,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 111
+## Settled: 114
 
 | | bug | found by |
 | --- | --- | --- |
@@ -112,6 +109,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N89 | [A marker's copy counts twice unless it is written the same way](N89-a-copy-of-a-marker-counts-twice.md) | a tester |
 | N90 | [Small faults of the client and the readers](N90-small-faults-of-the-client.md) | a tester |
 | N91 | [After a spell of reset connections, sound workers stay down](N91-a-reset-connection-keeps-a-worker-down.md) | a tester |
+| H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
+| H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
+| H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
 | H4 | [A sick ledger primary is never replaced](H4-a-sick-ledger-primary-is-never-replaced.md) | the review |
 | H5 | [A cut-off standby blocks two healthy ledger nodes](H5-a-cut-off-standby-blocks-two-healthy-ledger-nodes.md) | the review |
 | H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | the review |

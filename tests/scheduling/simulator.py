@@ -151,6 +151,8 @@ def any_plan(draw):
 
 
 class World:
+    limit_s = LIMIT_S
+
     def __init__(self, seed, verbose=False, choose_plan=any_plan):
         self.draw = draw = random.Random(seed)
         self.verbose = verbose
@@ -192,13 +194,9 @@ class World:
             )
             for n in range(count)
         ]
-        # As many as the code is said to tolerate never come back. It takes two machines to decode and check.
-        most = min(self.plan.workers - self.plan.needed, (count if machines == 1 else machines) - 2)
-        doomed = draw.sample(workers, draw.randint(0, most))
-        for worker in doomed:
-            self.at(draw.uniform(0, 3), self.strike, worker, draw.choice(["paused", "dead"]), None)
-        sound = [worker for worker in workers if worker not in doomed]
         self.domains = {each: each.view.machine if machines > 1 else each.view.name for each in workers}
+        doomed = self.doom(draw, workers, machines)
+        sound = [worker for worker in workers if worker not in doomed]
         # It takes two sound machines to outvote one that misreads or mishears.
         can_outvote = len({self.domains[each] for each in sound}) > 2
         if can_outvote and draw.random() < 0.3:
@@ -214,6 +212,14 @@ class World:
             self.at(start, self.strike, draw.choice(sound), fault, draw.expovariate(0.3))
         return {worker.view.name: worker for worker in workers}
 
+    def doom(self, draw, workers, machines):
+        """As many as the code is said to tolerate never come back. It takes two machines to check a tile."""
+        most = min(self.plan.workers - self.plan.needed, (len(workers) if machines == 1 else machines) - 2)
+        doomed = draw.sample(workers, draw.randint(0, most))
+        for worker in doomed:
+            self.at(draw.uniform(0, 3), self.strike, worker, draw.choice(["paused", "dead"]), None)
+        return doomed
+
     def at(self, delay, action, *arguments):
         heapq.heappush(self.events, (self.now + delay, next(self.count), action, arguments))
 
@@ -222,12 +228,18 @@ class World:
         for _ in range((self.draw.random() >= self.loss) + (self.draw.random() < self.echo)):
             self.at(self.draw.expovariate(50 if self.draw.random() < 0.9 else 0.7), action, *arguments)
 
-    def run(self):
-        self.take_over()
+    def stir(self):
         for _ in range(self.draw.choice([0, 0, 1, 3])):
             self.at(self.draw.uniform(0, STORM_S) * self.draw.random(), self.take_over)
         for _ in range(self.draw.choice([0, 0, 4])):
             self.at(self.draw.uniform(0, 3), self.evict, self.draw.choice(list(self.workers.values())))
+
+    def is_stormy(self):
+        return self.now < STORM_S
+
+    def run(self):
+        self.take_over()
+        self.stir()
         self.at(TICK_S, self.tick)
         while not self.done:
             self.now, _, action, arguments = heapq.heappop(self.events)
@@ -240,7 +252,7 @@ class World:
             action(*arguments)
             job = self.owners[-1].job
             promise(1, not job.failure, f"the job failed for no good reason: {job.failure}")
-            if self.now >= LIMIT_S:
+            if self.now >= self.limit_s:
                 promise(3, False, f"the job never ended; it says it waits for {job.waiting_for}")
         promise(1, set(self.committed) == set(self.plan.tiles), "the job is done with tiles missing")
         promise(
@@ -271,7 +283,7 @@ class World:
     def take_over(self):
         """The old owner has crashed, or is only frozen and will carry on as if nothing had happened."""
         if self.owners:
-            self.owners[-1].frozen_until = self.now + self.draw.choice([0, 2, LIMIT_S])
+            self.owners[-1].frozen_until = self.now + self.draw.choice([0, 2, self.limit_s])
             self.seen["takeover"] += 1
         self.epoch += 1
         views = [replace(w.view, live=name not in self.quarantined) for name, w in self.workers.items()]
@@ -287,7 +299,10 @@ class World:
                     owner, [*self.watch_workers(owner), TimePassed()], everyone=self.draw.random() < 0.5
                 )
                 self.commit(owner)
-        self.at(TICK_S, self.tick)
+        self.at(self.tick_s(), self.tick)
+
+    def tick_s(self):
+        return TICK_S
 
     def is_live(self, worker):
         return worker.state in ("up", "cut") and worker.view.name not in self.quarantined
@@ -296,15 +311,15 @@ class World:
         """Failures are noticed late, and in the storm also imagined."""
         yield PoolSeen([replace(w.view, live=self.is_live(w)) for w in self.workers.values()])
         if self.lent and self.draw.random() < 0.2:
-            ahead_s = self.draw.choice([0.5, 30]) * (self.now < STORM_S)
+            ahead_s = self.draw.choice([0.5, 30]) * self.is_stormy()
             yield Outranked({name: ahead_s for name in self.workers if self.draw.random() < self.lent})
         for slot in owner.job.state.slots:
             worker = self.workers[slot.name]
-            live = self.is_live(worker) and not (self.now < STORM_S and self.draw.random() < 0.02)
+            live = self.is_live(worker) and not (self.is_stormy() and self.draw.random() < 0.02)
             if owner.lives[slot.name] != worker.life and self.draw.random() < 0.5:
                 owner.lives[slot.name] = worker.life
                 yield WorkerDown(slot.name, for_good=True)
-            elif slot.up != live and self.draw.random() < 0.4:
+            elif slot.answers != live and self.draw.random() < 0.4:
                 yield WorkerUp(slot.name) if live else WorkerDown(slot.name)
 
     def handle(self, owner, events, everyone=False):
@@ -334,7 +349,7 @@ class World:
     def commit(self, owner):
         if owner.job.epoch != self.epoch:  # fenced
             if self.draw.random() < 0.1:
-                owner.frozen_until = LIMIT_S
+                owner.frozen_until = self.limit_s
             return
         for each in owner.uncommitted:
             promise(2, each.digest == f"right {each.tile}", f"'{each.digest}' went into the table")
@@ -393,16 +408,20 @@ class World:
         if worker.state == "paused":
             self.at(1, self.perform, worker, epoch, task, roster)
             return
-        outage = self.now < self.store_back_at and not isinstance(task, Multiply)
-        if outage or (self.now < STORM_S and self.draw.random() < 0.02):
-            result = {"status": "unavailable", "detail": "the store"}
-        else:
-            result = getattr(self, type(task).__name__.lower())(worker, task, roster)
-        if result is None:  # what it needs is still coming
-            self.at(0.1, self.perform, worker, epoch, task, roster)
+        if (result := self.attempt(worker, task, roster)) is None:  # what it needs is still coming
+            self.at(self.poll_s(), self.perform, worker, epoch, task, roster)
             return
         worker.outcomes[task.id] = Outcome("job", epoch, task.id, **result)
         self.send(self.hear, worker, worker.outcomes[task.id])
+
+    def attempt(self, worker, task, roster):
+        outage = self.now < self.store_back_at and not isinstance(task, Multiply)
+        if outage or (self.is_stormy() and self.draw.random() < 0.02):
+            return {"status": "unavailable", "detail": "the store"}
+        return getattr(self, type(task).__name__.lower())(worker, task, roster)
+
+    def poll_s(self):
+        return 0.1
 
     def fetch(self, worker, source, roster):
         """The source's result, a fault, or None while it is coming."""

@@ -26,7 +26,8 @@ from kinmul.scheduling.events import (
 )
 from kinmul.scheduling.groups import Groups
 from kinmul.scheduling.judging import Judging
-from kinmul.scheduling.lateness import Lateness
+from kinmul.scheduling.lateness import HUNG_S, Lateness
+from kinmul.scheduling.links import Links
 from kinmul.scheduling.products import Products
 from kinmul.scheduling.state import (
     DEEPEST_QUEUE,
@@ -41,6 +42,7 @@ from kinmul.scheduling.state import (
 from kinmul.scheduling.tiles import Tiles
 
 REST_S = 1.0  # for a worker whose task ended in an error
+LONGEST_REST_S = 32.0  # the rest doubles for as long as it fails while others get tiles done
 # A job fails once it has met nothing but errors, this many for this long, on several workers.
 FATAL_ERRORS, FATAL_AFTER_S = 10, 15.0
 # A worker gathers outcomes for this share of the job's remaining time, so a job costs it a few reports.
@@ -70,6 +72,10 @@ class JobScheduler:
         self._errors: Counter[Slot] = Counter()
         self._first_error = 0.0
         self._trouble: str | None = None
+        self._rests: dict[
+            str, tuple[float, int]
+        ] = {}  # each worker's last, and the tiles that were left then
+        self._outside: list[WorkerView] = []  # the pool's live workers that had no slot when it was last seen
         self._stalled: dict[Stripe, None] = {}  # they lack a worker, and are tried again as time passes
         live = [worker for worker in pool if worker.live]
         timing = costs.timing(plan, live)
@@ -80,7 +86,8 @@ class JobScheduler:
         stripe_s = timing.product_s / live[0].threads
         self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s)
         self._tiles = Tiles(state)
-        self._judging = Judging(state, self._tiles)
+        self._links = Links(state)
+        self._judging = Judging(state, self._tiles, self._links)
         self._groups.form(pool)
         self._see(pool, machines)
 
@@ -105,6 +112,9 @@ class JobScheduler:
                     self._worker_up(state.by_name[name])
                 case WorkerReleased(name) if state.by_name[name].state is SlotState.QUARANTINED:
                     self._worker_up(state.by_name[name])
+        if self._links.changed:
+            self._avoid_cut_off()
+            self._groups.fill_vacancies()
         self._hand_out_tasks()
         self._abandon_dropped()
         state.instructions.send.update(slot.name for slot in reporters if slot.newest > slot.sent_up_to)
@@ -166,14 +176,17 @@ class JobScheduler:
                 made = (each for each in tile.candidates if each.maker.available)
                 if any(not any(run.slot.up for run in each.reviews) for each in made):
                     return "a worker on another machine, to check what has been computed"
-        if up < self.plan.needed:
+        half_alive = self._links.trouble
+        if hung := self._lateness.hung:
+            half_alive = f"{hung[-1].name}, which has not ended a task in {HUNG_S:.0f} s; its disk may hang"
+        if sum(slot.answers for slot in slots) < self.plan.needed and not half_alive:
             return f"workers: a stripe takes {self.plan.needed}; the {up} that answer share its points"
-        return self._trouble
+        return self._trouble or half_alive
 
     def _see(self, pool: Iterable[WorkerView], remembered: Collection[str]) -> None:
         state, pool = self.state, list(pool)
         # A slot keeps its place for ever, but its machine stops counting when an administrator forgets it.
-        slots = (slot for slot in state.slots if slot.up or not remembered)
+        slots = (slot for slot in state.slots if slot.answers or not remembered)
         machines = {*remembered, *(worker.machine for worker in pool), *(slot.machine for slot in slots)}
         was_one, state.machines = state.on_one_machine, machines
         if was_one != state.on_one_machine:  # who counts as independent has changed
@@ -185,14 +198,32 @@ class JobScheduler:
             if slot := state.by_name.get(worker.name):
                 slot.side = worker.side
         free = (worker for worker in pool if worker.live and worker.name not in state.by_name)
-        state.reserve = sorted(free, key=lambda worker: (worker.slow, worker.backlog_s))
+        self._outside = sorted(free, key=lambda worker: (worker.slow, worker.backlog_s))
+        avoided = self._avoid_cut_off()
+        pool = [worker for worker in pool if worker.name not in avoided]
         self._groups.fill_vacancies()
         self._groups.grow(pool)
+
+    def _avoid_cut_off(self) -> set[str]:
+        """Workers that are cut off from others, in either direction, count as down. Returns their names."""
+        state = self.state
+        outside = [worker for worker in self._outside if worker.name not in state.by_name]
+        avoided = self._links.cut_off([*(slot for slot in state.slots if slot.answers), *outside])
+        state.reserve = [worker for worker in outside if worker.name not in avoided]
+        for slot in state.slots:
+            if slot.cut_off != (slot.name in avoided):
+                slot.cut_off = not slot.cut_off
+                if slot.cut_off:
+                    self._do_without(slot, for_good=False)
+                else:
+                    self._count_on(slot)
+        return avoided
 
     def _time_passed(self, lag_s: float) -> None:
         state = self.state
         # Workers still go by the delay of their last assignment, when the job had longer to go.
         self._lateness.mark_late_runs(self.report_delay_s() * (1 + 2 * REPORT_SHARE) + lag_s)
+        self._links.expire()
         self._groups.share()
         self._tiles.relieve_checkers(RELIEF_AFTER * self._check_s + self.report_delay_s() + lag_s)
         state.unsettled.update(self._stalled)
@@ -200,13 +231,21 @@ class JobScheduler:
 
     def _worker_up(self, slot: Slot) -> None:
         slot.state = SlotState.LAGGING  # until it has finished something in time
+        slot.back_at = self.state.now
+        self._count_on(slot)
+
+    def _count_on(self, slot: Slot) -> None:
         self.state.underfilled[slot] = None
         self.state.unsettled.update((run.stripe, None) for run in slot.held.values())
 
     def _worker_down(self, slot: Slot, for_good: bool) -> None:
-        state = self.state
         if slot.state is not SlotState.QUARANTINED:
             slot.state = SlotState.DOWN
+        self._links.explained_by(slot)
+        self._do_without(slot, for_good)
+
+    def _do_without(self, slot: Slot, for_good: bool) -> None:
+        state = self.state
         state.underfilled.update(dict.fromkeys(slot.group.present() if slot.group else ()))
         for run in [*slot.products.values(), *slot.tile_tasks.values(), *slot.held.values()]:
             state.unsettled[run.stripe] = None
@@ -243,6 +282,7 @@ class JobScheduler:
     def _product_ended(self, run: Run, outcome: Outcome) -> None:
         if outcome.status != "done":
             self.state.drop(run, "failed")
+            self.state.strike(run)
             for tile in run.stripe.tiles.values():
                 tile.failures[run.slot] += 1
             return
@@ -279,7 +319,10 @@ class JobScheduler:
         state = self.state
         if state.instructions.commit:
             self._errors.clear()
-            self._trouble = None
+            self._trouble = self._links.trouble = None
+            self._lateness.hung.clear()
+            for name in (name for tile in state.instructions.commit for name in tile.holders):
+                self._rests.pop(name, None)
         ahead_s = self.report_delay_s() + ROUND_TRIP_S
         self._products.depth = min(DEEPEST_QUEUE, 1 + math.ceil(ahead_s / self._product_s))
         while state.underfilled or state.unsettled:
@@ -306,7 +349,11 @@ class JobScheduler:
 
     def _note_trouble(self, slot: Slot, outcome: Outcome) -> None:
         now = self.state.now
-        slot.resting_until = now + REST_S
+        rest_s, tiles_left = self._rests.get(slot.name, (REST_S, 0))
+        if self.state.tiles_left < tiles_left and now >= slot.resting_until:
+            rest_s = min(2 * rest_s, LONGEST_REST_S)
+        self._rests[slot.name] = rest_s, self.state.tiles_left
+        slot.resting_until = now + rest_s
         self._trouble = outcome.detail
         if outcome.status == "error":
             if not self._errors:

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from kinmul.protocol.tasks import Audit, Check, Decode, Outcome
 from kinmul.protocol.tiles import VerifiedTile
+from kinmul.scheduling.links import Links
 from kinmul.scheduling.state import (
     Candidate,
     JobState,
@@ -21,9 +22,10 @@ Culprits = tuple[tuple[Slot, str], ...]  # who, and what they did
 
 
 class Judging:
-    def __init__(self, state: JobState, tiles: Tiles) -> None:
+    def __init__(self, state: JobState, tiles: Tiles, links: Links) -> None:
         self._state = state
         self._tiles = tiles
+        self._links = links
         self._complaints: dict[Slot, set[str]] = defaultdict(set)  # the failure domains that made them
         self.accused: list[tuple[Slot, str]] = []
 
@@ -38,9 +40,13 @@ class Judging:
             run.copy_counts = outcome.status == "done"
         else:
             state.drop(run, "failed")
+            state.strike(run)
             tile.failures[run.slot] += 1
             tile.setbacks += 1
         self._weigh_faults(tile, candidate, run, outcome)
+        if outcome.status == "done":
+            fetched = (each for each in run.needs if isinstance(task, Check) or each.task.id in outcome.used)
+            self._links.worked(run.slot, (each.slot for each in fetched))
         if isinstance(task, Decode):
             self._decoded(candidate, outcome)
         elif isinstance(task, Check):
@@ -53,6 +59,8 @@ class Judging:
         silent = sum(fault.kind == "silent" for fault in outcome.faults)
         for fault in outcome.faults:
             source = sources.get(fault.task)
+            if source and fault.kind == "silent":
+                self._links.failed(run, source.slot)
             # A worker that hears from few of the others is more likely cut off itself.
             if (
                 source is None
@@ -62,9 +70,9 @@ class Judging:
             ):
                 continue
             self._state.drop(source, "lost")
+            if fault.kind != "gone":
+                self._state.strike(source)
             if fault.kind == "spoiled":
-                if source is candidate.maker:
-                    tile.spoiled[source.slot] += 1
                 self._complain(candidate.verdicts.domain(run.slot), source.slot, fault.detail)
             elif fault.kind == "silent" and source.slot.state is SlotState.PROMPT:
                 source.slot.state = SlotState.LAGGING

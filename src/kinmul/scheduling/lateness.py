@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 from kinmul.planning.costs import connecting_s
 from kinmul.protocol.tasks import Audit, Decode, Multiply
-from kinmul.scheduling.state import JobState, Run, RunState, SlotState
+from kinmul.scheduling.state import JobState, Run, RunState, Slot, SlotState
 
 # Late is half as long again as four in five recent tasks took. The slack covers a report's way back.
 QUANTILE, FACTOR, SLACK_S = 0.8, 1.5, 0.03
@@ -46,6 +46,7 @@ class Lateness:
         self._guesses = {"product": product_s, "tile": check_s}
         self._fetch_s = fetch_s
         self._paces: dict[tuple[str, bool], Pace] = {}
+        self.hung: list[Slot] = []  # that answer but never ended a task, since a tile was last verified
 
     def observe(self, run: Run) -> None:
         """Call it before the run is marked as finished."""
@@ -76,6 +77,8 @@ class Lateness:
             age_s = 0 if run.since is None else state.now - max(run.since, run.excused_until)
             if run.state is RunState.LATE and age_s > HUNG_S and age_s > 10 * self._limit_s(run):
                 state.drop(run, "lost")
+                state.strike(run)
+                self.hung += [run.slot] * (run.slot.up and run.slot not in self.hung)
             elif run.state is RunState.RUNNING and age_s > self._limit_s(run) + report_delay_s:
                 rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots))
                 if rare or age_s > COMMON_CAUSE_FACTOR * self._limit_s(run):

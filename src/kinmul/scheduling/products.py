@@ -7,7 +7,9 @@ whichever member is behind.
 """
 
 from collections.abc import Iterable, Iterator
+from itertools import chain
 
+from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import Multiply
 from kinmul.scheduling.state import (
     LAST_WAVE,
@@ -166,24 +168,27 @@ class Products:
         members = group.present() if group else []
         warm = state.spares(group) + [slot for slot in members if slot.point == point]
 
+        def is_free(slot: Slot) -> bool:
+            return slot not in busy and state.has_room_to_repeat(slot) and slot.takes_work(state.now)
+
+        anyone: Iterator[Slot | WorkerView] = chain((s for s in state.slots if is_free(s)), state.reserve)
+        in_turn = state.in_turn(stripe, Multiply, stripe.replies[point], anyone)
+
         def able(slots: list[Slot]) -> Iterator[Slot]:
-            free = (slot for slot in slots if slot not in busy and state.has_room_to_repeat(slot))
-            return (slot for slot in free if slot.takes_work(state.now))
+            return (slot for slot in slots if is_free(slot) and in_turn(slot))
 
-        def drawbacks(slot: Slot) -> tuple[bool, bool, bool, bool, int]:
-            cold = slot.outranked and slot not in warm
-            return slot in failed, not slot.is_prompt(state.now), slot.outranked, cold, len(slot.products)
+        def drawbacks(slot: Slot) -> tuple[int, ...]:
+            blocked = sum(run.state is RunState.LATE for run in slot.products.values()) >= slot.threads
+            lagging, cold = not slot.is_prompt(state.now), slot.outranked and slot not in warm
+            return blocked, slot in failed, lagging, slot.outranked, cold, len(slot.products)
 
-        for tile in stripe.tiles.values():
-            if tile.spoiled and tile.point == point:
-                return state.next_maker(tile, sorted(able(state.slots), key=drawbacks))
         for tier in warm, members:
             free = (slot for slot in able(tier) if not (slot.outranked or slot in failed))
             if prompt := [slot for slot in free if slot.is_prompt(state.now)]:
                 return min(prompt, key=lambda slot: len(slot.products))
         others = list(able(state.slots))
-        if not others and state.reserve:
-            return state.recruit(state.reserve[0])
+        if not others and (worker := next(filter(in_turn, state.reserve), None)):
+            return state.recruit(worker)
         return min(others, key=drawbacks, default=None)
 
     def _issue(self, slot: Slot, stripe: Stripe, point: int, priority: int) -> None:

@@ -1,9 +1,10 @@
 """All that a job's scheduler knows: its workers, their tasks, and the stripes and tiles that are not done."""
 
 import itertools
+import math
 import statistics
 from collections import Counter, deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -16,6 +17,9 @@ from kinmul.scheduling.verdicts import Verdicts
 
 DEEPEST_QUEUE = 12  # products that are dealt to a thread at once
 LAST_WAVE = 2  # stripes for each thread
+STRIKES = 2  # failures at one kind of a stripe's tasks, after which a worker or a machine is asked last
+
+StrikeKey = tuple[type[Task], str, str]  # a kind of task, a failure domain, and one of its workers or ""
 
 
 class SlotState(Enum):
@@ -64,6 +68,8 @@ class Slot:
     group: "Group | None" = None
     point: int | None = None
     side: str = ""  # of a network partition
+    cut_off: bool = False  # from other workers, as far as this job can tell. It then counts as down
+    back_at: float = -math.inf  # when it last began to answer again
     resting_until: float = 0  # after an error
     ahead_s: float = 0  # of more urgent jobs, which pause this one's tasks
     sent_up_to: int = -1  # the newest task that has gone out in an assignment
@@ -74,8 +80,12 @@ class Slot:
     held: dict[int, "Run"] = field(default_factory=dict)  # finished, and still needed
 
     @property
-    def up(self) -> bool:
+    def answers(self) -> bool:
         return self.state in _UP
+
+    @property
+    def up(self) -> bool:
+        return self.state in _UP and not self.cut_off
 
     @property
     def outranked(self) -> bool:
@@ -85,7 +95,7 @@ class Slot:
         return self.up and now >= self.resting_until
 
     def is_prompt(self, now: float) -> bool:
-        return self.state is SlotState.PROMPT and now >= self.resting_until
+        return self.state is SlotState.PROMPT and now >= self.resting_until and not self.cut_off
 
 
 @dataclass(slots=True, eq=False)
@@ -143,16 +153,6 @@ class Tile:
     failures: Counter[Slot] = field(default_factory=Counter)  # of each worker at it
     repeated: bool = False
     setbacks: int = 0
-    spoiled: Counter[Slot] = field(default_factory=Counter)  # attempts of each maker that came out so
-
-    def times_spoiled(self, worker: Slot | WorkerView) -> tuple[int, int]:
-        """As made on that worker's machine, and as made by the worker itself.
-
-        On two machines nobody can be blamed for it, since only one of them checks. But once the other
-        makes the tile, the two have changed roles, and whichever is at fault no longer does what it fails at.
-        """
-        near = [(slot, count) for slot, count in self.spoiled.items() if slot.machine == worker.machine]
-        return sum(count for _, count in near), sum(count for slot, count in near if slot.name == worker.name)
 
 
 @dataclass(slots=True, eq=False)
@@ -163,6 +163,7 @@ class Stripe:
     last_wave: bool = False
     answers: int = 0  # products that have ever finished
     replies: dict[int, list[Run]] = field(default_factory=dict)  # by point, once that has been dealt
+    strikes: dict[StrikeKey, tuple[int, float]] = field(default_factory=dict)  # how many, and the last's time
 
     def best_reply(self, point: int) -> Run | None:
         runs = [run for run in self.replies.get(point, ()) if run.dependable]
@@ -217,6 +218,55 @@ class JobState:
     def on_one_machine(self) -> bool:
         return len(self.machines) == 1
 
+    def domain(self, worker: Slot | WorkerView) -> str:
+        """Workers with the same one fail together."""
+        return worker.name if self.on_one_machine else worker.machine
+
+    def strike(self, run: Run) -> None:
+        """This run has failed, or has hung, or its result was of no use to the worker that came for it."""
+        strikes = run.stripe.strikes
+        for key in self._strike_keys(type(run.task), run.slot):
+            strikes[key] = strikes.get(key, (0, 0))[0] + 1, self.now
+
+    def in_turn(
+        self, stripe: Stripe, kind: type[Task], runs: Iterable[Run], able: Iterable[Slot | WorkerView]
+    ) -> Callable[[Slot | WorkerView], bool]:
+        """Says which of the `able` may get a task that others have failed at, or are late with in `runs`.
+
+        A machine that keeps failing is asked only if all others do, and then the one that failed longest ago.
+        The same holds among its workers. So each has its turn, whatever else speaks for a sick one.
+        On two machines nobody can be blamed for a spoiled tile. But once the other makes it, the two have
+        changed roles, and whichever is at fault no longer does what it fails at.
+        """
+        slots = (run.slot for run in runs if run.state is RunState.LATE and run.slot.up)
+        late = [key for slot in slots for key in self._strike_keys(kind, slot)]
+        if not (late or stripe.strikes):
+            return lambda _: True
+
+        def failed_at(key: StrikeKey) -> float:
+            count, when = stripe.strikes.get(key, (0, 0))
+            count += late.count(key)
+            return (math.inf if key in late else when) if count >= STRIKES else -math.inf
+
+        def place(worker: Slot | WorkerView) -> tuple[float, ...]:
+            return tuple(map(failed_at, self._strike_keys(kind, worker)))
+
+        places, sound = map(place, able), (-math.inf, -math.inf)
+        first: tuple[float, ...] = math.inf, math.inf
+
+        def has_its_turn(worker: Slot | WorkerView) -> bool:
+            nonlocal first  # a job may have hundreds of workers, so the search goes only as far as it must
+            own = place(worker)
+            while own != sound and first >= own and (other := next(places, None)):
+                first = min(first, other)
+            return own <= first
+
+        return has_its_turn
+
+    def _strike_keys(self, kind: type[Task], worker: Slot | WorkerView) -> tuple[StrikeKey, StrikeKey]:
+        domain = self.domain(worker)
+        return (kind, domain, ""), (kind, domain, worker.name)
+
     def has_room_to_repeat(self, slot: Slot) -> bool:
         """Beside its own products, a worker may be given as many of a colleague that has failed."""
         return len(slot.products) < 2 * DEEPEST_QUEUE * slot.threads
@@ -233,12 +283,6 @@ class JobState:
     def spares(self, group: Group | None) -> list[Slot]:
         """The members that hold every block of the group. With a single block, that is all of them."""
         return group.present(self.plan.needed if self.plan.needed > 1 else 0) if group else []
-
-    def next_maker(self, tile: Tile, able: Iterable[Slot]) -> Slot | None:
-        """For a tile that has been spoiled: one of these or of the reserve, from where it was least often."""
-        workers: list[Slot | WorkerView] = [*able, *self.reserve]
-        best = min(workers, key=tile.times_spoiled, default=None)
-        return self.recruit(best) if isinstance(best, WorkerView) else best
 
     def enlist(self, worker: WorkerView) -> Slot:
         state = SlotState.LAGGING if worker.slow else SlotState.PROMPT

@@ -7,8 +7,9 @@ In a group's last wave every tile has two checkers, and a spare is ready to deco
 other replies. Whichever way is first verified counts, so no one worker is waited for.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from itertools import chain
 
 from kinmul.planning.costs import connecting_s
 from kinmul.planning.pool import WorkerView
@@ -127,7 +128,7 @@ class Tiles:
             return True
         wanted = (2 if stripe.last_wave else 1) - sum(run.dependable for run in decoders)
         for _ in range(wanted if answered else 0):
-            if (slot := self._decoder(stripe, tile, answered, {run.slot for run in decoders})) is None:
+            if (slot := self._decoder(stripe, tile, answered, decoders)) is None:
                 return any(run.dependable for run in decoders)
             replies = answered + self._expected(stripe) if stripe.last_wave else answered
             decoders.append(self._decode(slot, stripe, tile, replies, len(decoders)))
@@ -148,19 +149,45 @@ class Tiles:
         if is_new and replies[-1].point >= needed and self._state.has_room_for_tile_task(replies[-1].slot):
             self._decode(replies[-1].slot, stripe, tile, replies, len(decoders))
 
-    def _decoder(self, stripe: Stripe, tile: Tile, answered: list[Run], busy: set[Slot]) -> Slot | None:
+    def _decoder(self, stripe: Stripe, tile: Tile, answered: list[Run], decoders: list[Run]) -> Slot | None:
         """A worker that has replied is a suspect anyway, so choosing one leaves more machines to check."""
-        state = self._state
-        if tile.spoiled:
-            free = [slot for slot in state.slots if slot not in busy and slot.takes_work(state.now)]
-            free.sort(key=lambda slot: (tile.failures[slot], len(slot.tile_tasks)))
-            return state.next_maker(tile, filter(state.has_room_for_tile_task, free))
+        state, busy = self._state, {run.slot for run in decoders}
+        in_turn = state.in_turn(stripe, Decode, decoders, self._free(busy))
+
+        def able(slots: list[Slot]) -> Iterator[Slot]:
+            return (slot for slot in slots if slot not in busy and in_turn(slot))
+
         repliers = [run.slot for run in answered[: self._plan.needed]]
         turn = tile.index % len(repliers)
-        for tier in repliers[turn:] + repliers[:turn], self._state.slots:
-            if slot := self._least_busy(tile, (slot for slot in tier if slot not in busy), prompt=True):
+        for tier in repliers[turn:] + repliers[:turn], state.slots:
+            if slot := self._least_busy(tile, able(tier), prompt=True):
                 return slot
-        return self._least_busy(tile, (slot for slot in self._state.slots if slot not in busy), prompt=False)
+        if slot := self._least_busy(tile, able(state.slots), prompt=False):
+            return slot
+        # The reserve has no part in it while the job's own workers are merely busy.
+        passed_over = any(slot not in busy and self._can_take(slot) for slot in state.slots)
+        worker = next(filter(in_turn, state.reserve), None) if passed_over else None
+        return state.recruit(worker) if worker else None
+
+    def _can_take(self, slot: Slot) -> bool:
+        return slot.takes_work(self._state.now) and self._state.has_room_for_tile_task(slot)
+
+    def _free(self, busy: set[Slot]) -> Iterator[Slot | WorkerView]:
+        slots = (slot for slot in self._state.slots if slot not in busy and self._can_take(slot))
+        return chain(slots, self._state.reserve)
+
+    def _reviewers_in_turn(self, candidate: Candidate) -> Callable[[Slot | WorkerView], bool]:
+        """Of those whose verdict would add something."""
+        verdicts, reviews = candidate.verdicts, candidate.reviews
+        heard = verdicts.domains_heard(run.slot for run in reviews if run.dependable)
+        useful = (
+            worker
+            for worker in self._free({run.slot for run in reviews})
+            if verdicts.is_independent(worker) or verdicts.domain(worker) not in heard
+        )
+        return self._state.in_turn(
+            candidate.maker.stripe, Audit if candidate.failed_by else Check, reviews, useful
+        )
 
     def _decode(self, slot: Slot, stripe: Stripe, tile: Tile, replies: list[Run], attempt: int) -> Run:
         timeout_s = _timeout_s(tile) + connecting_s(self._plan)
@@ -210,7 +237,9 @@ class Tiles:
     def _independent(self, slots: list[Slot], tile: Tile, candidate: Candidate) -> Slot | None:
         asked = {run.slot for run in candidate.reviews}
         eligible = (slot for slot in slots if slot not in asked and _suits(tile, candidate, slot))
-        return self._least_busy(tile, eligible, prompt=True)
+        prompt = [slot for slot in eligible if slot.is_prompt(self._state.now)]
+        in_turn = filter(self._reviewers_in_turn(candidate), prompt) if prompt else ()
+        return self._least_busy(tile, in_turn, prompt=True)
 
     def _far(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
         """Suspects are asked only when the whole pool has nobody else who is prompt."""
@@ -223,6 +252,7 @@ class Tiles:
             stripe.group.present() if stripe.group else [], key=lambda s: not self._shares_block(s, tile)
         )
         outsiders = [slot for slot in state.slots if slot.group is None]
+        in_turn = self._reviewers_in_turn(candidate)
 
         def unheard(worker: Slot | WorkerView) -> bool:
             return verdicts.domain(worker) not in heard
@@ -238,10 +268,10 @@ class Tiles:
         for eligible, prompt in rules:
             for tier in neighbours[:2] if self._plan.systematic else [], neighbours, outsiders, state.slots:
                 if slot := self._least_busy(
-                    tile, (s for s in tier if s not in asked and eligible(s)), prompt=prompt
+                    tile, (s for s in tier if s not in asked and eligible(s) and in_turn(s)), prompt=prompt
                 ):
                     return slot
-            if prompt and (worker := next(filter(eligible, state.reserve), None)):
+            if prompt and (worker := next(filter(eligible, filter(in_turn, state.reserve)), None)):
                 return state.recruit(worker)
         return None
 

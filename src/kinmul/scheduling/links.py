@@ -1,0 +1,119 @@
+"""Which workers a job does without, because fetches between them and others go unanswered.
+
+The coordinator hears both ends of such a link, and cannot tell which is at fault. It does not have to. If one
+end of every failed link is left out, those that remain can work together, or else show another link to fail.
+So the choice is made afresh from all failures so far, and a wrong guess is undone by the next of them.
+
+It is no verdict. Nobody is quarantined, and a machine that is left out still counts as one of the pool's.
+"""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+
+from kinmul.planning.pool import WorkerView
+from kinmul.scheduling.state import STRIKES, JobState, Run, Slot
+
+# Failures are forgotten after this long, so that a mended link is used again. It doubles each time.
+FIRST_MEMORY_S, LONGEST_MEMORY_S = 60.0, 960.0
+
+Link = tuple[Slot, Slot]  # who fetches, and from whom
+Worker = Slot | WorkerView
+
+
+class Links:
+    def __init__(self, state: JobState) -> None:
+        self._state = state
+        self._failures: Counter[Link] = Counter()
+        self._memory_s, self._forget_at = FIRST_MEMORY_S, math.inf
+        self.changed = False  # since `cut_off` was last asked
+        self.trouble: str | None = None  # for the job's report
+
+    def failed(self, fetch: Run, source: Slot) -> None:
+        """It says nothing about the link if either worker has been away meanwhile."""
+        link, began = (fetch.slot, source), self._state.now if fetch.since is None else fetch.since
+        if fetch.slot is not source and all(slot.answers and slot.back_at <= began for slot in link):
+            if not self._failures:
+                self._forget_at = self._state.now + self._memory_s
+            self._failures[link] += 1
+            self.changed = True
+            self.trouble = f"the network between workers: {fetch.slot.name} gets no answer from {source.name}"
+
+    def worked(self, reader: Slot, sources: Iterable[Slot]) -> None:
+        if self._failures:
+            self._forget([(reader, source) for source in sources])
+
+    def explained_by(self, down: Slot) -> None:
+        self._forget([link for link in self._failures if down in link])
+        self.changed |= bool(self._failures)  # those that were left out may now be needed
+
+    def expire(self) -> None:
+        if self._failures and self._state.now >= self._forget_at:
+            self._forget(list(self._failures))
+            self._memory_s = min(2 * self._memory_s, LONGEST_MEMORY_S)
+
+    def cut_off(self, workers: Sequence[Worker]) -> set[str]:
+        """The names of those to do without. It takes two machines to check a tile, so two always remain."""
+        self.changed = False
+        avoided = self._ends(kept=())
+        if avoided and not self._on_two_machines(workers, avoided):
+            if not (pair := self._sound_pair(workers)):
+                return set()
+            avoided = self._ends(kept=pair)
+        return self._with_neighbours(workers, avoided) if avoided else avoided
+
+    def _forget(self, links: list[Link]) -> None:
+        for link in links:
+            self.changed |= bool(self._failures.pop(link, 0))
+
+    def _ends(self, kept: Sequence[str]) -> set[str]:
+        """An end of each link that keeps failing, beginning with the workers that explain the most."""
+        domain, left, ends = self._state.domain, dict(self._failures), set[str]()
+        while True:
+            own, of_machine = Counter[Slot](), Counter[str]()
+            far_ends: dict[str, set[str]] = defaultdict(set)
+            for (reader, source), count in left.items():
+                for one, other in (source, reader), (reader, source):
+                    own[one] += count
+                    of_machine[domain(one)] += count
+                    far_ends[domain(one)].add(domain(other))
+            suspicion = {
+                slot: (bool(slot.side), len(far_ends[domain(slot)]), count)
+                for slot, count in own.items()
+                if slot.name not in kept and (slot.side or of_machine[domain(slot)] >= STRIKES)
+            }
+            if not suspicion:
+                return ends
+            ends.add((worst := max(suspicion, key=suspicion.__getitem__)).name)
+            left = {link: count for link, count in left.items() if worst not in link}
+
+    def _sound_pair(self, workers: Sequence[Worker]) -> tuple[str, ...]:
+        """Workers on two machines, between which nothing has failed."""
+        domain = self._state.domain
+        failed = {frozenset(slot.name for slot in link) for link in self._failures}
+        counts = Counter(itertools.chain(*failed))
+        for one, other in itertools.combinations(sorted(workers, key=lambda each: counts[each.name]), 2):
+            if domain(one) != domain(other) and frozenset((one.name, other.name)) not in failed:
+                return one.name, other.name
+        return ()
+
+    def _with_neighbours(self, workers: Sequence[Worker], avoided: set[str]) -> set[str]:
+        """The rest of a partition's side, or of a machine, would only fail one after another."""
+        ends = [worker for worker in workers if worker.name in avoided]
+        machines = Counter(map(self._state.domain, ends))
+        parts = [
+            {worker.name for worker in workers if worker.side == side}
+            for side in sorted({worker.side for worker in ends} - {""})
+        ] + [
+            {worker.name for worker in workers if self._state.domain(worker) == machine}
+            for machine, count in machines.most_common()
+            if count >= STRIKES
+        ]
+        for part in parts:
+            if self._on_two_machines(workers, avoided | part):
+                avoided = avoided | part
+        return avoided
+
+    def _on_two_machines(self, workers: Sequence[Worker], avoided: set[str]) -> bool:
+        return len({self._state.domain(worker) for worker in workers if worker.name not in avoided}) > 1

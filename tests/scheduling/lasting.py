@@ -1,0 +1,100 @@
+"""The simulator's world, with workers that stay half alive for the whole job. All go on answering its owner.
+
+    python -m tests.scheduling.lasting 0 100000 6     # these seeds, on six cores
+    python -m tests.scheduling.lasting 4711           # replays one, and prints what happens
+
+The passing faults and the vices of `simulator` strike as well, and all of its promises must hold.
+"""
+
+import multiprocessing
+import sys
+from collections import Counter
+
+from kinmul.protocol.tasks import Audit, Fault, Multiply
+from tests.scheduling.simulator import TICK_S, Broken, World
+
+CUTS = "cut off", "cannot fetch", "cannot be fetched from", "partly cut off", "on an island"
+DISKS = "disk hangs", "all tasks hang", "disk full"
+AILMENTS = (*CUTS, *DISKS)
+
+
+class Lasting(World):
+    ailments = AILMENTS
+    limit_s = 3600  # a task that hangs is given up after two minutes, and a dozen workers may hang in turn
+
+    def __init__(self, *arguments, **options):
+        self.cuts, self.sick, self.began = set(), {}, {}
+        super().__init__(*arguments, **options)
+
+    def doom(self, draw, workers, machines):
+        """Whole machines or single workers, even more than the code tolerates. Two machines keep one."""
+        parts = [[worker] for worker in workers]
+        if machines > 1 and draw.random() < 0.6:
+            parts = [workers[first::machines] for first in range(machines)]
+        draw.shuffle(parts)
+        doomed, common = [], draw.choice([None, draw.choice(self.ailments)])
+        for part in parts[: draw.choice([1, 1, 2, draw.randint(1, len(parts))])]:
+            if len({self.domains[each] for each in workers if each not in doomed + part}) > 1:
+                doomed += part
+                start = draw.choice([0, draw.uniform(0, 3)])
+                self.at(start, self.afflict, part, common or draw.choice(self.ailments))
+        return doomed
+
+    def afflict(self, part, ailment):
+        self.seen[ailment] += 1
+        self.sick |= dict.fromkeys(part, ailment)
+        others = [each for each in self.workers.values() if each not in part]
+        outward = {(one, other) for one in part for other in others}
+        inward = {(other, one) for one, other in outward}
+        if ailment == "partly cut off":
+            for cuts, far_end in (outward, 1), (inward, 0):
+                far = {self.domains[each] for each in others if self.draw.random() < 0.4}
+                self.cuts |= {link for link in cuts if self.domains[link[far_end]] in far}
+        elif ailment in CUTS:
+            self.cuts |= outward if ailment != "cannot be fetched from" else set()
+            self.cuts |= inward if ailment != "cannot fetch" else set()
+        if ailment == "on an island":
+            island = [each for each in self.sick if self.sick[each] == ailment]
+            self.cuts -= {(one, other) for one in island for other in island}
+
+    def attempt(self, worker, task, roster):
+        ailment = self.sick.get(worker)
+        self.age_s = self.now - self.began.setdefault((worker, worker.epoch, task.id), self.now)
+        self.timeout_s = getattr(task, "timeout_s", 0)
+        syncs = not isinstance(task, Audit) and (
+            not isinstance(task, Multiply) or (self.plan.systematic and task.point < self.plan.needed)
+        )
+        if ailment == "all tasks hang" or (ailment == "disk hangs" and syncs):
+            return None
+        if ailment == "disk full" and syncs:
+            return {"status": "unavailable", "detail": "no space left on device"}
+        return super().attempt(worker, task, roster)
+
+    def tick_s(self):
+        """Long waits are played in coarser steps."""
+        return max(TICK_S, self.now / 100)
+
+    def poll_s(self):
+        return 0.1 + self.age_s / 8
+
+    def fetch(self, worker, source, roster):
+        if (worker, self.workers[roster[source.slot]]) in self.cuts:
+            return Fault(source.task, "silent") if self.age_s >= self.timeout_s else None
+        return super().fetch(worker, source, roster)
+
+
+def simulate(seed):
+    try:
+        return Lasting(seed).run()
+    except Exception as error:
+        raise Broken(f"{error!r}; replay with: python -m tests.scheduling.lasting {seed}") from error
+
+
+if __name__ == "__main__":
+    if len(sys.argv) == 2:
+        Lasting(int(sys.argv[1]), verbose=True).run()
+    else:
+        first, last, *cores = map(int, sys.argv[1:])
+        with multiprocessing.Pool(*cores) as processes:
+            seen = sum(processes.imap_unordered(simulate, range(first, last), 50), Counter())
+        print(last - first, "schedules passed:", dict(seen))

@@ -1,0 +1,129 @@
+"""Machines that answer the coordinator, but are cut off from other workers or have a hung or a full disk."""
+
+import multiprocessing
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from kinmul.planning import planner
+from kinmul.planning.plan import Request
+from kinmul.scheduling.lateness import HUNG_S
+from tests.scheduling.examples import cohort, pool
+from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, Lasting, simulate
+from tests.scheduling.simulator import Broken, Worker
+
+BASES = pytest.mark.parametrize("basis", ["lagrange", "grid"])
+
+
+class Calm(Lasting):
+    """Nothing goes wrong but the ailment of the first `sick` machines. No hung task is waited out."""
+
+    limit_s = HUNG_S
+
+    def __init__(self, seed, ailment, *, machines, each, sick, p, q, basis, stripes=3):
+        self.views, self.given = pool(machines * each, per_machine=each), Counter()
+        a, b = cohort(stripes * p * 128), cohort(q * 128, name="b")
+        plan = planner.plan(Request(a=a, b=b, p=p, q=q, workers=len(self.views), basis=basis), self.views)
+        plan = replace(plan, block_shape=(128, 128), stripe_bands=(p, q) if basis == "grid" else (1, 1))
+        super().__init__(seed, choose_plan=lambda _: plan)
+        self.loss = self.lent = self.store_back_at = 0
+        self.committed, workers = {}, list(self.workers.values())
+        for machine in self.draw.sample(range(machines), sick):
+            self.afflict(workers[machine * each : (machine + 1) * each], ailment)
+
+    def _hire(self, draw):
+        rate = 10 * 128 * 128 * self.plan.markers
+        workers = [Worker(replace(view, rate=rate), slowness=1) for view in self.views]
+        self.domains = {each: each.view.machine for each in workers}
+        return {each.view.name: each for each in workers}
+
+    def stir(self):
+        pass
+
+    def is_stormy(self):
+        return False
+
+    def attempt(self, worker, task, roster):
+        self.given[worker] += (worker, worker.epoch, task.id) not in self.began
+        return super().attempt(worker, task, roster)
+
+
+def ends(world):
+    try:
+        world.run()
+    except Broken as error:
+        if "never ended" not in str(error):
+            raise
+    return world.done
+
+
+def test_every_promise_holds_through_schedules_with_lasting_faults():
+    with multiprocessing.get_context("fork").Pool(4) as processes:
+        seen = sum(processes.imap(simulate, range(200), 4), Counter())
+    assert all(seen[ailment] >= 10 for ailment in AILMENTS), seen
+
+
+@BASES
+@pytest.mark.parametrize("ailment", AILMENTS)
+def test_a_job_ends_without_one_of_three_machines(ailment, basis):
+    """Under a textbook code it may be the only one that has not replied, and so the only independent one."""
+    side, each = (2, 2) if basis == "grid" else (3, 5)
+    for seed in range(3):
+        assert ends(Calm(seed, ailment, machines=3, each=each, sick=1, p=side, q=side, basis=basis))
+
+
+@pytest.mark.parametrize("ailment", CUTS)
+def test_a_cut_off_worker_does_not_remake_its_own_tile_for_ever(ailment):
+    for seed in range(6):
+        assert ends(Calm(seed, ailment, machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=8))
+
+
+@pytest.mark.parametrize("ailment", DISKS)
+def test_the_only_independent_machine_does_not_keep_every_check(ailment):
+    for seed in range(6):
+        assert ends(Calm(seed, ailment, machines=3, each=8, sick=1, p=1, q=2, basis="lagrange"))
+
+
+@pytest.mark.parametrize("ailment", ["cut off", "cannot be fetched from"])
+def test_a_large_code_spares_as_many_cut_off_workers_as_it_tolerates(ailment):
+    assert ends(Calm(0, ailment, machines=24, each=1, sick=8, p=4, q=4, basis="lagrange"))
+
+
+def test_a_worker_with_a_full_disk_gets_few_tasks():
+    world = Calm(0, "disk full", machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=300)
+    assert ends(world)
+    assert world.given[next(iter(world.sick))] < len(world.plan.tiles) / 6
+
+
+def test_a_worker_is_used_again_when_its_link_is_mended():
+    world = Calm(0, "cut off", machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=250)
+    world.limit_s, [worker] = 900, world.sick
+    for each in world.workers.values():
+        each.slowness = 8
+
+    def mend():
+        assert world.owners[-1].job.state.by_name[worker.view.name].cut_off
+        world.cuts.clear()
+        world.given.clear()
+
+    world.at(40, mend)
+    assert ends(world) and not world.cuts and world.given[worker] > 10
+
+
+@BASES
+@pytest.mark.parametrize(
+    ("ailment", "reason"), [("cut off", "gets no answer"), ("disk hangs", "may hang"), ("disk full", "space")]
+)
+def test_a_job_that_cannot_do_without_the_machine_says_why_it_waits_and_ends_when_that_is_mended(
+    ailment, reason, basis
+):
+    world = Calm(0, ailment, machines=2, each=2, sick=1, p=1, q=2, basis=basis)
+    world.limit_s = 900
+
+    def mend():
+        assert reason in world.owners[-1].job.waiting_for
+        world.cuts, world.sick = set(), {}
+
+    world.at(200, mend)
+    assert ends(world) and not world.sick
