@@ -200,6 +200,13 @@ SAFEGUARDS |= {
     name: Sabotage(f"scheduling/{file}", text, instead, SIMULATOR, reason)
     for name, (file, text, instead, reason) in SCHEDULING.items()
 }
+SAFEGUARDS["one damaged transfer blames no checker"] = Sabotage(
+    "scheduling/judging.py",
+    'if candidate.flaw and candidate.failed_by and outcome.status == "done":',
+    "if False:",
+    "scheduling/test_half_alive.py -k damages_some",
+    r"promise 6: w\d+ is sound",
+)
 SAFEGUARDS |= {
     f"bounded queues of {what}": Sabotage(
         "scheduling/state.py",
@@ -325,6 +332,12 @@ POLICIES = {
         f"{HALF_ALIVE} only_independent",
     ),
     "a mended link is used again": ("job.py", "self._links.expire()", "pass", f"{HALF_ALIVE} mended"),
+    "one machine's errors fail no job": (
+        "job.py",
+        "lasting and self._is_the_jobs_fault()",
+        "lasting",
+        f"{HALF_ALIVE} tasks_raise",
+    ),
     "groups share": ("job.py", "self._groups.share()", "pass", "is_behind"),
     "parity is no backlog": ("state.py", "self.queues[:needed]", "self.queues", "is_behind"),
     "a lost group's stripes move": ("groups.py", "if not group.present() or", "if", "lost_whole"),

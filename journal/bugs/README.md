@@ -3,15 +3,12 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 14
+## Open: 11
 
 | | bug | found by |
 | --- | --- | --- |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
-| N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
-| H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
-| H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
 | S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
 | S9 | [Labels escape the quota](S9-labels-escape-the-quota.md) | the review |
 | S10 | [One user takes all of the ledger's connections](S10-one-user-takes-all-of-the-ledgers-connections.md) | the review |
@@ -22,7 +19,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 114
+## Settled: 117
 
 | | bug | found by |
 | --- | --- | --- |
@@ -90,6 +87,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N46 | [One flipped bit in a coordinator gives a filtered cohort with another person's genotypes](N46-a-coordinator-changes-what-a-filter-chose.md) | a tester |
 | N47 | [The client raises a raw error against an earlier service](N47-a-raw-error-against-an-earlier-service.md) | a tester |
 | N48 | [On two machines, a maker whose vouchers are always bad is retried without end](N48-bad-vouchers-on-two-machines.md) | a tester |
+| N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
 | N50 | [Making a lost node's copies again fills the other disks until their OSDs abort](N50-refilling-fills-the-other-disks.md) | a tester |
 | N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
 | N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a tester |
@@ -117,6 +115,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | the review |
 | H7 | [A short pause of a head restarts jobs](H7-a-short-pause-of-a-head-restarts-jobs.md) | the review |
 | H8 | [Counting a very wide cohort cuts the coordinator off](H8-counting-a-very-wide-cohort-cuts-the-coordinator-off.md) | the review |
+| H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
+| H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
 | H11 | [A done table cannot be read while its holders cannot reach the store](H11-a-done-table-cannot-be-read-while-its-holders-cannot-reach-the-store.md) | the review |
 | H12 | [An object that can never be read is never given up](H12-an-object-that-can-never-be-read-is-never-given-up.md) | the review |
 | H13 | [A job is half-run with one of two machines lost](H13-a-job-is-half-run-with-one-of-two-machines-lost.md) | the review |

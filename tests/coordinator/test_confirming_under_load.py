@@ -32,12 +32,13 @@ class Service:
         self.frozen = set()
         self.probes = 0
         self.live_count = workers
+        self.machines = {"one"}
         names = [f"worker-{n}" for n in range(workers)]
         self.sessions = {
             n: SimpleNamespace(member=SimpleNamespace(actor=n), live=True, slow_until=0) for n in names
         }
         self.homes = Homes([Address(name, "", 0) for name in names])
-        equipment = SimpleNamespace(store=self, inputs=SimpleNamespace(adopt=self.put))
+        equipment = SimpleNamespace(store=self, inputs=SimpleNamespace(adopt=self.put, peek=self.peek))
         self._workers = {name: Confirmations(equipment) for name in names}
 
     def confirm(self):
@@ -64,6 +65,9 @@ class Service:
         if self.lost:
             raise Missing(key)
         return Chunk(CHUNK, CHUNK)
+
+    async def peek(self, *_):
+        return CHUNK
 
     async def has(self, _):
         return True
@@ -95,9 +99,11 @@ async def test_a_repeated_request_is_answered_from_memory_unless_it_went_badly(s
     service.lost = True
     with pytest.raises(Refused, match="12 of 12 chunks are bad"):
         await service.confirm()
+    assert service.reads.total() == 2 * CHUNKS  # it takes two workers to call a chunk bad
     service.lost = False
+    service.reads.clear()
     assert await service.confirm() == await service.confirm()
-    assert service.reads.total() == 2 * CHUNKS
+    assert service.reads.total() == CHUNKS
 
 
 async def test_any_number_of_frozen_workers_is_passed(service):

@@ -19,7 +19,7 @@ def named(tile):
     return {"digest": f"bytes of {tile}", "size": 100 + tile, "entries_hash": f"entries of {tile}"}
 
 
-async def run(faulty, spoil, views=None, code=None):
+async def run(faulty, spoil, views=None, code=None, *, ends=True):
     """`spoil` changes each passed check for which `faulty(checker, maker)`. By default, on four machines."""
     views, code = views or pool(4), code or {"scheme": "uncoded"}
     plan = planner.plan(Request(a=cohort(16), b=cohort(24, name="b"), **code), views)
@@ -57,7 +57,7 @@ async def run(faulty, spoil, views=None, code=None):
     owner._leave_workers()
     assert struck and owner._error is None
     committed = {each.tile: {field: getattr(each, field) for field in named(0)} for each in owner._verified}
-    assert committed == {tile: named(tile) for tile in plan.tiles}
+    assert committed == {tile: named(tile) for tile in plan.tiles if ends}
     return job
 
 
@@ -114,3 +114,15 @@ async def test_a_machine_whose_vouchers_are_wrong_does_not_stop_a_job_on_two(cod
 async def test_a_checker_that_spoils_vouchers_does_not_stop_a_job_on_two_machines():
     job = await run(lambda checker, _: checker == "w1", misvouch, pool(2))
     assert not job.quarantined
+
+
+async def test_a_textbook_job_that_needs_that_checker_says_so_and_stops_making_its_tiles_again():
+    spoiled = []
+
+    def spoil(outcome, *_):
+        spoiled.append(outcome)
+        return misvouch(outcome)
+
+    job = await run(lambda checker, _: checker == "w1", spoil, pool(2), CODES["textbook"], ends=False)
+    assert "another machine" in job.waiting_for and not job.quarantined
+    assert len(spoiled) < 20 * len(job.plan.tiles)

@@ -11,11 +11,13 @@ import sys
 from collections import Counter
 
 from kinmul.protocol.tasks import Audit, Fault, Multiply
-from tests.scheduling.simulator import TICK_S, Broken, World
+from tests.scheduling.simulator import TICK_S, Broken, Result, World
 
 CUTS = "cut off", "cannot fetch", "cannot be fetched from", "partly cut off", "on an island"
 DISKS = "disk hangs", "all tasks hang", "disk full"
 AILMENTS = (*CUTS, *DISKS)
+# Only one machine has one of these. Errors on more may be the job's own, and blame assumes a single culprit.
+RAISES, FLAKY = "tasks raise", "damages some replies"
 
 
 class Lasting(World):
@@ -24,7 +26,10 @@ class Lasting(World):
 
     def __init__(self, *arguments, **options):
         self.cuts, self.sick, self.began = set(), {}, {}
+        self.flaky = []
         super().__init__(*arguments, **options)
+        for worker in self.workers.values() if self.flaky else ():
+            worker.vice = FLAKY * (worker in self.flaky)
 
     def doom(self, draw, workers, machines):
         """Whole machines or single workers, even more than the code tolerates. Two machines keep one."""
@@ -33,9 +38,13 @@ class Lasting(World):
             parts = [workers[first::machines] for first in range(machines)]
         draw.shuffle(parts)
         doomed, common = [], draw.choice([None, draw.choice(self.ailments)])
-        for part in parts[: draw.choice([1, 1, 2, draw.randint(1, len(parts))])]:
+        count = draw.choice([1, 1, 2, draw.randint(1, len(parts))])
+        if draw.random() < 0.16:
+            common, count = draw.choice([RAISES, FLAKY]), 1
+        for part in parts[:count]:
             if len({self.domains[each] for each in workers if each not in doomed + part}) > 1:
                 doomed += part
+                self.flaky += part * (common == FLAKY)
                 start = draw.choice([0, draw.uniform(0, 3)])
                 self.at(start, self.afflict, part, common or draw.choice(self.ailments))
         return doomed
@@ -66,6 +75,8 @@ class Lasting(World):
         )
         if ailment == "all tasks hang" or (ailment == "disk hangs" and syncs):
             return None
+        if ailment == RAISES:
+            return {"status": "error", "detail": "can't start new thread"}
         if ailment == "disk full" and syncs:
             return {"status": "unavailable", "detail": "no space left on device"}
         return super().attempt(worker, task, roster)
@@ -80,7 +91,11 @@ class Lasting(World):
     def fetch(self, worker, source, roster):
         if (worker, self.workers[roster[source.slot]]) in self.cuts:
             return Fault(source.task, "silent") if self.age_s >= self.timeout_s else None
-        return super().fetch(worker, source, roster)
+        fetched, holder = super().fetch(worker, source, roster), self.workers[roster[source.slot]]
+        if holder.vice == FLAKY and holder is not worker and isinstance(fetched, Result):
+            damaged = Fault(source.task, "spoiled", "sent a reply that fails its checksum")
+            return damaged if self.draw.random() < 0.3 else fetched
+        return fetched
 
 
 def simulate(seed):

@@ -487,7 +487,7 @@ class World:
     def check(self, worker, task, roster):
         if not isinstance(made := self.fetch(worker, task.source, roster), Result):
             if made and made.kind == "spoiled":
-                return {"status": "wrong"}
+                return {"status": "wrong", "faults": (made,)}
             return made and {"status": "short", "faults": (made,)}
         if not agrees(worker, made) or worker.vice == "misjudge":
             return {"status": "wrong"}

@@ -10,7 +10,7 @@ from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.scheduling.lateness import HUNG_S
 from tests.scheduling.examples import cohort, pool
-from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, Lasting, simulate
+from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, FLAKY, RAISES, Lasting, simulate
 from tests.scheduling.simulator import Broken, Worker
 
 BASES = pytest.mark.parametrize("basis", ["lagrange", "grid"])
@@ -24,13 +24,16 @@ class Calm(Lasting):
     def __init__(self, seed, ailment, *, machines, each, sick, p, q, basis, stripes=3):
         self.views, self.given = pool(machines * each, per_machine=each), Counter()
         a, b = cohort(stripes * p * 128), cohort(q * 128, name="b")
-        plan = planner.plan(Request(a=a, b=b, p=p, q=q, workers=len(self.views), basis=basis), self.views)
+        workers = min(len(self.views), p * q + 2) if basis == "grid" else len(self.views)
+        plan = planner.plan(Request(a=a, b=b, p=p, q=q, workers=workers, basis=basis), self.views)
         plan = replace(plan, block_shape=(128, 128), stripe_bands=(p, q) if basis == "grid" else (1, 1))
         super().__init__(seed, choose_plan=lambda _: plan)
         self.loss = self.lent = self.store_back_at = 0
         self.committed, workers = {}, list(self.workers.values())
         for machine in self.draw.sample(range(machines), sick):
-            self.afflict(workers[machine * each : (machine + 1) * each], ailment)
+            self.afflict(part := workers[machine * each : (machine + 1) * each], ailment)
+            for worker in part:
+                worker.vice = FLAKY * (ailment == FLAKY)
 
     def _hire(self, draw):
         rate = 10 * 128 * 128 * self.plan.markers
@@ -53,7 +56,7 @@ def ends(world):
     try:
         world.run()
     except Broken as error:
-        if "never ended" not in str(error):
+        if "never ended" not in str(error) and "the job failed" not in str(error):
             raise
     return world.done
 
@@ -61,7 +64,7 @@ def ends(world):
 def test_every_promise_holds_through_schedules_with_lasting_faults():
     with multiprocessing.get_context("fork").Pool(4) as processes:
         seen = sum(processes.imap(simulate, range(200), 4), Counter())
-    assert all(seen[ailment] >= 10 for ailment in AILMENTS), seen
+    assert all(seen[ailment] >= 10 for ailment in (*AILMENTS, RAISES, FLAKY)), seen
 
 
 @BASES
@@ -127,3 +130,41 @@ def test_a_job_that_cannot_do_without_the_machine_says_why_it_waits_and_ends_whe
 
     world.at(200, mend)
     assert ends(world) and not world.sick
+
+
+@BASES
+@pytest.mark.parametrize(("machines", "each", "sick"), [(3, 3, 1), (9, 1, 3), (4, 3, 2)])
+def test_a_job_outlasts_machines_whose_tasks_raise_while_the_others_take_long(machines, each, sick, basis):
+    world = Calm(0, RAISES, machines=machines, each=each, sick=sick, p=1, q=3, basis=basis)
+    world.limit_s = 3600
+    for worker in world.workers.values():
+        worker.slowness = 1 if worker in world.sick else 200
+    assert ends(world)
+
+
+@BASES
+def test_a_job_fails_if_its_tasks_raise_on_every_machine(basis):
+    world = Calm(0, RAISES, machines=3, each=2, sick=3, p=2, q=2, basis=basis)
+    assert not ends(world) and world.owners[-1].job.failure == "can't start new thread"
+
+
+def test_a_tile_that_makes_its_checkers_raise_is_made_by_another_machine():
+    class Poisoned(Calm):
+        def check(self, worker, task, roster):
+            if self.domains[self.workers[roster[task.source.slot]]] == "m0":
+                return {"status": "error", "detail": "SystemError"}
+            return super().check(worker, task, roster)
+
+    assert ends(Poisoned(0, None, machines=3, each=2, sick=0, p=2, q=2, basis="grid"))
+
+
+@BASES
+@pytest.mark.parametrize("machines", [2, 4])
+def test_a_machine_that_damages_some_replies_gets_no_sound_worker_quarantined(machines, basis):
+    """The simulator fails if it does. On two machines nobody can be blamed, but the job must end."""
+    caught = 0
+    for seed in range(4):
+        world = Calm(seed, FLAKY, machines=machines, each=2, sick=1, p=1, q=2, basis=basis, stripes=20)
+        assert ends(world)
+        caught += bool(world.quarantined)
+    assert caught or machines == 2

@@ -2,21 +2,27 @@
 
 A client that has waited long asks another coordinator too. All coordinators therefore send a chunk to the
 same worker, which does it once: a store that is already too busy must not be given the same work again.
+
+A worker on another machine then counts the chunk's calls too, usually from the copy that it keeps as a home.
+It also looks for itself at a chunk that the first has called bad.
 """
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections import OrderedDict, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from kinmul.coordinator.pool import Pool
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
 from kinmul.genotypes import chunks
+from kinmul.ledger.members import Members
 from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol.tasks import Adopt, Confirm, Confirmed
@@ -26,9 +32,12 @@ from kinmul.store.client import Store
 CHUNKS_PER_STORE = 10  # at once, over all coordinators: more would only queue in the store, and look late
 LATE_S = 0.2  # the least wait before a second worker is asked, and how often the first is probed
 DEADLINE_S = 45.0
+SECOND_S = 10.0  # for another machine's answer, which an upload can do without
 CANDIDATES = 16  # workers that may be asked to confirm a chunk, unless most of those are down
 MOST_BAD = 100
 REMEMBERED = 1 << 15  # chunks. One that is forgotten is asked about again, and its worker may still know
+
+log = logging.getLogger(__name__)
 
 
 class _AllDown(Exception):
@@ -36,13 +45,17 @@ class _AllDown(Exception):
 
 
 class Confirmer:
-    def __init__(self, pool: Pool, engine: Engine, store: Store, stores: float) -> None:
+    def __init__(
+        self, pool: Pool, engine: Engine, store: Store, stores: float, members: Members | None = None
+    ) -> None:
         """`stores` is this coordinator's share of the store's nodes."""
         self._pool = pool
         self._engine = engine
         self._store = store
+        self._members = members
         self._width = round(CHUNKS_PER_STORE * max(2, stores))
         self._policy = Policy("worker", min_delay_s=LATE_S, in_flight=self._width)
+        self._recounting = Policy("worker", min_delay_s=LATE_S, in_flight=self._width)
         # A user's further chunks wait here, so that they are not all ahead of another user's first.
         # Some places are always left for the others, since a chunk can hold one until its deadline.
         per_user = self._width * 3 // 4
@@ -132,48 +145,100 @@ class Confirmer:
     async def _confirm_chunk(self, request: Confirm) -> Confirmed:
         if known := self._confirmed.get(request):  # while this waited for its turn
             return known
-        payload = msgspec.msgpack.encode(request)
-
-        async def send(attempt: Attempt) -> Confirmed:
-            if not any(map(self._is_live, workers)):
-                raise _AllDown
-            answer = await call_while_live(self._pool, self._engine, attempt.endpoint, "confirm", payload)
-            result = msgspec.msgpack.decode(answer, type=Confirmed)
-            if result.no_room:
-                raise Refused("no-room", result.no_room)
-            if result.unavailable:
-                raise TryAgain(result.unavailable)
-            # A worker that was not restarted after a restore still writes to the former store.
-            if not result.bad and not await self._store.has(
-                keys.cohort_chunk(request.cohort, request.digest)
-            ):
-                raise TryAgain(
-                    "what it stored is not in this store; restart it with the present configuration"
-                )
-            return result
-
-        deadline = time.monotonic() + DEADLINE_S
-        while True:
-            if workers := self._workers_for(request.digest):
-                with contextlib.suppress(_AllDown):
-                    result = await self._policy.call(workers, send, timeout_s=DEADLINE_S)
-                    break
-            if time.monotonic() > deadline:
-                raise Unavailable(
-                    f"the upload could not be confirmed in {DEADLINE_S:.0f} s: no worker answers"
-                )
-            await asyncio.sleep(LATE_S)
+        result = await self._agreed(request)
         if not result.bad:
             self._confirmed[request] = result
             if len(self._confirmed) > REMEMBERED:
                 self._confirmed.popitem(last=False)
         return result
 
-    def _workers_for(self, digest: str) -> list[str]:
+    async def _agreed(self, request: Confirm) -> Confirmed:
+        """The answer that two machines give. If no other answers, an upload goes on with one machine's word.
+
+        A wrong count could only make jobs fail or be refused: their checks do not rely on it.
+        """
+        name, first = await self._first_answer(request)
+        answers = {name: first}
+        while True:
+            stored = any(not each.bad for each in answers.values())
+            try:
+                heard = {self._domain(name) for name in answers}
+                name, answer = await self._ask(replace(request, second=stored), SECOND_S, heard)
+            except (Unavailable, _AllDown):
+                break
+            if any(each == answer or (each.bad and answer.bad) for each in answers.values()):
+                if not answer.bad:  # a chunk that was called bad may only have been sent meanwhile
+                    await self._blame(n for n, each in answers.items() if each != answer and not each.bad)
+                return answer
+            answers[name] = answer
+        good = {name: each for name, each in answers.items() if not each.bad}
+        if len(good) > 1:
+            raise Unavailable(
+                f"{' and '.join(good)} count the calls of chunk {request.index:,} differently, with no other "
+                "machine to settle it; tell the operator"
+            )
+        return next(iter(good.values()), first)
+
+    async def _first_answer(self, request: Confirm) -> tuple[str, Confirmed]:
+        deadline = time.monotonic() + DEADLINE_S
+        while True:
+            with contextlib.suppress(_AllDown):
+                return await self._ask(request, DEADLINE_S)
+            if time.monotonic() > deadline:
+                raise Unavailable(
+                    f"the upload could not be confirmed in {DEADLINE_S:.0f} s: no worker answers"
+                )
+            await asyncio.sleep(LATE_S)
+
+    async def _ask(
+        self, request: Confirm, timeout_s: float, heard: Collection[str] = ()
+    ) -> tuple[str, Confirmed]:
+        """The answer of a worker outside the failure domains that have been `heard`, and its name."""
+        payload = msgspec.msgpack.encode(request)
+
+        async def send(attempt: Attempt) -> tuple[str, Confirmed]:
+            if not any(map(self._is_live, workers)):
+                raise _AllDown
+            answer = await call_while_live(self._pool, self._engine, attempt.endpoint, "confirm", payload)
+            result = msgspec.msgpack.decode(answer, type=Confirmed)
+            if result.no_room and heard:  # another worker has had room for it
+                raise TryAgain(result.no_room)
+            if result.no_room:
+                raise Refused("no-room", result.no_room)
+            if result.unavailable:
+                raise TryAgain(result.unavailable)
+            # A worker that was not restarted after a restore still writes to the former store.
+            key = keys.cohort_chunk(request.cohort, request.digest)
+            if not (result.bad or request.second or await self._store.has(key)):
+                raise TryAgain(
+                    "what it stored is not in this store; restart it with the present configuration"
+                )
+            return attempt.endpoint, result
+
+        if not (workers := self._workers_for(request.digest, heard)):
+            raise _AllDown
+        policy = self._recounting if request.second else self._policy
+        return await policy.call(workers, send, timeout_s=timeout_s)
+
+    async def _blame(self, outvoted: Iterable[str]) -> None:
+        for name in outvoted:
+            log.warning("%s counted a chunk's calls differently from two other machines", name)
+            if self._members:
+                reason = "it counted a chunk's calls differently from two machines that agreed"
+                await self._members.quarantine(name, reason, None)
+                self._pool.ban(name)
+
+    def _domain(self, name: str) -> str:
+        """Its machine, unless the pool has only one."""
+        session = self._pool.sessions.get(name)
+        return session.member.machine if session and len(self._pool.machines) > 1 else name
+
+    def _workers_for(self, digest: str, heard: Collection[str] = ()) -> list[str]:
         """The live workers to ask, best first, and alike at every coordinator."""
         homes, sessions, now = self._pool.homes, self._pool.sessions, time.monotonic()
         for count in CANDIDATES, len(homes.pool):
             live = [each.name for each in homes.of(digest, count) if self._is_live(each.name)]
+            live = [name for name in live if not heard or self._domain(name) not in heard]
             if len(live) > CANDIDATES // 2:
                 break
         return sorted(live, key=lambda name: sessions[name].slow_until > now)

@@ -56,7 +56,7 @@ class Runner:
         self._registered: set[str] = set()  # actors that this coordinator has told the ledger of
         self._pool = Pool(name, engine, config.worker.link_bytes_s)
         stores = len(config.nodes_of("store")) / len(config.nodes_of("coordinator"))
-        self.confirmer = Confirmer(self._pool, engine, store, stores)
+        self.confirmer = Confirmer(self._pool, engine, store, stores, ledger.members)
         self.selector = Selector(self._pool, engine)
         self.deriver = Deriver(self._pool, engine, ledger.members)
         self.archiver = Archiver(config, ledger, store, self._pool, engine, self.wake)

@@ -165,6 +165,7 @@ class Confirm(Message, frozen=True):
     index: int
     digest: str
     earlier: str = ""  # a cohort of the same user's to take the chunk from, if it is not staged
+    second: bool = False  # another worker has done that, so only count its calls again
 
 
 class Confirmed(Message, frozen=True):

@@ -30,6 +30,12 @@ def expanded_bytes(data: bytes) -> int:
     return int.from_bytes(data[4:8], "little")
 
 
+def holds(data: bytes | memoryview, size: int) -> bool:
+    """Whether its header says that it is whole and expands to this size. Blosc believes what that says."""
+    stated = (int.from_bytes(data[at : at + 4], "little") for at in (4, 12))
+    return len(data) >= 16 and tuple(stated) == (size, len(data))
+
+
 def compress_tile(entries: NDArray[np.int32]) -> bytes:
     """A table's tile is little-endian int32 in C order."""
     return compress(np.ascontiguousarray(entries, "<i4"))

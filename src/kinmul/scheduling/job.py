@@ -43,7 +43,7 @@ from kinmul.scheduling.tiles import Tiles
 
 REST_S = 1.0  # for a worker whose task ended in an error
 LONGEST_REST_S = 32.0  # the rest doubles for as long as it fails while others get tiles done
-# A job fails once it has met nothing but errors, this many for this long, on several workers.
+# A job fails once it has met nothing but errors, this many for this long, on several machines.
 FATAL_ERRORS, FATAL_AFTER_S = 10, 15.0
 # A worker gathers outcomes for this share of the job's remaining time, so a job costs it a few reports.
 REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
@@ -176,7 +176,7 @@ class JobScheduler:
                 made = (each for each in tile.candidates if each.maker.available)
                 if any(not any(run.slot.up for run in each.reviews) for each in made):
                     return "a worker on another machine, to check what has been computed"
-        half_alive = self._links.trouble
+        half_alive = self._judging.trouble or self._links.trouble
         if hung := self._lateness.hung:
             half_alive = f"{hung[-1].name}, which has not ended a task in {HUNG_S:.0f} s; its disk may hang"
         if sum(slot.answers for slot in slots) < self.plan.needed and not half_alive:
@@ -319,7 +319,7 @@ class JobScheduler:
         state = self.state
         if state.instructions.commit:
             self._errors.clear()
-            self._trouble = self._links.trouble = None
+            self._trouble = self._links.trouble = self._judging.trouble = None
             self._lateness.hung.clear()
             for name in (name for tile in state.instructions.commit for name in tile.holders):
                 self._rests.pop(name, None)
@@ -359,8 +359,20 @@ class JobScheduler:
             if not self._errors:
                 self._first_error = now
             self._errors[slot] += 1
-            several = (
-                len(self._errors) >= min(3, self.plan.workers - 1) and self._errors.total() >= FATAL_ERRORS
-            )
-            if several and now - self._first_error > FATAL_AFTER_S:
+            lasting = self._errors.total() >= FATAL_ERRORS and now - self._first_error > FATAL_AFTER_S
+            if lasting and self._is_the_jobs_fault():
                 self.failure = outcome.detail
+
+    def _is_the_jobs_fault(self) -> bool:
+        """Not if one machine would explain the errors, or as many workers as the code can spare.
+
+        Nor while another worker is at a task, which may take long or wait behind other jobs.
+        """
+        state, plan, erring = self.state, self.plan, self._errors
+        spared = min(plan.workers - plan.needed, len(state.slots) - 1)
+        several = len(erring) >= min(3, plan.workers - 1) and len(erring) > spared
+        if not several or (len(set(map(state.domain, erring))) < 2 and not state.on_one_machine):
+            return False
+        others = (s for s in state.slots if s.up and s not in erring and s not in self._lateness.hung)
+        runs = (run for slot in others for run in (*slot.products.values(), *slot.tile_tasks.values()))
+        return all(run.state is RunState.WAITING for run in runs)

@@ -20,6 +20,12 @@ from kinmul.scheduling.tiles import Tiles
 
 Culprits = tuple[tuple[Slot, str], ...]  # who, and what they did
 
+# A checker is blamed for pieces that others get whole if it has had nothing but those, this many and from two
+# machines, or has had any from this many machines. With less, two senders that are flaky would explain it.
+MISHEARD = 3
+# A tile that has been spoiled so often is made again only after a pause: every role has been tried by then.
+MOST_SPOILED, SPOILED_REST_S = 8, 5.0
+
 
 class Judging:
     def __init__(self, state: JobState, tiles: Tiles, links: Links) -> None:
@@ -27,6 +33,9 @@ class Judging:
         self._tiles = tiles
         self._links = links
         self._complaints: dict[Slot, set[str]] = defaultdict(set)  # the failure domains that made them
+        self._misheard: dict[Slot, list[Slot]] = defaultdict(list)  # by checker: the senders, in order
+        self._heard_well: dict[Slot, int] = {}  # how long that list was when it last passed a tile
+        self.trouble: str | None = None  # for the job's report
         self.accused: list[tuple[Slot, str]] = []
 
     def judge(self, run: Run, task: Decode | Check | Audit, outcome: Outcome) -> None:
@@ -43,7 +52,8 @@ class Judging:
             state.strike(run)
             tile.failures[run.slot] += 1
             tile.setbacks += 1
-        self._weigh_faults(tile, candidate, run, outcome)
+        if outcome.status != "wrong":
+            self._weigh_faults(tile, candidate, run, outcome)
         if outcome.status == "done":
             fetched = (each for each in run.needs if isinstance(task, Check) or each.task.id in outcome.used)
             self._links.worked(run.slot, (each.slot for each in fetched))
@@ -74,18 +84,40 @@ class Judging:
                 self._state.strike(source)
             if fault.kind == "spoiled":
                 self._complain(candidate.verdicts.domain(run.slot), source.slot, fault.detail)
+                self._spoiled(tile, run.slot)
             elif fault.kind == "silent" and source.slot.state is SlotState.PROMPT:
                 source.slot.state = SlotState.LAGGING
+
+    def _spoiled(self, tile: Tile, reader: Slot) -> None:
+        tile.spoiled += 1
+        if tile.spoiled >= MOST_SPOILED:
+            reader.resting_until = max(reader.resting_until, self._state.now + SPOILED_REST_S)
+            self.trouble = f"a worker on another machine, to settle why tile {tile.index} is always spoiled"
 
     def _complain(self, domain: str, source: Slot, flaw: str) -> None:
         """A wrong tag or checksum may be the reader's own fault, so two machines must have seen one.
 
-        A checker fails such a tile instead, and the audit tells which of the two it was.
+        A checker fails such a tile instead, so that an auditor fetches it too.
         """
         self._complaints[source].add(domain)
         if len(self._complaints[source]) > 1:
             self.accused.append((source, flaw))
             del self._complaints[source]
+
+    def _damaged_in_transit(self, checker: Slot, maker: Run, flaw: str) -> None:
+        """An auditor has got it whole. Either end may damage a piece now and then, so once proves nothing."""
+        state, senders = self._state, self._misheard[checker]
+        self._complain(state.domain(checker), maker.slot, flaw)
+        senders.append(maker.slot)
+        since = self._heard_well.get(checker, 0)
+        ever, lately = (
+            [state.domain(slot) for slot in some if slot.state is not SlotState.QUARANTINED]
+            for some in (senders, senders[since:])
+        )
+        if len(set(ever)) >= MISHEARD or (len(lately) >= MISHEARD and len(set(lately)) > 1):
+            self.accused.append((checker, "found tiles of several machines damaged, which others got whole"))
+            del self._misheard[checker]
+            self._heard_well.pop(checker, None)
 
     def _decoded(self, candidate: Candidate, outcome: Outcome) -> None:
         maker = candidate.maker
@@ -99,6 +131,12 @@ class Judging:
         if outcome.status == "done":
             if checkers := candidate.verdicts.add(checker, (outcome.digest, outcome.entries_hash)):
                 self._accept(stripe, tile, candidate, checkers, outcome)
+            if checker in self._misheard and checker is not candidate.maker.slot:
+                self._heard_well[checker] = len(self._misheard[checker])
+        elif outcome.status == "error" and len(set(map(self._state.domain, tile.failures))) > 1:
+            # What makes checkers on two machines raise may lie in this attempt, and not in the job.
+            self._state.strike(candidate.maker)
+            self._state.drop(candidate.maker, "lost")
         elif outcome.status == "wrong":
             # No other attempt may be accepted meanwhile, or the culprit would go on working.
             for other in [each for each in tile.candidates if each is not candidate]:
@@ -106,6 +144,7 @@ class Judging:
             for review in candidate.reviews:
                 self._state.drop(review)
             tile.state, candidate.failed_by = TileState.DISPUTED, checker
+            candidate.flaw = next((each.detail for each in outcome.faults if each.kind == "spoiled"), "")
             candidate.verdicts = self._tiles.verdicts_on(candidate.maker, checker)
 
     def _audited(self, tile: Tile, candidate: Candidate, auditor: Slot, outcome: Outcome) -> None:
@@ -115,10 +154,25 @@ class Judging:
         # another, but never accuse first: if all have one bug, the job must fail and nobody be quarantined.
         counts = culprits and (outcome.status != "error" or candidate.verdicts.begun)
         if counts and candidate.verdicts.add(auditor, culprits):
+            if candidate.flaw and candidate.failed_by and outcome.status == "done":
+                self._damaged_in_transit(candidate.failed_by, maker, candidate.flaw)
+                self._try_otherwise(tile, candidate, candidate.failed_by)
+                return
             self.accused += culprits
             self._tiles.discard(tile, candidate)
             if any(slot is maker.slot for slot, _ in culprits):
                 self._state.drop(maker)
+        elif candidate.flaw and candidate.failed_by and len(candidate.verdicts.domains_heard(())) > 1:
+            self._try_otherwise(tile, candidate, candidate.failed_by)  # rather than wait for a third machine
+
+    def _try_otherwise(self, tile: Tile, candidate: Candidate, checker: Slot) -> None:
+        """For a tile that was damaged between its maker and this checker, with neither of them to blame."""
+        state, maker = self._state, candidate.maker
+        self._tiles.discard(tile, candidate)
+        state.drop(maker, "lost")
+        state.strike(maker)
+        state.strike_at(maker.stripe, Check, checker)
+        self._spoiled(tile, checker)
 
     def _culprits(self, tile: Tile, candidate: Candidate, outcome: Outcome) -> Culprits:
         maker = candidate.maker

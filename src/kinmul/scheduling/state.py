@@ -142,6 +142,7 @@ class Candidate:
     verdicts: Verdicts  # of its checks, or of its audits once it is disputed
     reviews: list[Run] = field(default_factory=list)  # those checks or audits
     failed_by: Slot | None = None
+    flaw: str = ""  # if it failed only because it was damaged when it reached that checker
 
 
 @dataclass(slots=True, eq=False)
@@ -153,6 +154,7 @@ class Tile:
     failures: Counter[Slot] = field(default_factory=Counter)  # of each worker at it
     repeated: bool = False
     setbacks: int = 0
+    spoiled: int = 0  # attempts that came out so
 
 
 @dataclass(slots=True, eq=False)
@@ -224,9 +226,11 @@ class JobState:
 
     def strike(self, run: Run) -> None:
         """This run has failed, or has hung, or its result was of no use to the worker that came for it."""
-        strikes = run.stripe.strikes
-        for key in self._strike_keys(type(run.task), run.slot):
-            strikes[key] = strikes.get(key, (0, 0))[0] + 1, self.now
+        self.strike_at(run.stripe, type(run.task), run.slot)
+
+    def strike_at(self, stripe: Stripe, kind: type[Task], slot: Slot) -> None:
+        for key in self._strike_keys(kind, slot):
+            stripe.strikes[key] = stripe.strikes.get(key, (0, 0))[0] + 1, self.now
 
     def in_turn(
         self, stripe: Stripe, kind: type[Task], runs: Iterable[Run], able: Iterable[Slot | WorkerView]

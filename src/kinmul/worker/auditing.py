@@ -116,7 +116,13 @@ async def _wrong_points(context: JobContext, task: Audit, gathered: Gathered, ef
         layers = zip(gathered.layers(), plan.layers, strict=True)
         return {point for pieces, layer in layers for point in pieces if fails(point, pieces[point], *layer)}
 
-    return await context.equipment.tile_threads.run(effort, wrong)
+    points = await context.equipment.tile_threads.run(effort, wrong)
+    # A reply that is the tile itself must be right as integers, and not only modulo the primes.
+    if (own := plan.point_of(task.tile)) is not None and own in gathered.pieces.keys() - points:
+        products = await context.equipment.tile_threads.run(effort, partial(gathered.products, task.tile))
+        if not await sketching.passes(context, task.tile, products, effort):
+            points.add(own)
+    return points
 
 
 async def _block_terms(

@@ -42,7 +42,7 @@ class Confirmations:
         self._known: Recent[Confirm, asyncio.Task[Confirmed]] = Recent(REMEMBERED)
 
     async def answer(self, request: Confirm) -> Confirmed:
-        if (task := self._known.get(request)) and task.done():
+        if (task := self._known.get(request)) and task.done() and not request.second:
             try:
                 stored = await self._equipment.store.has(keys.cohort_chunk(request.cohort, request.digest))
             except Unavailable as error:
@@ -89,14 +89,22 @@ async def _confirm(equipment: Equipment, request: Confirm) -> Confirmed:
 async def _confirm_chunk(equipment: Equipment, request: Confirm) -> tuple[int, int]:
     """The very bytes that were hashed are stored, so nothing that is uploaded later can take their place."""
     cohort, digest, store = request.cohort, request.digest, equipment.store
+    if request.second:
+        count = chunks.chunk_count(request.samples, request.markers)
+        return await _figures(await equipment.inputs.peek(cohort, digest, count), request)
     packed, stored = await _read(store, request)
-    figures = await asyncio.to_thread(_measure, packed, request.markers)
-    if await asyncio.to_thread(chunks.digest, packed) != digest:  # the figures are kept with the cohort
-        raise Corrupt(f"chunk {request.index:,} has changed while a worker measured it")
+    figures = await _figures(packed, request)
     if stored is packed:
         stored = await asyncio.to_thread(_compress, packed, request)
     await store.put(keys.cohort_chunk(cohort, digest), stored, check=True)
     await equipment.inputs.adopt(cohort, digest, stored, chunks.chunk_count(request.samples, request.markers))
+    return figures
+
+
+async def _figures(packed: chunks.Bytes, request: Confirm) -> tuple[int, int]:
+    figures = await asyncio.to_thread(_measure, packed, request.markers)
+    if await asyncio.to_thread(chunks.digest, packed) != request.digest:  # they are kept with the cohort
+        raise Corrupt(f"chunk {request.index:,} has changed while a worker measured it")
     return figures
 
 

@@ -54,8 +54,11 @@ def pack(plan: Plan, products: Products, stored: bytes) -> bytes:
 
 def unpack(plan: Plan, piece: Piece) -> Products:
     (height, width), count = plan.tile_shape, len(plan.products)
+    packed = _parts(plan, piece)[0]
+    if not storage.holds(packed, count * height * width * np.dtype(plan.entry_type).itemsize):
+        raise Unreadable(piece.tag.point)
     try:
-        entries = np.frombuffer(storage.expand(_parts(plan, piece)[0]), plan.entry_type)
+        entries = np.frombuffer(storage.expand(packed), plan.entry_type)
         return list(entries.reshape(count, height, width))
     except (RuntimeError, ValueError):
         raise Unreadable(piece.tag.point) from None

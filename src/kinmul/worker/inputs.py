@@ -188,6 +188,17 @@ class Inputs:
         await asyncio.wait([arrival], timeout=wait_s)
         return arrival.result().stored if arrival.done() else None
 
+    async def peek(self, cohort: str, digest: str, chunk_count: int) -> Bytes:
+        """A new chunk's genotypes. They are kept only if this worker is one of its homes."""
+        stored = await asyncio.to_thread(self._disk.read_unchecked, stored_name(digest))
+        if stored and (chunk := await asyncio.to_thread(chunks.expand, stored, digest)):
+            return chunk.packed
+        routes = Routes(self.homes, self._name, chunk_count)
+        if not (routes.is_home(digest) or digest in self._arriving):
+            return (await self._fetcher.fetch(cohort, digest, routes.to(digest))).packed
+        self._fetch(cohort, digest, routes.to(digest), use=False, serve=True)
+        return (await asyncio.shield(self._arriving[digest])).packed
+
     def _has(self, digest: str) -> bool:
         return self._disk.has(digest) or bool(self.memory.get(digest)) or self._disk.has(stored_name(digest))
 

@@ -128,13 +128,16 @@ async def verify(context: JobContext, task: Check, effort: Effort) -> Ending:
         if isinstance(piece, Fault):
             context.received.discard(task.tile)
             if piece.kind == "spoiled":  # perhaps by this machine, so it is for an audit to lay the blame
-                return Ending(status="wrong")
+                return Ending(status="wrong", faults=(piece,))
             return Ending(status="short", faults=(piece,))
         async with context.tile_turn(effort):
             entries = await _check(context, task.tile, piece, effort)
-        if entries is None:
-            return Ending(status="wrong")
         stored = stored_part(context.plan, piece)
+        if entries is None:
+            # The digest travels beside the checksum, and so may have been damaged on the way.
+            named = await equipment.tile_threads.run(effort, lambda: digest(stored) == piece.digest)
+            fault = Fault(task.source.task, "spoiled", "sent a tile that does not match its digest")
+            return Ending(status="wrong", faults=() if named else (fault,))
         await equipment.tiles.put(context.job, piece.digest, stored, (context.epoch, task.id))
     return Ending(
         status="done",
@@ -191,7 +194,8 @@ def has_stored(plan: Plan, piece: Piece, reduced: NDArray[np.generic]) -> bool:
     stored = stored_part(plan, piece)
     try:
         return digest(stored) == piece.digest and (
-            plan.reducer.stores_product or storage.expand(stored) == reduced.tobytes()
+            plan.reducer.stores_product
+            or (storage.holds(stored, reduced.nbytes) and storage.expand(stored) == reduced.tobytes())
         )
     except (RuntimeError, ValueError):
         return False

@@ -1,0 +1,77 @@
+"""One machine's word neither refuses an upload nor fixes its count of missing calls."""
+
+from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
+
+from kinmul.coordinator import confirming
+from kinmul.errors import Unavailable
+from kinmul.genotypes.chunks import digest
+from kinmul.protocol.tasks import Confirmed
+from tests.coordinator.test_confirming_under_load import CHUNK, MARKERS, Service
+
+MISCOUNT = Confirmed(missing=1)
+LIES = {
+    "calls it bad": Confirmed(bad="is absent"),
+    "miscounts": MISCOUNT,
+    "fails": Confirmed(unavailable="?"),
+}
+
+
+class Machines(Service):
+    """Of three workers each. Those of the machine that is asked in this `place` give this answer."""
+
+    def __init__(self, count, place, answer):
+        super().__init__(3 * count)
+        self.open.set()
+        for number, session in enumerate(self.sessions.values()):
+            session.member.machine = f"m{number // 3}"
+        order = [self.sessions[each.name].member.machine for each in self.homes.of(digest(CHUNK), 3 * count)]
+        self.machines, self.faulty, self.answer = set(order), list(dict.fromkeys(order))[place], answer
+        self.members, self.banned = AsyncMock(), []
+
+    def confirm(self):
+        confirmer = confirming.Confirmer(self, self, self, 2, self.members)
+        return confirmer.confirm("cohort", len(CHUNK), MARKERS, [digest(CHUNK)])
+
+    def ban(self, name):
+        self.banned.append(self.sessions[name].member.machine)
+
+    async def call(self, actor, method, payload):
+        if self.sessions[actor].member.machine == self.faulty:
+            return msgspec.msgpack.encode(self.answer)
+        return await super().call(actor, method, payload)
+
+
+@pytest.fixture(autouse=True)
+def no_hedging(monkeypatch):
+    monkeypatch.setattr(confirming, "LATE_S", 30)
+
+
+@pytest.mark.parametrize("place", [0, 1])
+@pytest.mark.parametrize("lie", LIES)
+async def test_two_machines_outvote_a_third(lie, place):
+    service = Machines(3, place, LIES[lie])
+    assert (await service.confirm()).missing == 0
+    assert service.banned == [service.faulty] * (lie == "miscounts")
+    assert service.members.quarantine.call_count == len(service.banned)
+
+
+@pytest.mark.parametrize("place", [0, 1])
+async def test_of_two_machines_the_one_that_can_read_a_chunk_is_believed(place):
+    assert (await Machines(2, place, LIES["calls it bad"]).confirm()).missing == 0
+
+
+async def test_an_upload_goes_on_while_the_only_other_machine_is_down():
+    service = Machines(2, 1, MISCOUNT)
+    for session in service.sessions.values():
+        session.live = session.member.machine != service.faulty
+    assert (await service.confirm()).missing == 0
+
+
+async def test_a_count_on_which_two_machines_differ_is_not_stored():
+    service = Machines(2, 0, MISCOUNT)
+    with pytest.raises(Unavailable, match="no other machine to settle it"):
+        await service.confirm()
+    assert not service.banned
