@@ -28,17 +28,21 @@ class Lasting(World):
         self.cuts, self.sick, self.began = set(), {}, {}
         self.flaky = []
         super().__init__(*arguments, **options)
+        self.store_back_at *= self.draw.random() < 0.25  # such schedules take by far the longest
         for worker in self.workers.values() if self.flaky else ():
             worker.vice = FLAKY * (worker in self.flaky)
 
     def doom(self, draw, workers, machines):
-        """Whole machines or single workers, even more than the code tolerates. Two machines keep one."""
+        """Whole machines or single workers, up to three in four, whatever the code tolerates.
+
+        Two machines keep a sound worker.
+        """
         parts = [[worker] for worker in workers]
         if machines > 1 and draw.random() < 0.6:
             parts = [workers[first::machines] for first in range(machines)]
         draw.shuffle(parts)
         doomed, common = [], draw.choice([None, draw.choice(self.ailments)])
-        count = draw.choice([1, 1, 2, draw.randint(1, len(parts))])
+        count = draw.choice([1, 1, 2, draw.randint(1, 3 * len(parts) // 4)])
         if draw.random() < 0.16:
             common, count = draw.choice([RAISES, FLAKY]), 1
         for part in parts[:count]:

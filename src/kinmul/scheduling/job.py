@@ -26,7 +26,7 @@ from kinmul.scheduling.events import (
 )
 from kinmul.scheduling.groups import Groups
 from kinmul.scheduling.judging import Judging
-from kinmul.scheduling.lateness import HUNG_S, Lateness
+from kinmul.scheduling.lateness import Lateness
 from kinmul.scheduling.links import Links
 from kinmul.scheduling.products import Products
 from kinmul.scheduling.state import (
@@ -176,12 +176,9 @@ class JobScheduler:
                 made = (each for each in tile.candidates if each.maker.available)
                 if any(not any(run.slot.up for run in each.reviews) for each in made):
                     return "a worker on another machine, to check what has been computed"
-        half_alive = self._judging.trouble or self._links.trouble
-        if hung := self._lateness.hung:
-            half_alive = f"{hung[-1].name}, which has not ended a task in {HUNG_S:.0f} s; its disk may hang"
-        if sum(slot.answers for slot in slots) < self.plan.needed and not half_alive:
+        if sum(slot.answers for slot in slots) < self.plan.needed and not self.state.obstacle:
             return f"workers: a stripe takes {self.plan.needed}; the {up} that answer share its points"
-        return self._trouble or half_alive
+        return self._trouble or self.state.obstacle
 
     def _see(self, pool: Iterable[WorkerView], remembered: Collection[str]) -> None:
         state, pool = self.state, list(pool)
@@ -319,7 +316,7 @@ class JobScheduler:
         state = self.state
         if state.instructions.commit:
             self._errors.clear()
-            self._trouble = self._links.trouble = self._judging.trouble = None
+            self._trouble = state.obstacle = None
             self._lateness.hung.clear()
             for name in (name for tile in state.instructions.commit for name in tile.holders):
                 self._rests.pop(name, None)

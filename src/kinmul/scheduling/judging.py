@@ -35,7 +35,6 @@ class Judging:
         self._complaints: dict[Slot, set[str]] = defaultdict(set)  # the failure domains that made them
         self._misheard: dict[Slot, list[Slot]] = defaultdict(list)  # by checker: the senders, in order
         self._heard_well: dict[Slot, int] = {}  # how long that list was when it last passed a tile
-        self.trouble: str | None = None  # for the job's report
         self.accused: list[tuple[Slot, str]] = []
 
     def judge(self, run: Run, task: Decode | Check | Audit, outcome: Outcome) -> None:
@@ -92,7 +91,7 @@ class Judging:
         tile.spoiled += 1
         if tile.spoiled >= MOST_SPOILED:
             reader.resting_until = max(reader.resting_until, self._state.now + SPOILED_REST_S)
-            self.trouble = f"a worker on another machine, to settle why tile {tile.index} is always spoiled"
+            self._state.obstacle = f"a worker on another machine, since tile {tile.index} is always spoiled"
 
     def _complain(self, domain: str, source: Slot, flaw: str) -> None:
         """A wrong tag or checksum may be the reader's own fault, so two machines must have seen one.

@@ -46,7 +46,7 @@ class Lateness:
         self._guesses = {"product": product_s, "tile": check_s}
         self._fetch_s = fetch_s
         self._paces: dict[tuple[str, bool], Pace] = {}
-        self.hung: list[Slot] = []  # that answer but never ended a task, since a tile was last verified
+        self.hung: set[Slot] = set()  # that answer but never ended a task, since a tile was last verified
 
     def observe(self, run: Run) -> None:
         """Call it before the run is marked as finished."""
@@ -78,7 +78,11 @@ class Lateness:
             if run.state is RunState.LATE and age_s > HUNG_S and age_s > 10 * self._limit_s(run):
                 state.drop(run, "lost")
                 state.strike(run)
-                self.hung += [run.slot] * (run.slot.up and run.slot not in self.hung)
+                if run.slot.up:
+                    self.hung.add(run.slot)
+                    state.obstacle = (
+                        f"{run.slot.name}, whose task took over {HUNG_S:.0f} s; its disk may hang"
+                    )
             elif run.state is RunState.RUNNING and age_s > self._limit_s(run) + report_delay_s:
                 rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots))
                 if rare or age_s > COMMON_CAUSE_FACTOR * self._limit_s(run):

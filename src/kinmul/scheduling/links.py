@@ -27,31 +27,40 @@ class Links:
         self._state = state
         self._failures: Counter[Link] = Counter()
         self._memory_s, self._forget_at = FIRST_MEMORY_S, math.inf
+        self._known = 0, 0  # the tiles that were left and the links that had failed, when that time was set
+        self._proven: set[Slot] = set()  # have reached another machine since a link first failed
         self.changed = False  # since `cut_off` was last asked
-        self.trouble: str | None = None  # for the job's report
 
     def failed(self, fetch: Run, source: Slot) -> None:
         """It says nothing about the link if either worker has been away meanwhile."""
         link, began = (fetch.slot, source), self._state.now if fetch.since is None else fetch.since
         if fetch.slot is not source and all(slot.answers and slot.back_at <= began for slot in link):
             if not self._failures:
-                self._forget_at = self._state.now + self._memory_s
+                self._remember()
+                self._proven.clear()
             self._failures[link] += 1
             self.changed = True
-            self.trouble = f"the network between workers: {fetch.slot.name} gets no answer from {source.name}"
+            self._state.obstacle = f"the network: {fetch.slot.name} gets no answer from {source.name}"
 
     def worked(self, reader: Slot, sources: Iterable[Slot]) -> None:
-        if self._failures:
-            self._forget([(reader, source) for source in sources])
+        for source in sources if self._failures else ():
+            self._forget([(reader, source)])
+            if self._state.domain(reader) != self._state.domain(source):
+                self._proven |= {reader, source}
 
     def explained_by(self, down: Slot) -> None:
         self._forget([link for link in self._failures if down in link])
         self.changed |= bool(self._failures)  # those that were left out may now be needed
 
     def expire(self) -> None:
+        """But not in the middle of the search: while no tile is done, and further links turn out to fail."""
         if self._failures and self._state.now >= self._forget_at:
-            self._forget(list(self._failures))
-            self._memory_s = min(2 * self._memory_s, LONGEST_MEMORY_S)
+            tiles_left, links = self._known
+            if tiles_left == self._state.tiles_left and links < len(self._failures):
+                self._remember()
+            else:
+                self._forget(list(self._failures))
+                self._memory_s = min(2 * self._memory_s, LONGEST_MEMORY_S)
 
     def cut_off(self, workers: Sequence[Worker]) -> set[str]:
         """The names of those to do without. It takes two machines to check a tile, so two always remain."""
@@ -62,6 +71,10 @@ class Links:
                 return set()
             avoided = self._ends(kept=pair)
         return self._with_neighbours(workers, avoided) if avoided else avoided
+
+    def _remember(self) -> None:
+        self._forget_at = self._state.now + self._memory_s
+        self._known = self._state.tiles_left, len(self._failures)
 
     def _forget(self, links: list[Link]) -> None:
         for link in links:
@@ -79,7 +92,7 @@ class Links:
                     of_machine[domain(one)] += count
                     far_ends[domain(one)].add(domain(other))
             suspicion = {
-                slot: (bool(slot.side), len(far_ends[domain(slot)]), count)
+                slot: (bool(slot.side), slot not in self._proven, len(far_ends[domain(slot)]), count)
                 for slot, count in own.items()
                 if slot.name not in kept and (slot.side or of_machine[domain(slot)] >= STRIKES)
             }

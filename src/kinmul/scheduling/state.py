@@ -211,6 +211,7 @@ class JobState:
         self.reserve: list[WorkerView] = []  # the pool's live workers that have no slot
         self.unsettled: dict[Stripe, None] = {}  # those that may lack a task, in order
         self.underfilled: dict[Slot, None] = {}  # those that may have room for a product
+        self.obstacle: str | None = None  # the last that it has met since a tile was verified, for its report
         self.instructions = Instructions()
         self.dropped: list[Run] = []  # since the last instructions
         self.timeline: list[tuple[str, str, int, float, float, str]] = []  # its owner takes the rows away
