@@ -26,9 +26,12 @@ class Lasting(World):
 
     def __init__(self, *arguments, **options):
         self.cuts, self.sick, self.began = set(), {}, {}
-        self.flaky = []
+        self.doomed, self.flaky = [], []
         super().__init__(*arguments, **options)
         self.store_back_at *= self.draw.random() < 0.25  # such schedules take by far the longest
+        if len({self.domains[each] for each in self.domains if not (each.vice or each in self.doomed)}) < 2:
+            for worker in self.workers.values():  # or its quarantine would leave a single machine
+                worker.vice = ""
         for worker in self.workers.values() if self.flaky else ():
             worker.vice = FLAKY * (worker in self.flaky)
 
@@ -51,6 +54,7 @@ class Lasting(World):
                 self.flaky += part * (common == FLAKY)
                 start = draw.choice([0, draw.uniform(0, 3)])
                 self.at(start, self.afflict, part, common or draw.choice(self.ailments))
+        self.doomed = doomed
         return doomed
 
     def afflict(self, part, ailment):

@@ -122,7 +122,7 @@ def test_a_job_that_cannot_do_without_the_machine_says_why_it_waits_and_ends_whe
     ailment, reason, basis
 ):
     world = Calm(0, ailment, machines=2, each=2, sick=1, p=1, q=2, basis=basis)
-    world.limit_s = 900
+    world.limit_s, world.store_back_at = 900, 2  # an earlier trouble must not stay in the report
 
     def mend():
         assert reason in world.owners[-1].job.waiting_for

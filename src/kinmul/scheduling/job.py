@@ -178,7 +178,7 @@ class JobScheduler:
                     return "a worker on another machine, to check what has been computed"
         if sum(slot.answers for slot in slots) < self.plan.needed and not self.state.obstacle:
             return f"workers: a stripe takes {self.plan.needed}; the {up} that answer share its points"
-        return self._trouble or self.state.obstacle
+        return self.state.obstacle or self._trouble
 
     def _see(self, pool: Iterable[WorkerView], remembered: Collection[str]) -> None:
         state, pool = self.state, list(pool)
@@ -351,7 +351,7 @@ class JobScheduler:
             rest_s = min(2 * rest_s, LONGEST_REST_S)
         self._rests[slot.name] = rest_s, self.state.tiles_left
         slot.resting_until = now + rest_s
-        self._trouble = outcome.detail
+        self._trouble, self.state.obstacle = outcome.detail, None  # the report gives the later of the two
         if outcome.status == "error":
             if not self._errors:
                 self._first_error = now
