@@ -128,7 +128,7 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     token_lifetime_s: float = 0
     abandon_uploads_s: float = 86400
     erase_within_s: float = 86400  # after which no disk holds the genotypes of a deleted cohort
-    scrub_every_s: float = 86400  # how long a table's tile may go unread before it is checked; 0 is never
+    scrub_every_s: float = 86400  # how long a tile or cohort may go unread before it is checked; 0 is never
 
 
 class External(Section, frozen=True, kw_only=True):

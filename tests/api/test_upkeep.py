@@ -11,6 +11,7 @@ import pytest
 from kinmul.coordinator.maintenance import COLLECT_EVERY_S
 from kinmul.genotypes.chunks import digest
 from kinmul.ledger import connect
+from kinmul.ops import doctor
 from kinmul.store import keys
 from kinmul.store.client import connect as connect_store
 from tests.api.caller import Caller, genotypes, in_store, is_archived, packed_chunks
@@ -193,6 +194,18 @@ def test_the_scrub_finds_rot_that_nobody_reported(cluster: Cluster, ann: Caller)
         job["id"], lambda now: now["epoch"] > job["epoch"] and not now["repairing"] and is_archived(now)
     )
     assert ann.ask("POST", f"/jobs/{job['id']}/corrupt", chunk=tile)["outcome"] == "intact"
+
+
+def test_the_scrub_finds_a_damaged_cohort_and_the_doctor_names_it(cluster: Cluster, ann: Caller):
+    sound, rotten = ann.upload(A), ann.upload(B)
+    key = keys.cohort_chunk(rotten, digest(packed_chunks(B)[0]))
+    connect_store(cluster.config, cluster.config.store_urls[0]).put(key, b"rot")
+    for cohort in sound, rotten:
+        age(cluster, "cohorts", "checked_at", f"id = '{cohort}'")
+    [finding] = wait_until(lambda: doctor._cohorts(cluster.config), "the damage to be found")
+    assert rotten in finding and ann.name in finding
+    ann.ask("DELETE", f"/cohorts/{rotten}")
+    assert not doctor._cohorts(cluster.config)
 
 
 def test_a_flood_is_refused_at_the_limit_and_what_was_accepted_finishes(

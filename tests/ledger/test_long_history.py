@@ -167,6 +167,9 @@ async def maintain(ledger: Ledger) -> None:
     await ledger.garbage.emptied_among([f"tables/{job_id(number)}" for number in range(100)])
     for age_s in (0, 1e9):
         await ledger.tables.next_to_scrub(age_s)
+        await ledger.cohorts.next_to_scrub(age_s)
+    await ledger.cohorts.scrubbed(cohort_id(0), "rot")
+    await ledger.cohorts.damaged(100)
 
 
 async def test_no_call_reads_the_history(desk: Desk):

@@ -73,6 +73,7 @@ async def serve(config: Config, node: Node, folder: Path) -> None:
                     maintenance.collect,
                     maintenance.OrphanScan().scan_for_orphans,
                     maintenance.scrub,
+                    maintenance.scrub_cohorts,
                     maintenance.inspect,
                 ):
                     tasks.create_task(_repeat(task, service))

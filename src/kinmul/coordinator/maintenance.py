@@ -9,7 +9,8 @@ import logging
 from kinmul.config import MIB
 from kinmul.coordinator import bucket
 from kinmul.coordinator.service import Service
-from kinmul.errors import KinmulError, Unavailable
+from kinmul.errors import Corrupt, KinmulError, Unavailable
+from kinmul.genotypes.chunks import read_index
 from kinmul.ledger import Ledger
 from kinmul.ledger import durability as ledger_durability
 from kinmul.ledger.schema import NoTables
@@ -17,7 +18,7 @@ from kinmul.ledger.tables import StoredTile
 from kinmul.protocol import models
 from kinmul.store import durability as store_durability
 from kinmul.store.client import Store
-from kinmul.store.keys import prefix_of
+from kinmul.store.keys import cohort_chunk, prefix_of
 
 COLLECT_EVERY_S = 5.0
 PREFIXES_PER_PASS = 100
@@ -131,6 +132,26 @@ async def scrub(service: Service) -> float:
         return SCRUB_IDLE_S
     await examine(service, placed)
     return max(0.05, placed.size_bytes / SCRUB_BYTES_PER_S)
+
+
+async def scrub_cohorts(service: Service) -> float:
+    """Nothing can mend a cohort. But damage should be known while a file or a backup still has it."""
+    ledger, store, every_s = service.ledger, service.store, service.config.policy.scrub_every_s
+    if not (cohort := await ledger.cohorts.next_to_scrub(every_s) if every_s else None):
+        return SCRUB_IDLE_S
+    damage = None
+    try:
+        index = await store.get_chunk(cohort_chunk(cohort.id, cohort.digest), cohort.digest)
+        for digest in dict.fromkeys(read_index(index.packed)):
+            chunk = await store.get_chunk(cohort_chunk(cohort.id, digest), digest)
+            await asyncio.sleep(len(chunk.packed) / SCRUB_BYTES_PER_S)
+    except Corrupt as error:
+        await bucket.require_own(ledger, store)
+        damage = str(error)
+    if await ledger.cohorts.scrubbed(cohort.id, damage) and damage:
+        log.error("the cohort %s is damaged: %s", cohort.id, damage)
+        service.metrics.chunk_checks.labels("lost").inc()
+    return 0.05
 
 
 async def inspect(service: Service) -> float:

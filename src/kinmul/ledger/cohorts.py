@@ -216,6 +216,18 @@ ORDER BY found.user = %(user)s DESC, created_at
 """
 
 
+_DUE = """
+UPDATE cohorts SET checked_at = now() WHERE id = ANY (ARRAY(
+    SELECT id FROM cohorts
+    WHERE state = 'ready' AND facts IS NOT NULL AND checked_at < now() - make_interval(secs => %(age_s)s)
+    ORDER BY checked_at LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED))
+RETURNING facts
+"""
+_SCRUBBED = """
+UPDATE cohorts SET damage = %(damage)s, checked_at = now() WHERE id = %(id)s AND state = 'ready' RETURNING 1
+"""
+
+
 def _resolve(user: str, reference: str, rows: list[dict[str, Any]]) -> CohortRecord:
     """A name must never come to mean another user's cohort, or anybody could slip theirs into a script."""
     candidates = msgspec.convert(rows, list[CohortRecord])
@@ -384,3 +396,19 @@ class Cohorts:
         """Hides a cohort or an upload at once. Its chunks go when no job or unarchived table needs them."""
         values = {"user": user, "id": cohort_id, "unfinished": only_unfinished}
         return bool(await self._database.run(_DELETE, values))
+
+    async def next_to_scrub(self, age_s: float) -> CohortFacts | None:
+        """The cohort that has gone unchecked for longest, if for more than `age_s`. Nobody else gets it."""
+        rows = await self._database.run(_DUE, {"age_s": age_s}, confirm=False)
+        return msgspec.convert(rows[0]["facts"], CohortFacts) if rows else None
+
+    async def scrubbed(self, cohort_id: str, damage: str | None) -> bool:
+        """False if the cohort was deleted meanwhile, which explains any damage."""
+        return bool(await self._database.run(_SCRUBBED, {"id": cohort_id, "damage": damage}))
+
+    async def damaged(self, limit: int) -> list[tuple[str, str, str]]:
+        """The ID, the owner and the damage of each."""
+        sql = """SELECT id, user_name, damage FROM cohorts WHERE damage IS NOT NULL AND state = 'ready'
+            ORDER BY id LIMIT %(limit)s"""
+        rows = await self._database.run(sql, {"limit": limit})
+        return [(row["id"], row["user_name"], row["damage"]) for row in rows]

@@ -39,6 +39,7 @@ from kinmul.store.client import Store
 CLOCK_SKEW_S = 30
 OPEN_FILES = 4096
 _TIMEOUT_S = 3
+_MOST_COHORTS = 100
 
 
 def examine(config: Config, path: Path, directory: Path | None) -> dict[str, list[str]]:
@@ -53,6 +54,7 @@ def examine(config: Config, path: Path, directory: Path | None) -> dict[str, lis
         "failover": lambda: _failover(config),
         "store": lambda: store_durability.problems(config),
         "bucket": lambda: _bucket(config),
+        "cohorts": lambda: _cohorts(config),
         "copies": lambda: _copies(config),
         "head": lambda: _head(config),
         "coordinators": lambda: _coordinators(config),
@@ -139,6 +141,18 @@ def _bucket(config: Config) -> list[str]:
     except (ForeignBucket, marks.Mismatch) as error:
         return [str(error)]
     return []
+
+
+def _cohorts(config: Config) -> list[str]:
+    async def damaged() -> list[tuple[str, str, str]]:
+        with contextlib.closing(Ledger(config)) as ledger:
+            await ledger.marks.position()  # which says so if there are no tables yet
+            return await ledger.cohorts.damaged(_MOST_COHORTS)
+
+    return [
+        f"{owner}'s cohort {cohort} is damaged ({damage}); have it deleted and uploaded again"
+        for cohort, owner, damage in asyncio.run(damaged())
+    ]
 
 
 def _copies(config: Config) -> Iterator[str]:

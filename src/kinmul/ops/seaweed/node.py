@@ -32,7 +32,9 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-LONGEST_WRITE_S = 60  # matters only if `policy.erase_within_s` is under two minutes
+# A large tile reaches the volumes in pieces, and gets its name with the last. Its writer may take this long
+# over 200 MB, which is more than any tile. It matters only if `policy.erase_within_s` is under two hours.
+LONGEST_WRITE_S = 3600
 GARBAGE, GARBAGE_WHEN_FULL = 0.3, 0.002  # the deleted share of a volume from which it is compacted
 GARBAGE_WHEN_SHORT = 0.02  # while jobs wait for room, or little is left
 CHECK_AT_START_S = 10  # for the indexes, newest first. The others wait for their compaction, or the erasure
@@ -285,11 +287,10 @@ class Upkeep:
         except Unavailable as error:
             doubt, retry_s = f"it cannot tell whether nameless bytes are still wanted ({error})", RETRY_S
         self._announce(doubt)
-        age_s = time.monotonic() - spared_from
+        sure = not doubt and self._supervisor.has_bucket()
+        age_s = time.monotonic() - spared_from  # last of all, since every delay moves the cutoff on
         purge = f"volume.fsck -reallyDeleteFromVolume -forcePurging -cutoffTimeAgo={age_s:.1f}s -tempPath=."
-        purged = (
-            not doubt and self._supervisor.has_bucket() and self._locked("fs.log.purge -daysAgo=1", purge)
-        )
+        purged = sure and self._locked(purge, "fs.log.purge -daysAgo=1")
         self._supervisor.wait(2 * EVERY_S)
         if self._compact(everything=True) and purged:
             self._erased.touch()
