@@ -1,13 +1,13 @@
 # S9: Labels escape the quota
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**How it showed.** Labels escape the quota, and can fill the ledger's disk.
+**How it showed.** With a quota of 5 MB, one user stored 32 MB of sample IDs by completing uploads that were open already. Another kept as much by deleting each cohort after a job on it, and was charged nothing.
 
-**Cause.** `ledger/cohorts.py`, `garbage.py`.
+**Cause.** A completion added its labels to the cohort's size without asking the quota. A deleted cohort's sample IDs stayed in the ledger for its jobs, and counted against nobody.
 
-**Fix.** None has been tried yet. The review suggests this: Charge them.
+**Fix.** A completion whose labels do not fit is refused, and the upload stays open. A cohort's labels are dropped when it is deleted, except that its sample IDs stay until the last job on it is deleted, and count against its owner's quota until then.
 
-**Test.** `tests/cases/labels_escape_the_quota.py`, which is expected to fail.
+**Cost.** A migration, `102_kept_labels.sql`. The owner is charged also if it is a colleague's job that keeps the IDs. A user may be over the quota after the upgrade, by what was kept before.
 
-**For users.** A user can fill the ledger's disk with sample and marker names. Watch that disk.
+**Test.** `test_labels_count_towards_the_quota_for_as_long_as_they_are_kept` in `tests/ledger/test_admission.py`.

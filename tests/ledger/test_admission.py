@@ -4,8 +4,9 @@ import pytest
 
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger, room
-from kinmul.ledger.cohorts import OPEN_UPLOADS
+from kinmul.ledger.cohorts import OPEN_UPLOADS, PackedLabels
 from kinmul.ledger.ownership import Fenced, JobProgress
+from kinmul.planning.plan import CohortFacts
 from tests.ledger.desk import TILES, Desk, job_request
 
 
@@ -85,6 +86,37 @@ async def test_unfinished_uploads_are_limited_and_count_towards_the_quota(desk: 
         await ledger.cohorts.begin("ann", "one more", 1, 1, 1)
     assert (await ledger.cohorts.begin("ann", "0", 1, 1, 1)).id == uploads[0].id
     assert (await ledger.users.accounts("ann"))[0].stored_bytes == OPEN_UPLOADS
+
+
+async def test_labels_count_towards_the_quota_for_as_long_as_they_are_kept(desk: Desk):
+    ledger, labels = desk.open(quota_bytes=5000), PackedLabels({}, bytes(2900), bytes(100))
+
+    async def stored() -> int:
+        return (await ledger.users.accounts("ann"))[0].stored_bytes
+
+    uploads = [await ledger.cohorts.begin("ann", key, 8, 40, 80) for key in "ab"]
+    first, second = (
+        CohortFacts(id=each.id, digest="d" * 64, samples=8, markers=40, max_square_norm=160)
+        for each in uploads
+    )
+    await ledger.cohorts.complete("ann", first, labels, "name", False)
+    with pytest.raises(Refused, match="3,000 bytes, and you already store 3,160"):
+        await ledger.cohorts.complete("ann", second, labels, "name", False)
+    assert (await ledger.cohorts.find("ann", "name"))["name"].facts == first
+
+    one, other = [await desk.finished(first) for _ in range(2)]
+    await ledger.cohorts.delete("ann", first.id)
+    await ledger.jobs.delete("ann", one)
+    await ledger.garbage.collect()
+    assert await stored() == 80 + 400 + 2900
+    assert (await ledger.tables.get("ann", other)).row_labels == labels.sample_labels
+    await ledger.jobs.delete("ann", other)
+    await ledger.garbage.collect()
+    assert await stored() == 80
+
+    assert await ledger.cohorts.complete("ann", second, labels, None, False)
+    await ledger.cohorts.delete("ann", second.id)
+    assert await stored() == 0 and not any(desk.server.sql("SELECT sample_labels FROM cohorts"))
 
 
 async def test_no_job_is_accepted_on_a_cohort_that_is_gone_or_not_shared(desk: Desk, ledger: Ledger):

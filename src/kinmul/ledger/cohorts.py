@@ -161,8 +161,8 @@ _COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %
          FROM cohorts p WHERE p.id = cohorts.parent),
         %(source)s),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
-    size_bytes = size_bytes + %(label_bytes)s, touched_at = clock_timestamp()"""
-_IN_TIME = f"state = 'staging' AND NOT {_given_since('%(namings)s')}"
+    size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
+_IN_TIME = f"state = 'staging' AND NOT {_given_since('%(namings)s')} AND {WITHIN_QUOTA}"
 _COMPLETE = f"""
 {_naming(_IN_TIME, _COMPLETED)}
 INSERT INTO tombstones SELECT 'staging/' || id FROM changed ON CONFLICT DO NOTHING;
@@ -317,7 +317,8 @@ class Cohorts:
     ) -> CohortRecord | None:
         """The cohort as the first completion left it, or None if the upload was dropped meanwhile.
 
-        None also if the name has been given after the user's first `namings`. The upload then stays open.
+        None also if the name has been given after the user's first `namings`. The upload then stays open,
+        as it does when it is refused because the labels would exceed the quota.
         """
         values = {
             "id": facts.id,
@@ -331,9 +332,15 @@ class Cohorts:
             "digests": as_json(labels.label_digests),
             "samples": labels.sample_labels,
             "markers": labels.marker_labels,
-            "label_bytes": len(labels.sample_labels) + len(labels.marker_labels),
+            "size": (size := len(labels.sample_labels) + len(labels.marker_labels)),
+            "quota": (quota := self._policy.quota_bytes),
         }
-        return next(iter(await self._database.read(CohortRecord, _COMPLETE, values)), None)
+        for cohort in await self._database.read(CohortRecord, _COMPLETE, values):
+            return cohort
+        sql = f"SELECT stored_bytes(%(user)s) AS stored WHERE {_STAGING} AND NOT {WITHIN_QUOTA}"
+        for row in await self._database.run(sql, values):
+            raise over_quota("cohort's list of sample IDs and markers", size, row["stored"], quota)
+        return None
 
     async def beginning_with(self, user: str, first_chunk: str) -> CohortRecord | None:
         """The newest of the user's own cohorts whose first chunk has this digest."""

@@ -53,7 +53,13 @@ WITH locked AS (
         tiles_unarchived = CASE WHEN unread THEN 0 ELSE tiles_unarchived END,
         repairing = repairing AND NOT unread
     FROM judged WHERE jobs.id = judged.id AND (has_ended OR unread)
-    RETURNING jobs.id, deleted, collected AND jobs.id = table_id AS table_is_garbage
+    RETURNING jobs.id, a, b, deleted, collected AND jobs.id = table_id AS table_is_garbage
+), unlabelled AS (
+    UPDATE cohorts SET sample_labels = NULL WHERE id = ANY (ARRAY(
+        SELECT id FROM cohorts WHERE id = ANY (ARRAY(SELECT unnest(ARRAY[a, b]) FROM changed WHERE deleted))
+            AND CASE WHEN state IN ('deleted', 'collected') AND sample_labels IS NOT NULL
+                THEN NOT labels_are_needed(id) END
+        FOR NO KEY UPDATE SKIP LOCKED))
 ), untold AS (
     DELETE FROM timeline_parts WHERE job_id = ANY (ARRAY(SELECT id FROM changed WHERE deleted))
 ), forgotten AS (
