@@ -3,13 +3,12 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 9
+## Open: 8
 
 | | bug | found by |
 | --- | --- | --- |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
-| S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
 | S10 | [One user takes all of the ledger's connections](S10-one-user-takes-all-of-the-ledgers-connections.md) | the review |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and three more ways in](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
@@ -17,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 119
+## Settled: 120
 
 | | bug | found by |
 | --- | --- | --- |
@@ -127,6 +126,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | S2 | [Another account on the machine gets the administrator's token](S2-another-account-on-the-machine.md) | the review |
 | S3 | [Anybody without a token can fill the store machine's disk](S3-unsigned-forms-fill-the-disk.md) | the review |
 | S4 | [Erased genotypes stay in former workers' caches](S4-erased-genotypes-stay-in-former-workers-caches.md) | the review |
+| S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
 | S6 | [Small requests take gigabytes of a coordinator](S6-small-requests-take-gigabytes-of-a-coordinator.md) | the review |
 | S7 | [A small upload fills a worker's memory](S7-a-small-upload-fills-a-workers-memory.md) | the review |
 | S8 | [One user's unreadable chunks stall all uploads](S8-one-users-unreadable-chunks-stall-all-uploads.md) | the review |

@@ -1,13 +1,13 @@
 # S5: One empty upload reserves the whole store
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**How it showed.** One empty upload reserves the whole store, and no administrator can see or remove it.
+**How it showed.** One request, which sent no genotypes, reserved the store's last free byte. Others' uploads were refused and their jobs waited. The administrator could not see the upload, and revoking the token freed nothing.
 
-**Cause.** `ledger/cohorts.py`, `erasure.py`.
+**Cause.** An upload reserves the size that it declares. Only the quota bounded that, and there is none by default.
 
-**Fix.** None has been tried yet. The review suggests this: Cap open reservations; drop them on revocation.
+**Fix.** Beyond their first 64 MiB, one user's open uploads together must leave free a quarter as much as they hold. The refusal gives the numbers. The administrator's list of a user's data shows open uploads, and revoking the token drops them.
 
-**Test.** `tests/cases/empty_upload_stops_everyone.py`, which is expected to fail.
+**Cost.** A cohort that would take over four fifths of the free room is refused. A user whose token was revoked begins unfinished uploads anew. The list has a new `kind`, `upload`. Without a quota, a user can still fill the store with real genotypes.
 
-**For users.** Everybody is refused as `no-room` until the upload is abandoned, after a day. Set `policy.quota_bytes`.
+**Test.** `test_one_users_open_uploads_leave_room_for_others_and_go_with_the_token` in `tests/ledger/test_room.py`.

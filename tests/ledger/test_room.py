@@ -61,6 +61,26 @@ async def test_a_burst_leaves_a_tenth_of_the_store_for_uploads(desk: Desk, ledge
         await ledger.cohorts.begin("bob", "does not", 1, 1, 1)
 
 
+async def test_one_users_open_uploads_leave_room_for_others_and_go_with_the_token(desk: Desk):
+    ledger, taken = desk.open(store_bytes=10**10), []
+    for size in (10**10 >> halvings for halvings in range(12)):
+        try:
+            taken.append((await ledger.cohorts.begin("bob", str(size), 1, 1, size)).id)
+        except Refused as refusal:
+            assert f"{size:,} bytes" in str(refusal)
+    assert (await ledger.users.accounts("bob"))[0].stored_bytes > 0.79 * 10**10
+    await ledger.cohorts.begin("ann", "hers", 1, 1, 10**8)
+    job = await desk.job(size=10**8, through=ledger)
+    assert await started(desk, ledger) == [job.id]
+
+    await ledger.users.set_token("bob", "replaced")
+    listed = await ledger.erasure.stored_by("admin", "bob", None, 100)
+    assert {item.id: item.kind for item in listed} == dict.fromkeys(taken, "upload")
+    await ledger.users.set_token("bob", None)
+    assert (await ledger.users.accounts("bob"))[0].stored_bytes == 0
+    assert (await ledger.cohorts.begin("ann", "hers", 1, 1, 10**8)).fresh is False
+
+
 async def test_coordinators_never_give_the_same_room_twice(desk: Desk):
     cohort, ledgers = await desk.cohort(), [desk.open(store_bytes=1000) for _ in range(4)]
     await asyncio.gather(*(desk.job(cohort, through=each) for each in 2 * ledgers))

@@ -107,7 +107,7 @@ def erase(
     """Delete all data of a user who has left. Revoke their token first."""
     client = connect()
     items = client.user_data(name)
-    cohorts, size = sum(item.kind == "cohort" for item in items), sum(item.size_bytes for item in items)
+    cohorts, size = sum(item.kind != "job" for item in items), sum(item.size_bytes for item in items)
     summary = f"{name}'s {cohorts:,} cohorts and {len(items) - cohorts:,} jobs ({facts.size(size)})"
     if not yes:
         raise Refused("bad-input", f"this would delete {summary} for good; pass --yes to do it")

@@ -20,7 +20,7 @@ ERASED_PER_PASS = 500  # jobs, and as many cohorts, of each user
 
 class StoredItem(msgspec.Struct, frozen=True):
     id: str
-    kind: Literal["cohort", "job"]
+    kind: Literal["cohort", "job", "upload"]
     name: str | None
     size_bytes: int
     created_at: datetime
@@ -39,6 +39,10 @@ FROM (
     (SELECT id, 'cohort' AS kind, coalesce(name, source) AS name, size_bytes, touched_at AS created_at,
         shared AS public
      FROM cohorts WHERE user_name = %(name)s AND state = 'ready' AND touched_at < {_BEFORE}
+     ORDER BY touched_at DESC LIMIT %(limit)s)
+    UNION ALL
+    (SELECT id, 'upload', NULL, size_bytes, touched_at, false
+     FROM cohorts WHERE user_name = %(name)s AND state = 'staging' AND touched_at < {_BEFORE}
      ORDER BY touched_at DESC LIMIT %(limit)s)
     UNION ALL
     (SELECT id, 'job', a_name, table_bytes, accepted_at, false
@@ -102,7 +106,7 @@ class Erasure:
         self._database = database
 
     async def stored_by(self, admin: str, name: str, before: str | None, limit: int) -> list[StoredItem]:
-        """The user's cohorts and jobs, newest first, from the one after `before`."""
+        """The user's cohorts, open uploads and jobs, newest first, from the one after `before`."""
         values = {"user": admin, "name": name, "before": before, "limit": limit}
         return await self._database.read(StoredItem, _LIST, values)
 

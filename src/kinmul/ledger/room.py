@@ -4,7 +4,7 @@ A cohort's room is reserved when its upload begins, and a table's when its job s
 fit now stays queued. Every expression takes %(room)s, the configured size of the store, which may be 0.
 """
 
-from kinmul.config import Config
+from kinmul.config import MIB, Config
 from kinmul.errors import Refused
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.limits import BACKLOG_BYTES
@@ -38,7 +38,13 @@ CAPACITY = f"least(nullif(%(room)s::bigint, 0), (SELECT capacity_bytes {_MEASURE
 FREE = f"""CASE WHEN {STORE_REFUSES} THEN 0
     ELSE least({CAPACITY} - {RESERVED}, (SELECT free_bytes - {_TO_COME} {_MEASURED})) END"""
 
-UPLOAD_FITS = f"coalesce(%(size)s <= {FREE}, true)"
+# Reserving costs a user nothing. So one user's open uploads leave free a quarter as much as they hold beyond
+# this size, and can take only about four fifths of the room.
+SMALL_UPLOADS_BYTES = 64 * MIB
+_OPEN_BYTES = """(SELECT coalesce(sum(size_bytes), 0) FROM cohorts
+    WHERE user_name = %(user)s AND state = 'staging')"""
+UPLOAD_FITS = f"""coalesce(
+    %(size)s + greatest(0, {_OPEN_BYTES} + %(size)s - {SMALL_UPLOADS_BYTES}) / 4 <= {FREE}, true)"""
 
 # Whatever else is on the store's disks may go, so it is no reason to refuse a job. The largest table leaves
 # the tenth that it needs to start, and another for its own cohorts and the measurement's margin.
@@ -104,6 +110,13 @@ def report(config: Config, disk: int, capacity: int, free: int) -> bool:
 
 
 def store_full(what: str, size: int, capacity: int | None, free: int | None) -> Refused:
+    if free and size <= free:
+        return Refused(
+            "no-room",
+            f"this {what} takes about {size:,} bytes, and one user's unfinished uploads may reserve only "
+            f"four fifths of the store's free room, of which {free:,} bytes are left; complete or delete "
+            "your other uploads, delete cohorts or jobs, or ask the operator for more space",
+        )
     taken = f": {capacity - (free or 0):,} of its {capacity:,} are taken or reserved" if capacity else ""
     return Refused(
         "no-room",

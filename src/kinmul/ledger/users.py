@@ -76,6 +76,11 @@ WITH {FRESH}, changed AS (
         token_expires_at = CASE WHEN %(hash)s IS NOT NULL THEN {_expiry("now()", _NEXT_LIFETIME)} END,
         renewable = coalesce(%(renewable)s, renewable)
     WHERE name = %(name)s AND NOT erased AND {IS_FRESH} RETURNING name
+), dropped AS (  -- nobody could complete these, and they hold room
+    UPDATE cohorts SET state = 'deleted', key = NULL WHERE id = ANY (ARRAY(
+        SELECT id FROM cohorts WHERE user_name = (SELECT name FROM changed) AND state = 'staging'
+            AND %(hash)s IS NULL
+        ORDER BY id FOR NO KEY UPDATE))
 ) {LOG} SELECT %(by)s, CASE WHEN %(hash)s IS NULL THEN 'revoke-token' ELSE 'issue-token' END, name, name, NULL
 FROM changed;
 SELECT erased FROM users WHERE name = %(name)s

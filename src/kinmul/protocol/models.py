@@ -566,7 +566,7 @@ class StoredItem(ResponseBody):
     """What an administrator may know of somebody else's cohort or job."""
 
     id: str
-    kind: Literal["cohort", "job"]
+    kind: Literal["cohort", "job", "upload"]
     name: str | None  # for a job, that of its first cohort
     size_bytes: int
     created_at: datetime

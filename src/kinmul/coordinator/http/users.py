@@ -86,7 +86,7 @@ async def revoke_token(name: Reference, user: Caller, service: Served, key: mode
 async def list_user_data(
     name: Reference, user: Caller, service: Served, before: models.Name | None = None, limit: Limit = 100
 ) -> list[models.StoredItem]:
-    """Lists a user's cohorts and jobs, newest first, without their contents.
+    """Lists a user's cohorts, unfinished uploads and jobs, newest first, without their contents.
 
     For the next page, pass the last ID as `before`.
     """
