@@ -1,6 +1,7 @@
 """`kinmul.connect` and the client that it returns."""
 
 import os
+import time
 import uuid
 import warnings
 from contextlib import suppress
@@ -16,7 +17,7 @@ from kinmul.client.table import Table
 from kinmul.client.transfer import Progress
 from kinmul.client.upload import upload
 from kinmul.coding.code import Basis
-from kinmul.errors import Refused
+from kinmul.errors import Refused, Unavailable
 from kinmul.genotypes.reading import Missing, Names, Reading
 from kinmul.genotypes.sources import Genotypes, mostly_not_found, read_source
 from kinmul.planning.plan import Scheme
@@ -485,10 +486,16 @@ class Client:
         """
         terms = validated(models.TokenTerms, lifetime_s=days and days * DAY_S, renewable=renewable)
         path = path_of("users", name) + "/token"
-        try:
-            return self._service.call_in_turn(models.Token, "POST", path, terms).token
-        except RefusedOnRepeat:  # another try of this very call may have made a token that nobody saw
-            return self._service.call_in_turn(models.Token, "POST", path, terms).token
+        deadline = time.monotonic() + 2 * self._service.timeout_s  # one try may take all of its own
+        while time.monotonic() < deadline:
+            try:
+                return self._service.call_in_turn(models.Token, "POST", path, terms).token
+            except RefusedOnRepeat as refusal:  # another try of this call may have made a token, unseen
+                if models.KEY_USED not in str(refusal):
+                    raise
+        raise Unavailable(
+            f"the answer with {name}'s new token was lost again and again; replace it once more"
+        )
 
     def revoke_user(self, name: str) -> None:
         """Stops a user's token from working. Their cohorts and tables stay."""

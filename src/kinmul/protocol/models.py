@@ -519,6 +519,7 @@ class NewUser(TokenTerms):
     admin: bool = False
 
 
+KEY_USED = "a request with this key was served already; choose another key"
 OVERTAKEN = "a later change was made meanwhile, and this one was not; ask again with a new key"
 
 

@@ -73,7 +73,7 @@ async def replace_token(
     token = new_token()
     await _set_token(service, user, name, token_hash(token), key, terms or models.TokenTerms())
     if not await service.ledger.users.holder_of(token_hash(token)):
-        raise Refused("bad-input", "a request with this key was served already; choose another key")
+        raise Refused("bad-input", models.KEY_USED)
     return await _issued(service, name, token)
 
 
