@@ -393,3 +393,15 @@ async def test_an_object_in_which_a_bit_flips_during_a_restore_is_read_again(
 
 def flipped(data: bytes) -> bytes:
     return data[:-9] + bytes([data[-9] ^ 1]) + data[-8:]
+
+
+async def test_the_collector_deletes_from_a_store_that_is_slow_to_compare(
+    sites: tuple[Site, Site], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def slowly(*_: object, **__: object) -> None:
+        await asyncio.sleep(bucket.PERMIT_S)
+
+    cohort = await sites[0].upload()
+    monkeypatch.setattr(claims, "require_own", slowly)
+    await asyncio.wait_for(sites[0].delete(cohort), 90)
+    assert await sites[0].objects(cohort) == 0

@@ -1,10 +1,12 @@
 """The client while coordinators freeze, die, or act and then lose their answer."""
 
 import asyncio
+import itertools
 import json
 import re
 import secrets
 from concurrent.futures import ThreadPoolExecutor
+from zlib import crc32
 
 import httpx
 import numpy as np
@@ -395,3 +397,15 @@ def test_changes_to_one_group_that_overtake_each_other_are_all_made(cluster):
     with ThreadPoolExecutor(16) as threads:
         [group] = set(threads.map(lambda name: admin.add_to_group("crowd", name), names))
     assert {*names} < {*next(each for each in admin.groups() if each.name == group).members}
+
+
+def test_nobody_overtakes_the_changes_of_another(cluster):
+    """Or a user could keep their token from being revoked."""
+    admin = cluster.connect()
+    stubborn = cluster.connect(admin.add_user("stubborn"))
+    revoke = given_up(admin, lambda: admin.revoke_user("stubborn"))
+    groups = (f"stubborn:g{number}" for number in itertools.count())
+    aimed = next(each for each in groups if (crc32(each.encode()) - crc32(b"stubborn")) % 4096 == 0)
+    stubborn.delete_group(aimed)
+    revoke()
+    assert [user.revoked for user in admin.users() if user.name == "stubborn"] == [True]

@@ -13,6 +13,7 @@ import kinmul
 from kinmul.client import grm, grm_verification
 from kinmul.client.export import check_text
 from kinmul.errors import Refused
+from kinmul.genotypes.formats import frames
 from kinmul.genotypes.labels import Marker, is_autosome
 from kinmul.genotypes.patterns import in_pattern_order
 from kinmul.genotypes.sources import open_source
@@ -194,3 +195,23 @@ def test_a_link_to_an_open_file_is_not_replaced():
                 check_text(Path(name))
     Path("plain").symlink_to("redirected")
     check_text(Path("plain"))
+
+
+@pytest.mark.parametrize(
+    "spelling", [("CHROM", "POS", "rsid"), ("chr", "bp", "ID"), ("variant_chrom", "BP", "marker")]
+)
+def test_a_data_arrays_markers_are_labelled_however_their_coordinates_are_spelt(spelling):
+    values = ["1", "X", "2"], [10, 20, 30], ["rs1", "rs2", "rs3"]
+    coordinates = {name: ("dim_1", each) for name, each in zip(spelling, values, strict=True)}
+    markers = frames.read(
+        xr.DataArray(np.zeros((4, 3), np.int8), coordinates, ("dim_0", "dim_1"))
+    ).labels.markers
+    assert [(each.chromosome, each.position, each.name) for each in markers] == list(
+        zip(*values, strict=True)
+    )
+
+
+@pytest.mark.parametrize("name", ["chr1_{}_A_G_b38", "GSA-rs{}"])
+def test_rows_that_are_named_as_gtex_or_an_array_names_markers_are_refused(name):
+    with pytest.raises(Refused, match="named like markers"):
+        frames.read(pd.DataFrame(np.zeros((3, 2), np.int8), [name.format(n) for n in range(3)], ["a", "b"]))

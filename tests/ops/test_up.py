@@ -38,7 +38,7 @@ def cluster(tmp_path_factory):
 
 
 def test_the_description_is_private_and_all_workers_are_live_when_it_appears(cluster):
-    assert list(wait_until(cluster.states, "an answer").values()) == ["live"] * 3
+    assert list(cluster.states().values()) == ["live"] * 3
     for name in "cluster.json", "cluster.toml", "cluster.pool.toml":
         assert stat.S_IMODE((cluster.dir / name).stat().st_mode) == 0o600
     assert not any(node.dir.stat().st_mode & 0o077 for node in cluster.nodes)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import subprocess
+import threading
 from collections.abc import Iterator
 
 import pytest
@@ -41,6 +42,28 @@ async def test_the_store_goes_on_while_one_disk_hangs(stores: Stores, role: str)
             objects |= await fill(store, role, 30)
             assert await unreadable(store, objects) == []
         wait_until(lambda: f"the disk of {name} has not" in "".join(stores.problems()), "the doctor's word")
+    wait_until(lambda: not any(map(is_stopped, stores.family(name))), "its daemons to go on")
+    stores.await_healthy()
+    assert short_of_copies(stores, objects) == set()
+
+
+async def test_the_store_goes_on_while_one_disk_stalls_again_and_again(stores: Stores) -> None:
+    name, over = stores.followers()[0], threading.Event()
+
+    def stall() -> None:
+        while not over.wait(0.2):
+            with hung(stores, name):
+                over.wait(7)
+
+    store, objects = Store(stores.config, deadline_s=FAILOVER_S), {}
+    stalling = asyncio.create_task(asyncio.to_thread(stall))
+    try:
+        async with asyncio.timeout(FAILOVER_S):
+            for _ in range(40):
+                objects |= await fill(store, "stalls", 1)
+    finally:
+        over.set()
+        await stalling
     wait_until(lambda: not any(map(is_stopped, stores.family(name))), "its daemons to go on")
     stores.await_healthy()
     assert short_of_copies(stores, objects) == set()

@@ -32,9 +32,13 @@ class Permit:
         self._until = 0.0
 
     async def __call__(self) -> None:
-        while (now := time.monotonic()) >= self._until:
-            if (await require_own(self._ledger, self._store)).name != self._name:
+        if not self._until:
+            await require_own(self._ledger, self._store)
+        if (now := time.monotonic()) >= self._until:  # only the ledger is asked again: the store may be slow
+            if (await self._ledger.identity()).name != self._name:
                 raise Unavailable("the ledger has been replaced since it named what to delete")
+            if time.monotonic() >= now + PERMIT_S:
+                raise Unavailable("the ledger's answer is too old to delete by")
             self._until = max(self._until, now + PERMIT_S)
 
 

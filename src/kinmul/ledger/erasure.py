@@ -11,7 +11,7 @@ import msgspec
 from kinmul.errors import Refused
 from kinmul.ledger.audit import LOG
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import FRESH, IS_FRESH, change
+from kinmul.ledger.idempotency import ADMINISTRATORS, FRESH, IS_FRESH, change
 from kinmul.ledger.sharing import IN_TURN, dissolve
 from kinmul.ledger.users import ADMIN, EXPIRED
 
@@ -113,7 +113,7 @@ class Erasure:
     async def erase(self, admin: str, name: str, key: str | None = None) -> bool:
         """False if there is no such user. The collector deletes what this call leaves."""
         values = {"user": admin, "name": name, "admin": ADMIN.name, "key": key}
-        rows = await change(self._database, name, _ERASE, values)
+        rows = await change(self._database, ADMINISTRATORS, name, _ERASE, values)
         if rows and not rows[0]["erased"]:
             raise Refused(
                 "bad-input",

@@ -1,7 +1,7 @@
 """Changes that are made once for each key, however often and however late they are asked for.
 
-A key that the ledger has issued also bears a turn. Its change is refused once one with a later turn has been
-made to the same thing, so a request that its sender gave up cannot undo what they did next.
+A key that the ledger has issued also bears a turn. Its change is refused once the same sender has made one
+with a later turn to the same thing, so a request that they gave up cannot undo what they did next.
 """
 
 import re
@@ -14,8 +14,9 @@ from kinmul.errors import Refused
 from kinmul.ledger.database import Database, Row
 from kinmul.protocol.models import OVERTAKEN
 
-SLOTS = 4096  # things that share one only cost each other a second try
-_TURN = re.compile(r"^turn-([0-9]{1,18})-", re.MULTILINE)  # its user's name may stand on a line before it
+SLOTS = 64  # for each sender. Things that share one only cost each other a second try
+ADMINISTRATORS = ""  # they count as one sender
+_TURN = re.compile(r"turn-([0-9]{1,18})-")
 
 _ISSUE = (
     "INSERT INTO turns VALUES (-1, 1) ON CONFLICT (slot) DO UPDATE SET turn = turns.turn + 1 RETURNING turn"
@@ -45,10 +46,13 @@ async def issue_key(database: Database) -> str:
     return f"turn-{row['turn']}-{secrets.token_hex(12)}"
 
 
-async def change(database: Database, thing: str, sql: str, values: Mapping[str, Any]) -> list[Row]:
+async def change(
+    database: Database, sender: str, thing: str, sql: str, values: Mapping[str, Any]
+) -> list[Row]:
     """Runs statements that have `FRESH` in them, and whose `values` have the key."""
-    found = _TURN.search(values["key"] or "")
-    place = {"slot": zlib.crc32(thing.encode(errors="replace")) % SLOTS, "turn": found and int(found[1])}
+    found = _TURN.match((values["key"] or "").rpartition("\n")[2])  # its user's name may stand before it
+    own, slot = (zlib.crc32(text.encode(errors="replace")) for text in (sender, thing))
+    place = {"slot": own % 2**24 * SLOTS + slot % SLOTS, "turn": found and int(found[1])}
     rows = await database.run(_TAKE_TURN + sql, {**values, **place})
     if found and not await database.run("SELECT 1 FROM idempotency_keys WHERE key = %(key)s", values):
         raise Refused("bad-input", OVERTAKEN)

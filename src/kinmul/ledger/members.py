@@ -13,7 +13,7 @@ from psycopg.rows import dict_row
 from kinmul.config import Config
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import FRESH, IS_FRESH, change, once
+from kinmul.ledger.idempotency import ADMINISTRATORS, FRESH, IS_FRESH, change, once
 from kinmul.protocol.members import Member
 
 _ALL = "SELECT * FROM members ORDER BY name"
@@ -109,7 +109,7 @@ class Members:
         values = {"name": name, "key": key}
         if not await self._database.run(_NAMED, values):
             return False
-        await change(self._database, name, _FORGET, values)
+        await change(self._database, ADMINISTRATORS, name, _FORGET, values)
         return True
 
     async def _change(self, update: str, name: str, key: str | None) -> bool:
@@ -117,7 +117,7 @@ class Members:
         values = {"name": name, "key": key}
         if not await self._database.run("SELECT 1 FROM members WHERE name = %(name)s", values):
             return False
-        await change(self._database, name, once(f"{update} WHERE name = %(name)s"), values)
+        await change(self._database, ADMINISTRATORS, name, once(f"{update} WHERE name = %(name)s"), values)
         return True
 
 

@@ -154,7 +154,7 @@ class Sharing:
     async def share(self, user: str, subject: str, recipient: str, key: str | None = None) -> bool:
         """False if the user owns no such cohort or job."""
         values = {"id": subject, "recipient": recipient} | _asked_by(user, key)
-        for row in await change(self._database, f"{user} {subject} {recipient}", _SHARE, values):
+        for row in await change(self._database, user, f"{subject} {recipient}", _SHARE, values):
             if not row["known"]:
                 raise Refused(
                     "not-found",
@@ -172,7 +172,7 @@ class Sharing:
     async def unshare(self, user: str, subject: str, recipient: str, key: str | None = None) -> bool:
         """False if the user owns no such cohort or job."""
         values = {"id": subject, "recipient": recipient} | _asked_by(user, key)
-        return bool(await change(self._database, f"{user} {subject} {recipient}", _UNSHARE, values))
+        return bool(await change(self._database, user, f"{subject} {recipient}", _UNSHARE, values))
 
     async def groups(self, user: str | None) -> list[GroupRecord]:
         """Those that the user is in. None means all, and is for administrators."""
@@ -185,7 +185,7 @@ class Sharing:
         """Makes the group if need be."""
         _require_owner(user, group)
         values = {"group": group, "member": member} | _asked_by(user, key)
-        [row] = await change(self._database, group, _ADD_MEMBER, values)
+        [row] = await change(self._database, user, group, _ADD_MEMBER, values)
         if not row["known"]:
             raise Refused("not-found", f"there is no user {member!r}; an administrator can add them")
         if not row["has_room"]:
@@ -198,12 +198,12 @@ class Sharing:
         elif owner_of(group) == user:
             raise Refused("bad-input", f"you own {group}, and so cannot leave it; delete it instead")
         values = {"group": group, "member": member} | _asked_by(user, key)
-        await change(self._database, group, _REMOVE_MEMBER, values)
+        await change(self._database, user, group, _REMOVE_MEMBER, values)
 
     async def delete_group(self, user: str, group: str, key: str | None = None) -> None:
         """Also ends all that was shared with it."""
         _require_owner(user, group)
-        await change(self._database, group, _DELETE_GROUP, {"group": group} | _asked_by(user, key))
+        await change(self._database, user, group, _DELETE_GROUP, {"group": group} | _asked_by(user, key))
 
 
 def owner_of(group: str) -> str:

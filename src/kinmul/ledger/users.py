@@ -8,7 +8,7 @@ from kinmul.config import PolicySettings
 from kinmul.errors import Refused
 from kinmul.ledger.audit import LOG
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import FRESH, IS_FRESH, change, issue_key
+from kinmul.ledger.idempotency import ADMINISTRATORS, FRESH, IS_FRESH, change, issue_key
 
 UNUSED_RENEWALS = 10  # of one token; older ones stop working
 
@@ -137,7 +137,9 @@ class Users:
         """False if there is no such user. Nothing changes if `key` was used before."""
         values = {"name": name, "hash": token_hash, "key": key, "by": by}
         terms = {"lifetime_s": lifetime_s, "renewable": renewable}
-        rows = await change(self._database, name, _SET_TOKEN, {**values, **terms, **self._defaults})
+        rows = await change(
+            self._database, ADMINISTRATORS, name, _SET_TOKEN, {**values, **terms, **self._defaults}
+        )
         if token_hash and rows and rows[0]["erased"]:
             raise Refused("bad-input", f"{name} was erased, and the name is not used again; add another user")
         return bool(rows)

@@ -37,7 +37,7 @@ async def renew_token(request: Request, user: Caller, service: Served) -> models
 async def issue_key(_: Caller, service: Served) -> models.IssuedKey:
     """Returns a key for one change of a share, a group, a user or a worker.
 
-    That change is refused if one with a later key has reached the same thing first.
+    That change is refused if one of yours with a later key has reached the same thing first.
     """
     return models.IssuedKey(key=await service.ledger.users.issue_key())
 

@@ -23,7 +23,8 @@ _MARKER_AXIS = re.compile(r"(marker|variant|snp|site|locus|loci|rsid|sid)s?([_ ]
 # Beside other levels, "site" and "SID" can be said of people.
 _MARKER_LEVEL = re.compile(r"(marker|variant|snp|rsid)s?([_ ]?(id|name)s?)?", re.I)
 _MARKER_NAME = re.compile(
-    r"(.*:)?(rs|snp|marker|variant)_?\d+(_\w+)?(:.*)?|(chr)?(\d\d?|X|Y|MT?):\d+([:_].*)?", re.I
+    r"(.*[:-])?(rs|snp|marker|variant)_?\d+(_\w+)?(:.*)?|(chr)?(\d\d?|X|Y|MT?)(:\d+([:_].*)?|_\d+_[ACGT]+_.+)",
+    re.I,
 )
 _CHROMOSOME = re.compile(r"#?(variant_)?(chr|chrom|chromosome|contig)", re.I)
 _POSITION = re.compile(r"(variant_|bp_)?(pos|position|bp)", re.I)
@@ -124,12 +125,21 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     families = _coordinate(array, rows, "fid") if samples else None
     markers = _markers(
         array.shape[1],
-        _texts(_coordinate(array, columns, "variant_id", "snp", "sid", columns) or ()),
-        _coordinate(array, columns, "chromosome", "chrom", "contig") or _contigs(array, columns),
-        _coordinate(array, columns, "position", "pos", "variant_position"),
+        _texts(_coordinate(array, columns, "variant_id", "snp", "sid", columns) or ())
+        or _texts(_telling_labels(array, columns, columns)),
+        _coordinate(array, columns, "chromosome", "chrom", "contig")
+        or _contigs(array, columns)
+        or _coordinate(array, columns, *_spelt_like(_CHROMOSOME, array.coords.keys() - {"variant_contig"})),
+        _coordinate(
+            array, columns, "position", "pos", "variant_position", *_spelt_like(_POSITION, array.coords)
+        ),
     )
     labels = SourceLabels(samples, list(map(label_text, families)) if families else None, markers)
     return Frame(name, array, labels, _axes(array.dims), transposed)
+
+
+def _spelt_like(kind: re.Pattern[str], names: Iterable[Hashable]) -> list[Hashable]:
+    return sorted((name for name in names if kind.fullmatch(str(name))), key=str)
 
 
 def _dimension_name(array: "xarray.DataArray", dimension: Hashable) -> Hashable:

@@ -76,13 +76,8 @@ class Archive:
 
     def read(self, key: str) -> bytes | None:
         """None unless it is there and sound."""
-        try:
-            data = (self._objects / key).read_bytes()
-        except OSError as error:
-            if error.errno not in _DAMAGED:
-                raise
-            return None
-        return data if holds(key, data, digest_of(key)) else None
+        data = _bytes_of(self._objects / key)
+        return data if data and holds(key, data, digest_of(key)) else None
 
     def write(self, key: str, data: bytes) -> None:
         """It gets its name only once it is sound on disk, so that later backups can go by the name."""
@@ -132,8 +127,7 @@ class Archive:
 
     def manifest(self, name: str) -> SnapshotManifest:
         folder = self._snapshots / name
-        seal = folder / _SEAL
-        _require_sound(folder / _MANIFEST, seal.read_text() if seal.exists() else "")
+        _require_sound(folder / _MANIFEST, _bytes_of(folder / _SEAL).decode(errors="replace"))
         return msgspec.json.decode((folder / _MANIFEST).read_bytes(), type=SnapshotManifest)
 
     def rows(self, name: str) -> list[Path]:
@@ -166,6 +160,16 @@ class Archive:
 def new_name() -> str:
     """The time is for people to read. The random part keeps names apart whatever the clock says."""
     return f"{datetime.now(UTC):%Y-%m-%dT%H%M%SZ}-{secrets.token_hex(4)}"
+
+
+def _bytes_of(path: Path) -> bytes:
+    """None at all if it is missing or cannot be read from the disk."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if error.errno not in _DAMAGED:
+            raise
+        return b""
 
 
 def _count_lines(path: Path) -> int:

@@ -140,7 +140,7 @@ class Supervisor:
             empty=self._disk.is_empty,
             disk_bytes=disk_bytes,
             capacity_bytes=capacity_bytes,
-            erasing=self._erasing,
+            erasing=self._erasing and not self._watch.frozen,  # or the others would wait for its disk
             unerased_s=self._unerased_s(),
             disk_wait_s=self._watch.waited_s,
         )

@@ -50,7 +50,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     capacity_bytes: int = 0  # that it can hold as things are
     erasing: bool = False  # it has stopped its OSD for that, or is about to
     unerased_s: float = 0  # since it last erased
-    disk_wait_s: float = 0  # for a write that has not yet ended
+    disk_wait_s: float = 0  # for how long its disk has lately kept writes waiting
 
     @property
     def votes(self) -> bool:

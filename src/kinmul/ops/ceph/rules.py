@@ -17,7 +17,8 @@ POOLS = {
     "default.rgw.buckets.data": 32,
 }
 
-HUNG_AFTER_S, SLOW_AFTER_S = 5, 2.5  # for one small write to a node's disk
+# Of the last `WATCHED_S`, for how long a node's small writes to its disk were waiting.
+WATCHED_S, HUNG_AFTER_S, SLOW_AFTER_S = 10, 5, 2.5
 
 Reports = Mapping[Node, Report]
 
@@ -165,7 +166,7 @@ def problems(nodes: Sequence[Node], reports: Reports) -> Iterator[str]:
         if not (report := reports.get(node)):
             yield f"{node.name} does not answer; start it, on an empty folder if its disk is lost"
         elif report.disk_wait_s >= HUNG_AFTER_S:
-            yield f"the disk of {node.name} has not finished a write in {report.disk_wait_s:.0f} s; check it"
+            yield f"the disk of {node.name} has not been taking writes promptly; check it"
         elif report.waiting_for:
             yield f"{node.name} waits for {report.waiting_for}"
         elif has_monitor(node) and not report.votes:
