@@ -15,7 +15,7 @@ def test_a_coordinator_archives_the_tiles_of_holders_that_are_cut_off_from_the_s
         nodes = tuple(replace(node, port=nowhere) if node.role == "store" else node for node in config.nodes)
         configure.save(replace(config, nodes=nodes), own)
         for node in cluster.workers:
-            node.argv = [str(own) if word.endswith("cluster.toml") else word for word in node.argv]
+            node.argv[node.argv.index("--config") + 1] = str(own)
             node.restart()
         job = client.submit(*cohorts, reuse=False)
         assert (job.result(120, archived=True)[:] == matrices.product(A, B)).all()
