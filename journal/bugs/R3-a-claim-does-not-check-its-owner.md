@@ -10,4 +10,4 @@ Status: fixed. Found by the review.
 
 **Cost.** None.
 
-**Test.** Two tests in `ledger/test_ownership.py`. The worker's part has no test of its own.
+**Test.** Two tests in `ledger/test_ownership.py`. The worker's part is in `worker/test_claims.py`.
