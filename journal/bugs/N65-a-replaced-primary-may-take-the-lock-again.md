@@ -3,7 +3,7 @@
 Status: fixed. Found by a tester.
 
 **How it showed.** By reading; no loss was seen. Patroni lets a PostgreSQL that still runs as a primary take a free lock without `pre_promote`, unless etcd already has the history of a later timeline.
-A standby would then follow it, or replace its own newer data by a copy of it. What was seen is that a replaced primary went on running for as long as its Patroni was frozen.
+A standby would then follow it, or replace its own newer data by a copy of it. With only its Patroni frozen, a replaced primary ran on until its supervisor took it for a stalled standby, which takes half a minute.
 
 **Cause.** The supervisor ended a primary only when its own lease had expired, and noticed that up to a second after a thaw.
 

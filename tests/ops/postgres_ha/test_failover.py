@@ -68,12 +68,15 @@ def test_a_replaced_primary_is_ended_even_while_its_patroni_is_frozen(ledgers: L
     """Thawed, that would take the lock whenever it is free, and the standbys would copy its old data."""
     primary, *_ = ledgers.roles()
     await_trusted(ledgers)
+    before = ledgers.said(primary)
     family = [process for process in ledgers.signal(signal.SIGSTOP, primary) if alive(process)]
     servers = [process for process in family if process.name() == "postgres"]
     send([process for process in family if "patroni" not in process.cmdline()], signal.SIGCONT)
     until("etcd", lambda: ledgers.etcd().delete_prefix(patroni.LEADER_KEY) is None)  # as it would be in 20 s
-    until("its PostgreSQL to end", lambda: not any(map(alive, servers)), 60)
+    until("its PostgreSQL to end", lambda: not any(map(alive, servers)))
     ledgers.await_whole()
+    said = ledgers.said(primary).removeprefix(before)  # half a minute later, it would be ended as stalled
+    assert "another node has been elected" in said or "out of touch" in said
     assert not ledgers.lost()
 
 
