@@ -73,7 +73,10 @@ def storm(cluster: Cluster, recorder: Recorder, replicated: bool, absent: Node, 
     lanes = [["worker"], ["coordinator", "head"], ["ledger"], ["etcd", "store"]]
     for node in cluster.nodes:
         if "old disk" in kinds(node.role, replicated):
+            start = time.time()
             copy_disk(node)
+            if node.role != "worker":  # it was frozen meanwhile, which on a busy machine is for seconds
+                recorder.write(Fault("freeze", {node.name: node.role}, start, time.time()))
     absent.freeze()
 
     def lane(roles: list[str]) -> None:

@@ -283,7 +283,8 @@ def may_have_lost_tiles(history: History, life: Life, earlier: Call, later: Call
     away = []
     for fault in faults:
         keeps_disk = fault.kind in ("kill", "freeze")  # a drill may end in a quarantine
-        if not (keeps_disk and fault.start < began and later.end < fault.end):
+        # The freeze of the absent worker is written down a little before it begins.
+        if not (keeps_disk and fault.start + NOTICE_S < began and later.end < fault.end):
             back = fault.end + NOTICE_S if keeps_disk else math.inf
             away += [(name, fault.start, back) for name in fault.named("worker")]
         away += [("all", fault.start, fault.end + RECOVERY_S) for _ in fault.named("head")]

@@ -19,7 +19,16 @@ MOST_S = 90
 NOTICE_S = (
     20  # a worker's loss is noticed within this, and for so long after its return it may be taken for lost
 )
-LEDGER_ONLY = ("status", "cancel", "inventory", "lend", "take-back", "unshare", "replace-token", "audit-log")
+WITHOUT_THE_POOL = (
+    "status",
+    "cancel",
+    "inventory",
+    "lend",
+    "take-back",
+    "unshare",
+    "replace-token",
+    "audit-log",
+)
 
 
 def idle_spans(history: History) -> list[Span]:
@@ -88,10 +97,8 @@ def may_go_unanswered(history: History, call: Call) -> bool:
 
     A bearable fault is one only while the service adapts to its beginning or its end, however long it lasts.
     """
-    needed = {"coordinator", "ledger", "etcd"} | (
-        set() if call.op in LEDGER_ONLY else {"store", "head", "worker"}
-    )
-    faults = [one for one in history.faults_during(call.start, call.end) if needed & set(one.nodes.values())]
+    unneeded = {"head", "worker"} if call.op in WITHOUT_THE_POOL else set()
+    faults = [one for one in history.faults_during(call.start, call.end) if {*one.nodes.values()} - unneeded]
     for fault in faults:
         adapting_s = NOTICE_S if _only_workers(fault) else RECOVERY_S
         if any(call.start - adapting_s < change < call.end for change in (fault.start, fault.end)):

@@ -95,7 +95,13 @@ def test_a_replica_that_stays_away_excuses_calls_only_for_a_while() -> None:
         False,
     ]
     assert excused("status", 300, away, down(100, 400, "ledger-1"))
-    assert not excused("status", 300, away, down(290, 310, "store-0"))
+    assert not excused("status", 300, away, down(290, 310, "head-0"))
+
+
+def test_the_daemons_of_an_operators_store_are_an_excuse_like_a_store_node() -> None:
+    assert excused("misuse-url", 10, down(0, 30, "rgw-0"))
+    assert excused("read", 200, down(0, 300, "mon-0", "mon-1", "rgw-0"))
+    assert not excused("read", 200, down(0, 300, "rgw-0"))
 
 
 def stripes_may_fall(*faults: Fault) -> bool:
