@@ -1,7 +1,15 @@
-# R5: A restore revives tokens, and three more ways in
+# R5: A restore revives tokens, and Ray's users can reach a coordinator on their node
 
 Status: open. Found by the review.
 
 **What is known.** A restore revives revoked tokens. The bucket policy that keeps uploads from copying others' objects is checked only once (`store/upload_guard.py`). Ray's metrics port wants no credential. Without `--head`, Ray's users reach a coordinator's secrets.
 
-**Fix.** None has been tried yet. It has not been shown on a running cluster, and so has no test.
+**Fix.** Two of the four are mended. A coordinator tries the bucket's policy again at its first upload in each minute. Ray's head runs without its autoscaler, whose port that was.
+
+The other two remain. A restore cannot know of a revocation that came after its snapshot, since only the lost ledger knew. It could end every token, but users are promised that theirs go on working. And a coordinator that runs on one of an operator's Ray nodes can be read by whoever runs code there; only `--head` avoids that.
+
+**Cost.** On an operator's S3, two more small writes a minute while uploads go on. `ray status` no longer works on the bundled head.
+
+**Test.** `tests/store/test_upload_guard.py`, and `test_the_head_shows_no_metrics_of_rays_to_strangers` in `tests/ops/test_rejoining.py`. `tests/cases/restore_revives_a_revoked_token.py` is expected to fail. The last part was not shown on a running cluster.
+
+**For users.** After a restore, repeat every revocation, `unshare` and erasure that was made since the snapshot. On your own Ray, use `--head`, or its users can read the coordinator's secrets.

@@ -8,6 +8,7 @@ import pytest
 
 from kinmul.ledger import members
 from kinmul.ledger.connect import short_connection
+from kinmul.ops import ports
 from kinmul.ops.children import alive
 from kinmul.ops.ray_node import Drivers
 from tests import matrices
@@ -198,6 +199,12 @@ def test_a_coordinator_serves_while_there_is_no_head(cluster):
     cluster["head-0"].restart()
     cluster.wait_for_state("live")
     assert multiplies(cluster)
+
+
+def test_the_head_shows_no_metrics_of_rays_to_strangers(cluster):
+    head = cluster.config.nodes_of("head")[0]
+    assert not ports.listens(head.host, head.port + 3)
+    assert not any("monitor.py" in " ".join(command_line(each)) for each in cluster["head-0"].processes())
 
 
 def test_logs_are_json_and_name_jobs_but_no_secret(cluster):

@@ -38,8 +38,9 @@ _PORT_OPTIONS = (
 
 
 def head_command(node: Node) -> list[str]:
-    """Of a head's ports, the first four are for Ray's head, the driver, Ray Client and the autoscaler."""
+    """Of a head's ports, the first three are for Ray's head, the driver and Ray Client. One is spare."""
     own = [f"--port={node.port}", f"--ray-client-server-port={node.port + 2}", "--include-dashboard=false"]
+    own.append("--no-monitor")  # there is nothing to scale, and its metrics would need no credential
     return [*_start(node, node.ports[4 : len(node.ports) - node.drivers + 1]), "--head", *own]
 
 
@@ -66,10 +67,8 @@ def environment(config: Config, node: Node, folder: Path) -> dict[str, str]:
     variables = {**_SETTINGS, "RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": config.secrets.ray_token}
     if node.role == "worker":
         variables |= WORKER_VARIABLES
-    if node.role == "head":
-        variables["AUTOSCALER_METRIC_PORT"] = str(node.port + 3)
-        if socket.gethostbyname(node.host) == LOCALHOST:  # despite its name, this keeps a head on loopback
-            variables["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"
+    if node.role == "head" and socket.gethostbyname(node.host) == LOCALHOST:
+        variables["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"  # despite its name, this keeps it on loopback
     variables["RAY_USE_TLS"] = "1" if config.pool_tls else "0"
     if tls := config.pool_tls:
         for name, text in {

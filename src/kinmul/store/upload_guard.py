@@ -6,6 +6,7 @@ header. Whoever holds one upload URL could then copy any object whose key they k
 
 import logging
 import ssl
+import time
 
 import httpx
 
@@ -16,6 +17,7 @@ from kinmul.store import signatures
 from kinmul.store.keys import PROBES
 
 TIMEOUT_S = 10
+TRUSTED_S = 60  # an operator may change the bucket's policy at any time
 URL_LIFE_S = 600  # as much as two clocks may differ
 _SOURCE, _TARGET = f"{PROBES}copy-source", f"{PROBES}copy-target"
 
@@ -24,15 +26,17 @@ logging.getLogger("httpx").addFilter(lambda record: "X-Amz-Signature" not in rec
 
 
 class UploadGuard:
-    """Keeps a coordinator from signing uploads until the store has once been seen not to copy."""
+    """Keeps a coordinator from signing uploads unless the store has lately been seen not to copy."""
 
     def __init__(self) -> None:
-        self._passed = False
+        self._trusted_until = 0.0
 
     async def require_safe(self, config: Config) -> None:
-        if not self._passed and (found := await problem(config, config.store_urls)):
+        if time.monotonic() < self._trusted_until:
+            return
+        if found := await problem(config, config.store_urls):
             raise Unavailable(f"uploads are switched off: {found}")
-        self._passed = True
+        self._trusted_until = time.monotonic() + TRUSTED_S
 
 
 async def problem(config: Config, endpoints: list[str]) -> str:
