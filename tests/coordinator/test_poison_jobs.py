@@ -4,11 +4,13 @@ The coordinator runs with bugs that strike the jobs whose cohorts have a certain
 """
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 import pytest
 
+import kinmul
 from kinmul.errors import JobFailed
 from kinmul.ledger.ownership import MAX_FAILURES
 from tests import matrices
@@ -80,10 +82,15 @@ def test_a_job_never_fails_because_its_owners_are_killed_in_the_middle_of_it(
 ) -> None:
     """Only the API's process is killed, so that its supervisor sees which job it was running."""
     [node], matrix = cluster.role("coordinator"), matrices.cohort(18, 30, 2)
-    with cluster.connect() as client:
+    with (
+        kinmul.connect(cluster.url, token=cluster.token, timeout=600) as client,
+        ThreadPoolExecutor(1) as beside,
+    ):
         cohort = client.upload(matrix)
         (site / "hold").touch()
-        job = client.submit(cohort)
+        submitted = beside.submit(
+            client.submit, cohort
+        )  # the job may hold its owner before that has answered
         for _ in range(MAX_FAILURES):
             wait_until((site / "held").exists, "the job to be set up")
             api: psutil.Process = next(
@@ -94,4 +101,4 @@ def test_a_job_never_fails_because_its_owners_are_killed_in_the_middle_of_it(
             (site / "held").unlink()
             node.restart()
         (site / "hold").unlink()
-        assert (job.result(timeout=120)[:] == matrices.product(matrix, matrix)).all()
+        assert (submitted.result(120).result(timeout=120)[:] == matrices.product(matrix, matrix)).all()
