@@ -116,6 +116,24 @@ def size(config: Config, primary: Node) -> int | None:
     return int(total)
 
 
+def holds_more(config: Config, node: Node, primary: Node) -> bool:
+    """Whether a standby has recorded a mark in the store that the primary never issued.
+
+    A number is replicated before its mark is made, so then the primary lacks confirmed commits.
+    """
+
+    def read(source: Node, column: str) -> int:
+        dsn = make_conninfo(connect.dsn_of(config, (source,)), target_session_attrs="any")
+        with connect.with_deadline(dsn, 3) as connection:
+            [(number,)] = connection.execute(f"SELECT {column} FROM marks".encode())
+        return int(number)
+
+    try:
+        return read(node, "stored") > read(primary, "issued")
+    except psycopg.Error:
+        return False
+
+
 def commits(config: Config, primary: Node, every_s: float) -> Iterator[Position]:
     """Commits again and again, until the node fails or is no primary. It has no deadline.
 

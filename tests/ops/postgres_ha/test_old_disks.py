@@ -1,9 +1,12 @@
 """A replica that returns on an old disk neither serves nor counts before it has caught up."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from kinmul.ops import history
-from kinmul.ops.postgres_ha import losses, patroni
+from kinmul.ops.postgres_ha import copying, losses, patroni
+from kinmul.ops.postgres_ha.replica import Replica
 from tests.ops.ledgers import TIMELINE, Ledgers, until
 
 
@@ -77,3 +80,22 @@ def test_two_old_disks_and_a_stale_one_are_recognised_even_after_a_power_cut(led
     ledgers.confirmed = kept
     assert "disks are old" in ledgers.revive_and_accept_the_loss()
     assert not ledgers.lost()
+
+
+def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwritten(
+    ledgers: Ledgers, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One row stands for both disks, since only the standby's `stored` and the primary's `issued` count."""
+
+    def would_copy() -> bool:
+        primary, standby, _ = ledgers.roles()
+        ledgers.await_whole()
+        replica = Mock(_etcd=ledgers.etcd(), _name=standby.name, _retry_in={}, _source=None)
+        replica._nodes, replica._server = {primary.name: primary}, Mock(config=ledgers.config, node=standby)
+        return Replica._find_source(replica)
+
+    monkeypatch.setattr(copying, "has_room", lambda *_: True)
+    until("the table", lambda: ledgers.ask("CREATE TABLE IF NOT EXISTS marks AS SELECT 5 stored, 4 issued"))
+    assert not until("a decision", lambda: [would_copy()])[0]
+    until("the loss to be accepted", lambda: ledgers.ask("UPDATE marks SET issued = 6"))
+    until("a source", would_copy)

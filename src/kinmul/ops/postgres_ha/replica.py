@@ -226,6 +226,13 @@ class Replica:
             return False
         if self._retry_in.get(leader):
             self._retry_in[leader] -= 1
+        elif positions.holds_more(self._server.config, self._server.node, self._nodes[leader]):
+            log.error(
+                "this disk has confirmed commits that the primary, %s, lacks, so it is not overwritten; put "
+                "the other nodes' right disks back too, or run `kinmul accept-loss`",
+                leader,
+            )
+            self._retry_in = {leader: _RETRY_POLLS}
         elif size := positions.size(self._server.config, self._nodes[leader]):
             if copying.has_room(self._server, size):
                 self._source = self._nodes[leader]
