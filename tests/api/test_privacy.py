@@ -405,8 +405,8 @@ def test_an_administrator_lists_and_erases_a_departed_users_data_without_reading
     kept = bob.finish(cohort)["id"]
 
     listed = admin.ask("GET", data)
-    assert [item["id"] for item in listed] == [public, job, cohort]
-    assert admin.ask("GET", f"{data}?before={public}&limit=1") == listed[1:2]
+    assert [item["id"] for item in listed] == [unfinished, public, job, cohort]
+    assert admin.ask("GET", f"{data}?before={public}&limit=1") == listed[2:3]
     assert "patient" not in str(listed) and ann.ask("GET", f"/cohorts/{cohort}")["digest"] not in str(listed)
     assert "revoke" in admin.refused("bad-input", "DELETE", data)
     assert has_access(bob, cohort, job) and not has_access(admin, cohort, job)
