@@ -18,10 +18,13 @@ the store takes the object; and the ledger records it as stored, provided that o
 **A mark is made** before the answer to every request that changes something, before a cohort is called ready or a tile archived, and at the end of a restore.
 Requests that wait together share one. A coordinator also makes one within a second if the audit log has grown.
 
-**The two are compared** every second by each coordinator, before every mark, deletion, or verdict that a tile is lost, before and after a backup's copying,
+**The two are compared** every second by each coordinator, before every mark, deletion, or verdict that a tile is lost, around a backup's dump and before it calls anything lost,
 by `doctor`, and by the only store node when it starts. A second would be long enough for a revoked token to work. But a ledger can go back only if its
 server starts anew, another takes over, or its tables are loaded anew. So the ledger records in which run of its server it was last compared, and a coordinator
 uses a new connection only if that is the present run.
+
+If the store is away for 6 s, a coordinator that knew the ledger before its restart, and remembers no later number, lets it be used all the same. One that has restarted too does so after 20 s. At first the service waited for the store, which failed the history test.
+The ledger keeps the number that it had then, and that is what the store's marks are held against later, so nothing that it does meanwhile hides a loss.
 
 While they disagree, a coordinator refuses every request and every call of its own to the ledger, so that no job runs, nothing is collected and the workers keep their tiles.
 The verdict is reached afresh each second, so it ends when the right disk is back. `kinmul accept-loss` ends it too, and from then on the other disk is the wrong one.
@@ -54,17 +57,20 @@ The verdict is reached afresh each second, so it ends when the right disk is bac
    when answering was right, so no rule can tell the two situations apart. Only clients know better.
 2. **Changes to the ledger while the store can take no mark**, if the ledger then goes back to within that time or just before it, and every coordinator that saw a later number has ended as well.
    The store has not changed, so again all that is left is as it was. The store takes no mark while it is full, or when a round of comparing and marking has taken 6 s. This ends with the first mark after its return, which the retries' pause can put off by 2 s.
-3. **The time before the first mark.** A folder of fe26d86 must be on its right disks when this version first starts.
+3. **An old ledger while the store is away for longer than those 6 or 20 s**, unless the coordinator remembers a later number. The only witness is then out of reach, and the choice is between answering and stopping a sound service.
+   Nothing is deleted from the store, archived or backed up meanwhile, and the alarm comes when the store returns. What was confirmed on the old disk in between is lost if the right one is put back.
+   A count in the marker beside the ledger's folder would narrow this where that marker does not go back too. It has not been built.
+4. **The time before the first mark.** A folder of fe26d86 must be on its right disks when this version first starts.
 
 ## What remains although a node could know
 
 - **A copy that lacks only what was not confirmed to anybody by a change's answer**: a job's progress, which is made again, and in the last second the audit log's reads and the first use of a renewed token.
-- **One request that is under way across the swap**, if the copy was also taken after the last mark: its write goes to one disk, and its mark to the other. Any earlier copy is noticed.
+- **One request that is under way across the swap**, if the copy was also taken after the last mark: its write goes to one disk, and its mark to the other. Any earlier copy is noticed. The archiver looks for its tiles again after a mark that took over 2 s.
 - **Your own S3, or Ceph with all its disks old, is read for up to a second** before a coordinator notices, and so is the only store if it starts while the ledger is silent. Reads are held against their hashes,
-  and nothing is confirmed or deleted in that time.
+  and nothing is confirmed or deleted in that time, but a job that finds its cohort missing can fail.
 - **Damage to single objects or rows** is not a disk that went back. Hashes and the scrub are for that.
 
 ## Cost
 
 A request that changes something waits for two listings, one PUT and four calls to the ledger, and completing an upload does so twice. When the store goes away, such requests wait for up to 6 s, once.
-An idle coordinator lists one folder a second. **A ledger that has restarted or failed over is not used until the store has answered.** The ledger gains the table `marks`, and the bucket some twenty objects.
+An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store, and one that has never issued a mark until the store answers. The ledger gains the table `marks`, and the bucket some twenty objects.

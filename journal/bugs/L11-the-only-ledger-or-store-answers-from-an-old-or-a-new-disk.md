@@ -9,7 +9,7 @@ Status: fixed. Found by the review.
 **Fix.** The ledger and the store witness each other through [marks](../marks.md), and a change is marked before it is confirmed. While they disagree, the coordinators answer nothing and use the ledger for nothing,
 the only store refuses to start, no backup is written, and `doctor` says what is missing. That ends when the right disk is back, or with `kinmul accept-loss`. The journal's entry shows where no node can know.
 
-**Cost.** A request that changes something waits for a PUT and two listings. A ledger that has restarted or failed over is not used until the store has answered. The ledger has a new table, `marks`, and the bucket a folder of that name.
+**Cost.** A request that changes something waits for a PUT and two listings. A ledger that has restarted waits up to 20 s for the store. The ledger has a new table, `marks`, and the bucket a folder of that name.
 A new ledger on a bucket that the same `cluster.toml` has used is now refused. Three existing tests had their set-up changed: `test_claims.py` empties `marks/` with the rest of a bucket and gives its unrelated ledger another
 `cluster_id`, and `test_incarnations.py` keeps the table `marks` when it empties a ledger by hand.
 

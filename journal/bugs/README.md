@@ -16,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 122
+## Settled: 127
 
 | | bug | found by |
 | --- | --- | --- |
@@ -95,6 +95,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N57 | [A request that waited at a paused coordinator undoes later changes](N57-a-request-given-up-undoes-later-ones.md) | a tester |
 | N58 | [One unreadable file in a backup stops `restore --despite-damage` and `backup --verify`](N58-an-unreadable-file-stops-a-restore.md) | a tester |
 | N59 | [A coordinator that was paused while it collected deletes restored cohorts](N59-a-paused-collector-deletes-what-was-restored.md) | a tester |
+| N60 | [With a slow store no table is ever archived](N60-a-slow-store-archives-no-table.md) | a tester |
+| N61 | [A backup is thrown away if the ledger is away as the copying ends](N61-a-backup-is-undone-by-a-short-outage.md) | a tester |
+| N62 | [The refusal for an old disk names users' cohorts to anybody](N62-a-refusal-names-others-cohorts.md) | a tester |
+| N63 | [A ledger that restarts while the store is away stops the service](N63-a-restarted-ledger-waits-for-an-absent-store.md) | a tester |
+| N64 | [A ledger's right disk is overwritten by a primary that went back](N64-the-right-disk-is-overwritten-by-an-old-primary.md) | a tester |
 | N65 | [A replaced primary may take the lock again without an election](N65-a-replaced-primary-may-take-the-lock-again.md) | a tester |
 | N66 | [A standby that cannot follow the primary says that it is ready](N66-a-standby-that-cannot-follow-says-ready.md) | a tester |
 | N67 | [Replacing a token is refused if its answer is lost twice](N67-a-token-whose-answer-is-lost-twice.md) | a tester |

@@ -4,6 +4,8 @@ Here a disk goes back when the test restores the marks that it had. `ops/test_wr
 """
 
 import asyncio
+import contextlib
+import itertools
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from unittest.mock import Mock
@@ -12,14 +14,16 @@ import msgspec
 import pytest
 
 from kinmul.coordinator import maintenance, marks
+from kinmul.coordinator.archive import archiver
 from kinmul.coordinator.examiner import Examiner
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import Ledger
+from kinmul.ledger.marks import Marks, Position
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests.backup.test_claims import Holders, Site, buckets, sites  # noqa: F401 (fixtures)
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
-from tests.ledger.desk import Desk, Server
+from tests.ledger.desk import TILES, Desk, Server
 from tests.ledger.test_own_postgresql import Database
 
 GoBack = Callable[[], Awaitable[None]]
@@ -137,6 +141,28 @@ async def test_a_coordinator_witnesses_what_the_store_cannot(
     assert await marks.accept_loss(site.desk.ledger.marks, site.store) and not await site.findings()
 
 
+@pytest.mark.parametrize("disk", ["its own", "old"])
+async def test_a_ledger_that_restarts_while_the_store_is_away_is_used_and_compared_later(
+    site: Site, monkeypatch: pytest.MonkeyPatch, disk: str
+):
+    """The old disk lacks only another coordinator's last mark, so this one cannot know."""
+    monkeypatch.setattr(marks, "AWAY_AFTER_S", 0)
+    monkeypatch.setattr("kinmul.ledger.marks.AWAY_S", 0)
+    witness = marks.Witness((ledger := site.desk.open()).marks, site.store)
+    await witness.round()
+    restart = await copy_of(site, "ledger")
+    await mark(site)
+    await (restart if disk == "old" else await copy_of(site, "ledger"))()
+    ledger.guard()
+    while not (await ledger.marks.position()).compared:
+        with contextlib.suppress(Unavailable):
+            await ledger.users.accounts()
+    assert await ledger.users.accounts()
+    await witness.witnessed()
+    await witness.round()
+    assert bool(ledger.marks.refusal) == bool(await site.findings()) == (disk == "old")
+
+
 async def test_a_new_ledger_is_a_stranger_even_to_a_bucket_without_data(server: Server, site: Site):  # noqa: F811
     await mark(site)
     new = Site(Desk(Database(server)), site.bucket_of)
@@ -167,6 +193,43 @@ async def test_tiles_that_went_to_an_old_store_are_not_called_archived_or_lost(s
     with pytest.raises(marks.StoreBehind):
         await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
     assert site.desk.server.sql("SELECT good FROM tiles") == [True] * 4
+
+
+async def test_a_slow_mark_is_waited_for_and_then_only_tiles_that_are_there_are_archived(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+):
+    monkeypatch.setattr(archiver, "MARK_S", 0)
+    monkeypatch.setattr(archiver, "RESTART_S", 0)
+    job, holders, answers = await site.unarchived_table(), Holders(site), asyncio.Event()
+    await holders.copy_backlog()
+    await site.store.delete([keys.table_tile(job, TILES[0].digest)])
+
+    async def slowly(key: str, data: bytes) -> None:
+        await answers.wait()
+        await site.store.put(key, data)
+
+    with_put(holders.archiver._store, slowly)
+    await holders.archiver._record()
+    assert site.unarchived() == 4
+    answers.set()
+    await holders.archiver._marking
+    await holders.archiver._record()
+    assert site.desk.server.sql("SELECT tile FROM unarchived_tiles") == [0]
+
+
+async def test_a_backup_outlives_a_ledger_that_is_away_for_a_moment(
+    site: Site, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+):
+    position, away = Marks.position, itertools.cycle([True, False])
+
+    async def every_other_time(ledger: Marks) -> Position:
+        if next(away):
+            raise Unavailable("the ledger is unavailable")
+        return await position(ledger)
+
+    await site.upload()
+    monkeypatch.setattr(Marks, "position", every_other_time)
+    assert (await site.back_up(tmp_path)).names()
 
 
 async def test_a_restore_is_marked_before_it_ends(sites: list[Site], tmp_path: Path):  # noqa: F811

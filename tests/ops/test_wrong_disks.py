@@ -88,6 +88,7 @@ def test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer(cluster: C
     cluster["coordinator-0"].restart(), cluster["coordinator-1"].thaw()
     for coordinator in 1, 0:
         refusal(leaver.at(coordinator), "the ledger has gone back")
+    assert "it lacks" not in refusal(leaver, "doctor") and refusal(Caller(cluster), "it lacks")
     assert "the ledger has gone back" in doctor._bucket(cluster.config)[0]
 
     swap_disk(ledger, disk)

@@ -59,11 +59,11 @@ async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
     held = await _held(store, at)
     newest = max(held, default=Mark(0, at.ledger, ""))
     lacks = at.stored and not await _has(store, held, at)
-    if lacks or newest.number > at.issued:
+    if lacks or newest.number > at.last_mark:
         now = await ledger.position()  # other coordinators may have gone on meanwhile
         if now.run != at.run:
             raise Unavailable("the ledger has just started anew")
-        if newest.number > now.issued:
+        if newest.number > now.last_mark:
             raise Mismatch(_ledger_lacks(now, newest))
         if lacks and now.stored == at.stored:
             raise StoreBehind(await _store_lacks(ledger, at, held))
@@ -73,7 +73,7 @@ async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
 async def approve(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
     """Compares, and lets the coordinators use the ledger until its server next starts."""
     at, held = await compare(ledger, store)
-    if not at.compared or at.lacking:
+    if not at.compared or at.lacking or at.unverified_from is not None:
         await ledger.agreed(at)
     return at, held
 
@@ -101,6 +101,13 @@ async def accept_loss(ledger: Marks, store: Store) -> str:
     return lost
 
 
+def for_anybody(message: str) -> str:
+    """A mismatch's message names users' cohorts and tables, and no token can be checked meanwhile."""
+    if not message.endswith(REMEDY):
+        return message
+    return f"{message.partition(':')[0]}. `kinmul doctor` tells the operator what is missing, and what to do"
+
+
 class Witness:
     """A coordinator's comparisons and marks. Requests that wait at the same time share one mark."""
 
@@ -109,13 +116,13 @@ class Witness:
         self._waiting: list[asyncio.Future[str]] = []
         self._owed = False
         self._began: float | None = None  # the round under way, or the first of those that the store failed
+        ledger.store_silent_s = self._silent_s
 
     async def witnessed(self) -> None:
         """Call it between a change and its confirmation. A store that is away or full holds nothing up."""
         self._owed = True
         self._ledger.wanted.set()
-        wait_s = AWAY_AFTER_S - (time.monotonic() - self._began if self._began else 0)
-        if wait_s > 0:
+        if (wait_s := AWAY_AFTER_S - self._silent_s()) > 0:
             self._waiting.append(outcome := asyncio.get_running_loop().create_future())
             await asyncio.wait([outcome], timeout=wait_s)
             if outcome.done():
@@ -124,7 +131,7 @@ class Witness:
                 return
         if self._ledger.refusal or not (at := await self._ledger.position()).compared:
             raise Unavailable(self._ledger.refusal or "the ledger has just started anew")
-        await self._ledger.issue(at)  # which only this process's memory witnesses, until the store is back
+        await self._ledger.issue(at, agreed=False)  # which only this process's memory witnesses
 
     async def round(self) -> None:
         """The refusal is judged afresh each time, so it ends by itself when the right disk is back."""
@@ -165,6 +172,9 @@ class Witness:
         if len(old := [each.key for each in held if each.number < at.stored]) >= OLD_MARKS:
             with contextlib.suppress(Refused):
                 await self._store.delete(old)
+
+    def _silent_s(self) -> float:
+        return time.monotonic() - self._began if self._began else 0
 
     def _refuse(self, why: str) -> None:
         if why and why != self._ledger.refusal:
@@ -214,8 +224,8 @@ def _ledger_lacks(at: Position, newest: Mark) -> str:
         )
     return (
         f"the ledger has gone back, as on an old disk: it lacks the uploads, jobs, shares, deletions "
-        f"and revocations from {_when(at.issued)} to {_when(newest.number)}. Nothing is answered or deleted. "
-        f"Put the ledger's newest disk {REMEDY}"
+        f"and revocations from {_when(at.last_mark)} to {_when(newest.number)}. Nothing is answered or "
+        f"deleted. Put the ledger's newest disk {REMEDY}"
     )
 
 

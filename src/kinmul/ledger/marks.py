@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import msgspec
 from psycopg.errors import UndefinedTable
@@ -13,6 +13,9 @@ from kinmul.ledger.database import Connection, Database
 from kinmul.ledger.schema import LEDGER_NAME, NoTables
 
 COMPARISON_S = 3.0  # that a call waits for one, within its own deadline
+# A ledger that has restarted is used without the store once that has been silent for so long. A process that
+# has not known the ledger before waits longer, since after a power cut the store is only slower to start.
+AWAY_S, STARTED_S = 6.0, 20.0
 EPOCHS_LOST = 1000  # more than any job can have used up in the part of its history that was lost
 
 # A ledger can go back only if its server starts anew, another takes over, or its tables are loaded anew.
@@ -26,6 +29,7 @@ def _microseconds(moment: str) -> str:
 
 _READ = f"""
 SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {_IS_COMPARED} AS compared, lacking,
+    unverified_from,
     coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false) AS changed
 FROM marks WHERE only_row
 """
@@ -34,7 +38,16 @@ FROM marks WHERE only_row
 _NEXT = f"greatest(issued + 1, {_microseconds('clock_timestamp()')})"
 _SAME_RUN = f"only_row AND {_RUN} = %(run)s"
 
-_ISSUE = f"UPDATE marks SET issued = {_NEXT} WHERE {_SAME_RUN} AND recalled <= issued RETURNING issued"
+_NOT_RECALLED = f"{_SAME_RUN} AND recalled <= issued"
+_ISSUE = f"""
+UPDATE marks SET issued = {_NEXT}, unverified_from = CASE WHEN NOT %(agreed)s THEN unverified_from END
+WHERE {_NOT_RECALLED} RETURNING issued
+"""
+_AGREED = f"UPDATE marks SET compared = %(run)s, lacking = NULL, unverified_from = NULL WHERE {_NOT_RECALLED}"
+_VOUCH = f"""
+UPDATE marks SET compared = %(run)s, unverified_from = coalesce(unverified_from, issued)
+WHERE {_NOT_RECALLED} AND NOT {_IS_COMPARED}
+"""
 _RECALL = f"""
 UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL
 WHERE {_SAME_RUN} RETURNING recalled
@@ -56,7 +69,8 @@ SELECT ARRAY(SELECT id FROM cohorts WHERE state = 'ready' AND touched_at >= to_t
 
 # Uploads that were completed in the lost time get their whole period for being run again.
 _ACCEPT = f"""
-UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), stored = 0, lacking = NULL WHERE only_row;
+UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), stored = 0, lacking = NULL,
+    unverified_from = NULL WHERE only_row;
 UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging';
 UPDATE jobs SET epoch = epoch + {EPOCHS_LOST}, lease_until = NULL WHERE active AND %(went_back)s
 """
@@ -68,9 +82,15 @@ class Position(msgspec.Struct, frozen=True):
     issued: int
     stored: int
     recalled: int
+    unverified_from: int | None
     compared: bool  # in this run
     lacking: str | None
     changed: bool  # the audit log has an entry that is later than the stored mark
+
+    @property
+    def last_mark(self) -> int:
+        """The latest that the store may hold. What was issued without its answer must not hide a loss."""
+        return self.issued if self.unverified_from is None else self.unverified_from
 
 
 class Marks:
@@ -79,6 +99,8 @@ class Marks:
     def __init__(self, database: Database) -> None:
         self._database = database
         self._seen: Counter[str] = Counter()  # by ledger, the last number that it was seen to have issued
+        self._used: set[str] = set()  # the ledgers that were seen in use, and so had been compared
+        self.store_silent_s: Callable[[], float] = float
         self.refusal = ""
         self.wanted = asyncio.Event()  # somebody waits for a comparison
 
@@ -86,6 +108,8 @@ class Marks:
         """The guard of a coordinator's other calls. A new connection may lead to an old disk."""
         deadline = time.monotonic() + COMPARISON_S
         while not self.refusal and connection and not await _is_compared(connection):
+            if time.monotonic() > deadline - COMPARISON_S / 2 and self.store_silent_s() >= AWAY_S:
+                await self._vouch()
             if time.monotonic() > deadline:
                 raise Unavailable(
                     "the ledger has started anew, and is not used until the store has shown that it lacks "
@@ -107,15 +131,17 @@ class Marks:
             await self._one(_RECALL, {"run": at.run, "number": seen[at.ledger]})
             return msgspec.structs.replace(at, recalled=seen[at.ledger])
         self._seen[at.ledger] = max(self._seen[at.ledger], at.issued)
+        if at.compared:
+            self._used.add(at.ledger)
         return at
 
     async def agreed(self, at: Position) -> None:
-        sql = f"UPDATE marks SET compared = %(run)s, lacking = NULL WHERE {_SAME_RUN} AND recalled <= issued"
-        await self._database.run(sql, {"run": at.run})
+        await self._database.run(_AGREED, {"run": at.run})
+        self._used.add(at.ledger)
 
-    async def issue(self, at: Position) -> int:
+    async def issue(self, at: Position, *, agreed: bool = True) -> int:
         """The number of a new mark. It is replicated, so that no failover can forget it."""
-        number = await self._one(_ISSUE, {"run": at.run})
+        number = await self._one(_ISSUE, {"run": at.run, "agreed": agreed})
         self._seen[at.ledger] = max(self._seen[at.ledger], number)
         return number
 
@@ -134,8 +160,14 @@ class Marks:
     async def accept(self, at: Position, newest: int) -> None:
         """From now on, the ledger goes with a store whose marks end at `newest`."""
         await self._database.run(
-            _ACCEPT, {"newest": newest, "went_back": max(newest, at.recalled) > at.issued}
+            _ACCEPT, {"newest": newest, "went_back": max(newest, at.recalled) > at.last_mark}
         )
+
+    async def _vouch(self) -> None:
+        """Lets the ledger be used without the store. One without a mark may be a new disk, and waits."""
+        at = await self.position()
+        if at.ledger in self._used or (at.issued and self.store_silent_s() >= STARTED_S):
+            await self._database.run(_VOUCH, {"run": at.run})
 
     async def _one(self, sql: str, values: dict[str, object]) -> int:
         for row in await self._database.run(sql, values):

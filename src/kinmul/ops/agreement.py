@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -16,10 +17,33 @@ from kinmul.store.durability import ROUND_TRIP_S
 
 T = TypeVar("T")
 
+OUTAGE_S = 60
+
 
 async def run(step: Callable[[Marks, Store], Awaitable[T]], config: Config, store: Store | None = None) -> T:
     with contextlib.closing(Database(config, size=1)) as database:
         return await step(Marks(database), store or Store(config, deadline_s=ROUND_TRIP_S))
+
+
+async def patiently(step: Callable[[Marks, Store], Awaitable[T]], config: Config, store: Store) -> T:
+    """For long work, which a failover of the ledger should not undo."""
+    deadline = time.monotonic() + OUTAGE_S
+    while True:
+        try:
+            return await run(step, config, store)
+        except Unavailable as error:
+            if isinstance(error, marks.Mismatch) or time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(0.5)
+
+
+def mismatch(config: Config) -> str:
+    """What one of the two lacks. It is empty if they agree, or one does not answer."""
+    try:
+        asyncio.run(run(marks.compare, config))
+    except Unavailable as error:
+        return str(error) if isinstance(error, marks.Mismatch) else ""
+    return ""
 
 
 def accept_loss(config: Config) -> str:

@@ -18,7 +18,7 @@ from kinmul.coordinator.marks import REMEDY
 from kinmul.errors import Unavailable
 from kinmul.ledger import members
 from kinmul.ledger.archive import unarchived_tiles
-from kinmul.ops import configure, draining, layout, ports, ray_node
+from kinmul.ops import agreement, configure, draining, layout, ports, ray_node
 from kinmul.ops.admin import admin_client
 from kinmul.ops.children import Child, Children, NodeFailed, require_alive
 from kinmul.worker.former import empty_cache
@@ -210,7 +210,9 @@ class _Cluster:
             ]
         except httpx.HTTPError as error:
             if isinstance(error, httpx.HTTPStatusError) and REMEDY in error.response.text:
-                self.refusal = f"The nodes run, but {error.response.json()['message']}."
+                # A coordinator repeats what the store said when it last refused to start, until it has asked.
+                why = agreement.mismatch(self._config)
+                self.refusal = why and f"The nodes run, but {why}."
             return -1
         absent = ("down", "draining", "incompatible")
         joined = ({one["name"] for one in pool if one["state"] not in absent} for pool in pools)

@@ -34,3 +34,4 @@ def test_every_accepted_job_finishes_exactly_and_only_once() -> None:
         assert all(np.array_equal(job.result()[:], exact) for job in accepted)
         with short_connection(cluster.config, 60) as connection:
             assert connection.execute("SELECT count(*) FROM jobs").fetchone() == (len(accepted) + 2,)
+        assert not any("accept-loss" in log.read_text() for log in cluster.dir.glob("coord*/logs/*.jsonl"))

@@ -6,6 +6,7 @@ archiver has no lease and needs no takeover, and any coordinator can serve a rea
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections import defaultdict
@@ -33,6 +34,7 @@ BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
 PLAN_EVERY_S = 0.1
 RELEASE_EVERY_S = 1.0
 MARK_S = 20.0  # for which a store that has just gone away may hold up the rest of the archiver's work
+RESTART_S = 2.0  # a store that was not heard from for longer may have changed its disk
 STREAMS_PER_STORE_NODE = 5  # more hardly speed the archive, and a reader waits in the same queue
 FEWEST_STREAMS, EXTERNAL_STREAMS = 16, 128
 
@@ -59,6 +61,8 @@ class Archiver:
         self._bucket_owner: str | None = None  # the ledger that was last found to belong with the bucket
         self._backlog = Backlog(streams_for(config))
         self._after: dict[str, int] = {}  # by table, the last tile that was read from the ledger
+        self._marking: asyncio.Task[list[Entry]] | None = None
+        self._unmarked_since: float | None = None
         self._lost: list[Entry] = []
         self._losses = Losses()
         self._refusals: dict[str, str] = {}  # by table, until the ledger knows
@@ -192,20 +196,37 @@ class Archiver:
             await self._reopen(table_id, lost[table_id])
 
     async def _marked(self) -> dict[str, list[Entry]]:
-        """The tiles that the store has confirmed, by table. If its disk is in doubt, they go again."""
-        tables = {
-            table_id: stored
-            for table_id, table in self._backlog.tables.items()
-            if (stored := [entry for entry in table.values() if entry.stored])
-        }
+        """The tiles that the store has confirmed before a mark, by table. A slow mark goes on by itself."""
+        if not self._marking:
+            tables = self._backlog.tables.values()
+            if not (stored := [entry for table in tables for entry in table.values() if entry.stored]):
+                self._unmarked_since = None
+                return {}
+            self._marking = asyncio.create_task(self._mark(stored))
+            await asyncio.wait([self._marking], timeout=MARK_S)
+        marked: dict[str, list[Entry]] = defaultdict(list)
+        if (marking := self._marking).done():
+            self._marking = None
+            with contextlib.suppress(Unavailable):  # the rest of the work needs no store
+                for entry in marking.result():
+                    marked[entry.tile.table_id].append(entry)
+        return marked
+
+    async def _mark(self, stored: list[Entry]) -> list[Entry]:
+        """Those that may have gone to another disk are copied again."""
+        since = self._unmarked_since = self._unmarked_since or time.monotonic()
         try:
-            if tables:
-                async with asyncio.timeout(MARK_S):
-                    await marks.mark(self._ledger.marks, self._store)
-        except (marks.Mismatch, TimeoutError):
-            self._backlog.forget(entry for stored in tables.values() for entry in stored)
-            return {}
-        return tables
+            await marks.mark(self._ledger.marks, self._store)
+        except marks.Mismatch:
+            self._backlog.forget(stored)
+            raise
+        if time.monotonic() - since > RESTART_S:
+            names = (keys.table_tile(entry.tile.table_id, entry.tile.digest) for entry in stored)
+            held = await asyncio.gather(*map(self._store.has, names))
+            self._backlog.forget(entry for entry, is_held in zip(stored, held, strict=True) if not is_held)
+            stored = list(itertools.compress(stored, held))
+        self._unmarked_since = None
+        return stored
 
     async def _reopen(self, table_id: str, entries: list[Entry]) -> None:
         log.warning(

@@ -19,6 +19,7 @@ from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from kinmul.config import MIB
+from kinmul.coordinator import marks
 from kinmul.coordinator.deriving import REQUESTS_PER_USER as CHOICES_PER_USER
 from kinmul.coordinator.service import Service
 from kinmul.coordinator.turns import Queued, Turns
@@ -110,7 +111,8 @@ class RequestGate:
         except (Refused, Unavailable) as error:
             reason = error.reason if isinstance(error, Refused) else "unavailable"
             self._service.metrics.refusals.labels(reason).inc()
-            response = problem(reason, str(error))
+            is_admin = hmac.compare_digest(scope["state"].get("token_hash", ""), self._admin_hash)
+            response = problem(reason, str(error) if is_admin else marks.for_anybody(str(error)))
             if isinstance(error, Queued):
                 response.headers[models.QUEUED_HEADER] = "1"
             await response(scope, receive, answer)
@@ -155,8 +157,8 @@ class RequestGate:
             raise Refused("unauthorized", "no token was sent; set KINMUL_TOKEN to the one you were given")
         if not self._service.migrated.is_set():
             raise Unavailable(f"{self._service.name} is starting, and has not yet reached the ledger")
-        await self._service.ledger.marks.admit(None)
         request.state.token_hash = hashed = token_hash(token.strip())
+        await self._service.ledger.marks.admit(None)
         if hmac.compare_digest(hashed, self._admin_hash):
             return ADMIN
         if user := await self._service.ledger.users.holder_of(hashed):

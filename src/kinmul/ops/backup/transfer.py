@@ -46,15 +46,17 @@ async def back_up(config: Config, archive: Archive, *, verify: bool, progress: P
     """
     fetcher, name = _Fetcher(store := Store(config), archive, verify), new_name()
     await asyncio.to_thread(dump.begin_snapshot, config, name)
-    await agreement.run(marks.compare, config, store)
+    await agreement.patiently(marks.compare, config, store)
     fetcher.report.unarchived = await asyncio.to_thread(drain_archive, config, _ARCHIVE_STALLED_S, progress)
     lost: set[str] = set()
     for _ in range(_ROUNDS):
         draft = archive.draft()
         dumped = await asyncio.to_thread(dump.write, config, draft)
+        await agreement.patiently(marks.compare, config, store)
         wanted = await fetcher.fetch_all(dumped, progress)
-        await agreement.run(marks.compare, config, store)
         lost, lost_before = wanted - fetcher.held, lost
+        if lost:  # what was fetched is right whatever the disk, since it has its hash
+            await agreement.patiently(marks.compare, config, store)
         if lost <= lost_before:
             break
     manifest = SnapshotManifest(
@@ -154,7 +156,7 @@ async def restore(
         )
     await asyncio.to_thread(dump.load, config, rows, manifest.migrations, history, left_over)
     await _migrate(config)  # changes nothing, but returns only once the rows are on a standby too
-    await agreement.run(marks.mark, config, store)
+    await agreement.patiently(marks.mark, config, store)
     report.lost = sorted(report.lost + manifest.lost)
     return report
 
