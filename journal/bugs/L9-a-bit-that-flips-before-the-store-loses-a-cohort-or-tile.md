@@ -11,10 +11,10 @@ of its markers and everything that a restore writes were not compared at all. A 
 (`store/client.py`). If the buffer has changed, a worker or a restore reads the object again and writes it once more, and a coordinator answers 503.
 The index's digest is computed apart from the buffer that is sent. A worker hashes a chunk again after it has counted its missing calls. A backup reads
 each object and its manifest back, and makes no snapshot if one has changed. The chunks of a derived cohort were safe until their completion, which
-is an upload's. The ledger's rows have no digest before they are dumped, so a bit that flips in them inside `kinmul backup` or `restore` is not noticed.
+is an upload's. The ledger's rows are hashed as they come from the server, and a restore holds what it has sent against the file. A bit that flips in them inside libpq or PostgreSQL is not noticed.
 
 **Cost.** One more hash of each tile, and one more expansion and two hashes of each chunk. A restore also computes an MD5, and reads each object back
 from an S3 whose ETags are none. A backup reads each new object once more, from the page cache. None of it was timed.
 
-**Test.** `tests/store/test_flipped_bits.py` flips a bit in memory and on the link, in each of five kinds of write. Two tests at the end of
+**Test.** `tests/store/test_flipped_bits.py` flips a bit in memory and on the link, in each of five kinds of write. Three tests at the end of
 `tests/backup/test_claims.py` do so in a backup and a restore, and `tests/worker/test_confirming.py` has the missing calls. Each was seen to fail without the fix.

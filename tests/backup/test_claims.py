@@ -1,7 +1,9 @@
 """A ledger and its restored copy know the same IDs, so neither deletes anything in the other's bucket."""
 
 import asyncio
+import contextlib
 import secrets
+import sys
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -389,6 +391,43 @@ async def test_an_object_in_which_a_bit_flips_during_a_restore_is_read_again(
     monkeypatch.setattr(archive, "read", lambda key: faults.pop(key, None) or read(key))
     await copy.restore(archive)
     assert await copy.store.get(key) == CHUNK and not faults
+
+
+async def test_rows_in_which_a_bit_flips_are_neither_backed_up_nor_restored(
+    sites: list[Site], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+):
+    """The bit is in a cohort's ID, so the database would take the rows."""
+    (original, copy), opening = sites, Path.open
+    cohort = await original.upload()
+
+    def spoil(data: bytes) -> bytes:
+        return bytes(data).replace(cohort.encode(), flipped(cohort.encode()))
+
+    @contextlib.contextmanager
+    def faulty(file):
+        def read(size: int) -> bytes:
+            return spoil(file.read(size)) if first.pop() else file.read(size)
+
+        with file:
+            first, spy = [False] * 9 + [True], Mock(wraps=file, read=read)
+            spy.write = lambda row: file.write(spoil(row))
+            spy.writelines = lambda rows: file.writelines(map(spoil, rows))
+            yield spy
+
+    def open_spoiling(path: Path, mode: str = "r", *rest, **options):
+        file = opening(path, mode, *rest, **options)
+        in_dump = sys._getframe(1).f_globals["__name__"] == dump.__name__
+        return faulty(file) if in_dump and path.name == "cohorts.rows" and "b" in mode else file
+
+    with monkeypatch.context() as patch, pytest.raises(Unavailable, match="changed while it was written"):
+        patch.setattr(Path, "open", open_spoiling)
+        await original.back_up(tmp_path)
+    archive = await original.back_up(tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(Unavailable, match="changed while it was loaded"):
+        patch.setattr(Path, "open", open_spoiling)
+        await copy.restore(archive)
+    await copy.restore(archive)
+    assert copy.desk.server.sql("SELECT id FROM cohorts") == [cohort]
 
 
 def flipped(data: bytes) -> bytes:

@@ -8,10 +8,11 @@ from pathlib import Path
 from typing import Any
 
 import psycopg
+from blake3 import blake3
 from psycopg import sql
 
 from kinmul.config import MIB, Config
-from kinmul.errors import Refused
+from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import garbage, members, schema
 from kinmul.ledger.connect import short_connection
 
@@ -69,6 +70,7 @@ SELECT (SELECT count(*) - 1 FROM users), (SELECT count(*) FROM cohorts), (SELECT
 class Dump:
     migrations: list[str]
     files: list[Path]  # in the order in which to load them
+    digests: dict[str, str]  # by file name, of the rows as they came from the server
     cohorts: list[tuple[str, str]]  # ID, and the digest of its index
     tiles: list[tuple[str, str]]  # job ID and digest, for every table that can be read or is under way
     counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
@@ -97,15 +99,20 @@ def write(config: Config, folder: Path) -> Dump:
     """All of it as of one moment. It holds up nobody."""
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY")
-        files = [folder / f"{table}.rows" for table in _tables()]
+        files, digests = [folder / f"{table}.rows" for table in _tables()], {}
         for path in files:
             statement = _on("COPY {} TO STDOUT", path.stem)
             with path.open("wb") as file, connection.cursor().copy(statement) as rows:
-                file.writelines(rows)
+                hashed = blake3()
+                for row in rows:
+                    hashed.update(row)
+                    file.write(row)
+            digests[path.name] = hashed.hexdigest()
         [counts] = connection.execute(_CONTENTS)
         return Dump(
             migrations=_migrations(connection),
             files=files,
+            digests=digests,
             cohorts=connection.execute(_COHORTS).fetchall(),
             tiles=connection.execute(_TILES).fetchall(),
             counts=counts,
@@ -180,9 +187,19 @@ def _copy_in(connection: Connection, files: Sequence[Path], migrations: Collecti
     _empty(connection, tables)
     for path in chosen:
         statement = _on("COPY {} FROM STDIN", path.stem) + sql.SQL(" (ENCODING {})").format(encoding)
+        sent, stored = blake3(), blake3()
         with path.open("rb") as file, connection.cursor().copy(statement) as rows:
             while block := file.read(MIB):
                 rows.write(block)
+                sent.update(block)
+            file.seek(0)
+            while block := file.read(MIB):
+                stored.update(block)
+            if sent.digest() != stored.digest():
+                raise Unavailable(
+                    f"{path} changed while it was loaded. The ledger is unchanged; test this machine's "
+                    "memory, and restore again"
+                )
 
 
 def _encoding(connection: Connection, files: Sequence[Path]) -> str:

@@ -101,8 +101,9 @@ class Archive:
     def commit(self, draft: Path, name: str, manifest: SnapshotManifest) -> None:
         (draft / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
         (draft / _SEAL).write_text(blake3(msgspec.json.encode(manifest)).hexdigest())
-        if file_digest(draft / _MANIFEST) != (draft / _SEAL).read_text(errors="replace"):
-            raise _changed(draft / _MANIFEST)
+        for file, wanted in {**manifest.rows, _MANIFEST: (draft / _SEAL).read_text(errors="replace")}.items():
+            if file_digest(draft / file) != wanted:
+                raise _changed(draft / file)
         folders = {self._objects / parent for key in manifest.objects for parent in Path(key).parents}
         sync(*draft.iterdir(), draft, *folders, self._root, self._root.absolute().parent)
         draft.rename(self._snapshots / name)

@@ -11,7 +11,7 @@ from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes.chunks import read_index
 from kinmul.ledger import Ledger, dump, schema
 from kinmul.ops import agreement
-from kinmul.ops.backup.archive import Archive, SnapshotManifest, file_digest, new_name
+from kinmul.ops.backup.archive import Archive, SnapshotManifest, new_name
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.draining import drain_archive
 from kinmul.store import claims, keys
@@ -63,7 +63,7 @@ async def back_up(config: Config, archive: Archive, *, verify: bool, progress: P
         version=__version__,
         cluster_id=config.cluster_id,
         migrations=dumped.migrations,
-        rows={path.name: file_digest(path) for path in dumped.files},
+        rows=dumped.digests,
         objects=sorted(wanted - lost),
         lost=sorted(lost),
         counts=dumped.counts,
