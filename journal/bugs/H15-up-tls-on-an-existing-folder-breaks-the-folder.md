@@ -15,3 +15,4 @@ A SIGKILL at that time leaves the new one.
 
 **Test.** In `tests/ops/test_up.py`: `test_tls_is_refused_for_a_ledger_that_its_postgresql_cannot_read` and
 `test_options_with_which_it_cannot_start_are_not_remembered`. Both failed without the fix.
+The first passed 10 runs of 10. The second passed 2 repeated runs of 2 on a busy machine, which is short of the ten that are due, and none was on two pinned cores.

@@ -12,3 +12,4 @@ a small store on a large disk takes little. The store opens again only once its 
 **Cost.** At least 32 MiB of the disk, and about 0.8% of it once a volume has filled.
 
 **Test.** `tests/store/test_room.py::test_a_deletion_makes_room_on_a_disk_that_was_filled_at_one_stroke`, which failed without the fix.
+It passed 2 repeated runs of 2 on a busy machine, which is short of the ten that are due, and none was on two pinned cores.

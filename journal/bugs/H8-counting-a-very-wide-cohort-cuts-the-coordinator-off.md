@@ -15,3 +15,4 @@ rows of such a cohort are a gigabyte, and every call was cut off after 12 s.
 **Test.** `tests/api/test_costly_requests.py::test_a_cohort_whose_counts_exceed_the_largest_message_is_counted`,
 `test_a_message_that_would_close_the_connection_fails_only_its_own_call` in `tests/engine/test_driver.py`, and
 `test_a_worker_is_given_the_time_to_read_what_it_counts` in `tests/coordinator/test_agreeing.py`. Each failed without the fix.
+The tests that start no node passed 10 runs of 10. The first passed 2 repeated runs of 2 on a busy machine, which is short of the ten that are due, and none was on two pinned cores.

@@ -17,4 +17,5 @@ is an upload's. The ledger's rows are hashed as they come from the server, and a
 from an S3 whose ETags are none. A backup reads each new object once more, from the page cache. None of it was timed.
 
 **Test.** `tests/store/test_flipped_bits.py` flips a bit in memory and on the link, in each of five kinds of write. Three tests at the end of
-`tests/backup/test_claims.py` do so in a backup and a restore, and `tests/worker/test_confirming.py` has the missing calls. Each was seen to fail without the fix.
+`tests/backup/test_claims.py` do so in a backup and a restore, and `tests/worker/test_confirming.py` has the missing calls. Without the fix, each of these failed except for five of the ten writes: a chunk or tile on the link, a derived chunk, and the index in memory, whose test was made stricter afterwards.
+The first file passed 2 repeated runs of 2 on a busy machine, which is short of the ten that are due, and none was on two pinned cores. The test of the missing calls passed 10 of 10, and those of backups were not repeated.

@@ -18,3 +18,4 @@ themselves. The other way, a second SQLite index, was not taken: it would notice
 on the disk for as long as the ledger refers to any object that is lost. The rest of the erasure goes on.
 
 **Test.** `tests/store/test_vanished_names.py`, for an index, a chunk, a tile and a ledger that is away. It failed without the fix.
+It passed 5 runs of 5 on a busy machine, none of them on two pinned cores.

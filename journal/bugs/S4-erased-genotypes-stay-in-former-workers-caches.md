@@ -14,3 +14,4 @@ left there wait for the next worker that takes its folder, and nothing can reach
 **Cost.** Going back to the former `--workers` starts with cold caches.
 
 **Test.** `tests/ops/test_resizing.py`. Its first test failed without the fix, and the others test code that the fix brought.
+The tests that start no node passed 10 runs of 10. The first passed 2 repeated runs of 2 on a busy machine, which is short of the ten that are due, and none was on two pinned cores.

@@ -15,3 +15,4 @@ all samples and a count's checksum now go in parts, and a relationship matrix of
 
 **Test.** In `tests/api/test_costly_requests.py`: `test_choices_are_expanded_only_in_their_turn`, `test_the_closest_of_many_pairs_are_found_in_the_memory_of_a_few`
 and `test_the_checksum_of_two_distant_samples_takes_little_memory`. Each failed without the fix.
+They passed 10 runs of 10.

@@ -13,3 +13,4 @@ so that they hold up no usual one. A chunk of over a sixteenth of the memory is 
 
 **Test.** `tests/worker/test_confirming.py::test_a_worker_expands_only_as_many_chunks_at_once_as_fit_its_memory` and
 `tests/api/test_costly_requests.py::test_a_sample_that_no_worker_has_the_memory_for_is_refused_unread`. Both failed without the fix.
+The first passed 10 runs of 10. The second passed 2 repeated runs of 2 on a busy machine, which is short of the ten that are due, and none was on two pinned cores.

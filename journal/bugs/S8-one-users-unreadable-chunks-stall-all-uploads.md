@@ -14,3 +14,4 @@ Half would have slowed a single upload, which uses two thirds.
 
 **Test.** `tests/api/test_costly_requests.py::test_a_chunk_with_a_header_too_long_to_read_is_bad` and
 `tests/coordinator/test_confirming_under_load.py::test_one_users_chunks_that_hang_leave_places_for_anothers`. Both failed without the fix.
+The second passed 10 runs of 10. The first passed 2 repeated runs of 2 on a busy machine, which is short of the ten that are due, and none was on two pinned cores.
