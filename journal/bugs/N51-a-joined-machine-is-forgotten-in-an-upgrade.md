@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** The fix of [N45](N45-the-first-machine-after-an-upgrade-checks-itself.md) remembered either the listed workers or those of the last jobs, and never both (`known_machines` in `ledger/members.py`). It also looked only at jobs that were done, and so missed the workers of one that was running at the time.
 
-**Fix.** An upgrade and a restore remember the listed workers, and beside them those of the last 20 jobs in any state. An unlisted worker with a name such as `worker-003` is left out: `kinmul up` gave that name, so the pool was made smaller on purpose. The first case's job now waits for a second machine.
+**Fix.** An upgrade and a restore remember the listed workers, and beside them those of the last 20 jobs that were done and of the last 20 others ([N75](N75-running-jobs-push-out-the-known-machines.md)). An unlisted worker with a name such as `worker-003` is left out: `kinmul up` gave that name, so the pool was made smaller on purpose. The first case's job now waits for a second machine.
 
 **Cost.** A backup of a pool of several machines that is restored into `kinmul up --worker-nodes 1` runs no job until `kinmul workers forget earlier-machines`, as `kinmul doctor` says. A machine that joined under a name of that form, or had no part in those jobs, counts only from its next start.
 

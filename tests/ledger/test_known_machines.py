@@ -85,3 +85,18 @@ async def test_the_workers_of_a_job_that_was_still_running_count_too(desk, ledge
     await change(desk, tmp_path)
     await start(ledger, ONE_NODE, "york")
     assert await ledger.members.machines() == {"york", "earlier-machines"}
+
+
+@pytest.mark.parametrize("workers", [[], ONE_NODE])
+async def test_unfinished_jobs_do_not_push_out_the_workers_of_one_that_is_done(
+    desk, ledger, tmp_path, workers
+):
+    await ran_on(desk, TWO_NODES)
+    cohort = await desk.cohort()
+    for _ in range(25):
+        await desk.job(cohort)
+    for claim in await desk.claim():
+        await ledger.ownership.commit(claim.job_id, claim.epoch, [], JobProgress(workers), finished=False)
+    await upgrade(desk, tmp_path)
+    await start(ledger, ONE_NODE, "york")
+    assert await ledger.members.machines() == {"york", "earlier-machines"}

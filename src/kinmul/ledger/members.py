@@ -41,10 +41,18 @@ DELETE FROM machines WHERE worker IN (SELECT worker FROM named)
 
 # A job's record names its workers, but not their machines. So they stand on a made-up one until they register
 # again. PostgreSQL takes no field from JSON that has a NUL anywhere, as an error's text might.
+# Unfinished jobs may have had one machine or none, so they must not push out those that are done.
 _OF_LAST_JOBS = r"""
-WITH recent AS (SELECT progress FROM jobs WHERE progress IS NOT NULL ORDER BY accepted_at DESC LIMIT 20),
-    named AS (SELECT DISTINCT worker FROM recent, json_array_elements_text(
-        replace(progress::text, E'\\u0000', E'\\u0020')::json -> 'workers') AS listed (worker))
+WITH staffed AS NOT MATERIALIZED (
+    SELECT * FROM (
+        SELECT state, accepted_at,
+            replace(progress::text, E'\\u0000', E'\\u0020')::json -> 'workers' AS workers
+        FROM jobs WHERE progress IS NOT NULL) AS recorded
+    WHERE workers ->> 0 IS NOT NULL),
+recent AS (
+    (SELECT workers FROM staffed WHERE state = 'done' ORDER BY accepted_at DESC LIMIT 20) UNION ALL
+    (SELECT workers FROM staffed WHERE state <> 'done' ORDER BY accepted_at DESC LIMIT 20)),
+named AS (SELECT DISTINCT worker FROM recent, json_array_elements_text(workers) AS listed (worker))
 INSERT INTO machines SELECT worker, 'earlier-machines' FROM named
 WHERE {} ORDER BY worker ON CONFLICT DO NOTHING;
 """
