@@ -6,8 +6,8 @@ Status: fixed. Found by the review.
 
 **Cause.** A claim started whatever fitted, and held nothing back (`_CLAIM` in `ledger/ownership.py`).
 
-**Fix.** The tables of jobs that were accepted after the oldest waiting job may together take only what that job leaves of the store, beside the cohorts (`KEPT` in `ledger/room.py`). So it starts when the earlier tables have gone, at the latest, and small jobs go on meanwhile. A job that would not fit even without any table holds nobody back.
+**Fix.** The tables of jobs that were accepted after the oldest waiting job may together take only what that job leaves of the store, beside the cohorts and the tables that never expire (`KEPT` in `ledger/room.py`). So it starts when the earlier tables have expired, at the latest, and small jobs go on meanwhile. A job for which expiry would not make room holds nobody back ([N76](N76-one-queued-job-stops-all-others.md)).
 
-**Cost.** A job can now wait although its own table would fit, and says why. Where tables never expire, that lasts until somebody deletes tables or cancels the large job.
+**Cost.** A job can now wait although its own table would fit, and says why. That lasts for up to `policy.keep_tables_s`. Room that is freed by hand is still not held back.
 
 **Test.** Two tests in `ledger/test_room.py`.

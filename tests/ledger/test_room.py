@@ -31,11 +31,12 @@ async def test_later_jobs_cannot_take_for_ever_the_room_that_a_large_one_waits_f
     """Each job replaces the oldest. The large one needs 7,000, and leaves 2,920 to those that pass it."""
     room.report(desk.server.config, 10_000, 10_000, 10_000)
     cohort = await desk.cohort()
-    small = [(await desk.job(cohort, size=1000)).id for _ in range(6)]
+    expiring = desk.open(keep_tables_s=3600)
+    small = [(await desk.job(cohort, size=1000, through=expiring)).id for _ in range(6)]
     assert len(await started(desk)) == 6
     large, begun = await desk.job(cohort, size=6000, rank=1), []
     for oldest in small:
-        latest = await desk.job(cohort, size=1000, rank=2)
+        latest = await desk.job(cohort, size=1000, rank=2, through=expiring)
         begun += await started(desk)
         await ledger.jobs.cancel("ann", oldest)
     assert len(begun) == 2 and latest.held_back and not latest.short_of_bytes
@@ -47,6 +48,16 @@ async def test_a_job_that_no_tables_going_would_help_holds_nobody_back(desk: Des
     await ledger.cohorts.begin("bob", "in its way", 1, 1, 3000)
     await desk.job(size=7000)
     small = await desk.job(size=1000, rank=1)
+    assert await started(desk) == [small.id]
+
+
+async def test_a_job_that_waits_for_tables_which_never_expire_holds_nobody_back(desk: Desk):
+    room.report(desk.server.config, 10_000, 10_000, 10_000)
+    cohort = await desk.cohort()
+    await desk.job(cohort, size=2000)
+    assert await started(desk)
+    await desk.job(cohort, size=8000)
+    small = await desk.job(user="bob", size=1000, rank=1)
     assert await started(desk) == [small.id]
 
 

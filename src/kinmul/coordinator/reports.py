@@ -111,7 +111,7 @@ def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int)
     if job.short_of_bytes:
         return f"room in the store: {job.short_of_bytes:,} more bytes must be free; delete cohorts or jobs"
     if job.held_back:
-        return "room in the store: what is free is kept for an earlier, larger job; delete cohorts or jobs"
+        return "room in the store: what is free is kept for an earlier, larger job, until tables expire"
     if live is not None and job.backlog_bytes > most_bytes:
         return f"the archive: it is {job.backlog_bytes:,} bytes behind, and the limit is {most_bytes:,}"
     if job.at_limit:

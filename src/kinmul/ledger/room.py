@@ -63,17 +63,20 @@ def fits(size: str, after: str = "0") -> str:
     return f"coalesce({after} + {needed(size)} <= (SELECT free FROM room), true)"
 
 
-# The oldest job that lacks room, and would have it if tables went. Later jobs' tables may together take only
-# what it leaves of the store. So it starts when the earlier tables have gone, at the latest. OFFSET keeps
+# The oldest job that lacks room, and will have it when tables have expired. Later jobs' tables may together
+# take only what it leaves of the store. So it starts when the earlier tables have expired, at the latest. A
+# job that needs somebody to delete something holds nobody back, since that may never happen. OFFSET keeps
 # PostgreSQL from looking for it among all jobs.
-_COHORT_BYTES = "(SELECT coalesce(sum(bytes), 0)::bigint FROM totals WHERE state IS NULL)"
-KEPT = f"""kept AS MATERIALIZED (
-    SELECT since, leaves - (SELECT coalesce(sum(bytes_held(later)), 0) FROM jobs later
-        WHERE accepted_at > since AND state <> 'queued') AS for_others
+KEPT = f"""expiring AS MATERIALIZED (
+    SELECT accepted_at, table_bytes FROM jobs WHERE expires_at IS NOT NULL AND NOT deleted AND table_bytes > 0
+    UNION ALL SELECT accepted_at, table_bytes FROM jobs WHERE active AND state = 'running' AND keep_s > 0
+), kept AS MATERIALIZED (
+    SELECT since,
+        leaves - (SELECT coalesce(sum(table_bytes), 0) FROM expiring WHERE accepted_at > since) AS for_others
     FROM (
         SELECT * FROM (
-            SELECT accepted_at AS since,
-                (SELECT capacity FROM room) - {_COHORT_BYTES} - {needed("table_bytes")} AS leaves
+            SELECT accepted_at AS since, (SELECT capacity FROM room) - {RESERVED}
+                + (SELECT sum(table_bytes) FROM expiring) - {needed("table_bytes")} AS leaves
             FROM jobs WHERE active AND state = 'queued' AND NOT {fits("table_bytes")} OFFSET 0) AS waiting
         WHERE leaves >= 0 ORDER BY since LIMIT 1) AS oldest)"""
 
