@@ -296,8 +296,8 @@ class Pool:
         except (Unavailable, msgspec.DecodeError) as error:
             log.debug("%s did not answer: %r", session.member.name, error)
             session.failures += 1
-            # Releases of abandoned tasks are sent again. They are safe however late they arrive.
-            session.releases += (each for each in assignment.releases if each.tasks)
+            # Releases of tasks and of archived tiles are sent again. They are safe however late they arrive.
+            session.releases += (each for each in assignment.releases if each.tasks or each.digests)
             session.answering = False
             session.retry_at = time.monotonic() + min(2.0, 0.1 * 2 ** min(session.failures, 5))
             self._update_liveness(session)

@@ -24,9 +24,10 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
 class Release(msgspec.Struct, frozen=True, array_like=True):
     """Tiles that a worker need no longer keep: those with these digests, and all up to this number.
 
-    Tiles of a repair that began after the ledger was asked have higher numbers, and stay. An owner also names
-    the `tasks` of its `epoch` that it has abandoned. Their tiles go unless another task wrote the same bytes.
-    With `keep`, it abandons all that earlier epochs or an earlier process wrote, except those digests.
+    Tiles of a repair that began after the ledger was asked have a higher number and `epoch`, and stay.
+    An owner also names the `tasks` of its `epoch` that it has abandoned. Their tiles go unless another task
+    wrote the same bytes. With `keep`, it abandons all that earlier epochs or an earlier process wrote, except
+    those digests.
     """
 
     job: str

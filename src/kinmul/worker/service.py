@@ -193,6 +193,9 @@ class Worker:
         if assignment.pool:
             self._equipment.inputs.homes = Homes(pool := _decode_pool(assignment.pool))
             self._watch.see_pool(pool)
+        for release in assignment.releases:  # also of an assignment that was overtaken
+            self._equipment.tiles.release(release)
+            self._former.release(release)
         if assignment.sequence <= caller.sequence:
             return Report(draining=self._draining)
         caller.sequence, caller.called_at = assignment.sequence, time.monotonic()
@@ -201,9 +204,6 @@ class Worker:
         news = caller.news = asyncio.Event()
         for peer in assignment.absent:
             self._equipment.peers.cool_down(peer)
-        for release in assignment.releases:
-            self._equipment.tiles.release(release)
-            self._former.release(release)
         needs_spec = tuple(
             each.job for each in assignment.jobs if not self._apply(assignment.coordinator, each)
         )

@@ -127,9 +127,12 @@ class TileFiles:
 
     def release(self, release: Release) -> None:
         files = self._jobs.get(release.job, {})
-        old = {digest for digest, file in files.items() if file.number <= release.up_to}
-        for digest in old | (files.keys() & release.digests):
+        for digest in [digest for digest, file in files.items() if file.number <= release.up_to]:
             self._remove(release.job, digest)
+        for digest in files.keys() & release.digests:  # a repair may have written the same bytes since
+            later = (each for each in files[digest].writers if each[0] > release.epoch and each[1] != _KEPT)
+            files[digest] = files[digest]._replace(writers=frozenset(later))
+            self._remove_if_abandoned(release.job, digest)
         if release.tasks:
             self._abandon(release.job, {(release.epoch, task) for task in release.tasks})
         if release.keep is not None:

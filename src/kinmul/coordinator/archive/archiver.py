@@ -238,13 +238,14 @@ class Archiver:
         self._reopened()
 
     def _release_tiles(self, table_id: str, tiles: list[UnarchivedTile]) -> None:
-        digests: dict[str, list[str]] = defaultdict(list)
+        """A silent holder is told when it is back, since the job may need that room to end."""
+        digests: dict[tuple[str, int], list[str]] = defaultdict(list)
         for tile in tiles:
             for name in tile.holders:
-                digests[name].append(tile.digest)
-        for name, own in digests.items():
-            if (session := self._pool.sessions.get(name)) and session.answering:
-                session.releases.append(Release(table_id, tuple(own)))
+                digests[name, tile.epoch].append(tile.digest)
+        for (name, epoch), own in digests.items():
+            if session := self._pool.sessions.get(name):
+                session.releases.append(Release(table_id, tuple(own), epoch=epoch))
 
     async def _release(self) -> None:
         """Clears away all else: tiles that were not accepted, that are deleted, or whose holder was away."""
