@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 130
+## Settled: 131
 
 | | bug | found by |
 | --- | --- | --- |
@@ -107,6 +107,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N75 | [Twenty running jobs make an upgrade forget every machine](N75-running-jobs-push-out-the-known-machines.md) | a tester |
 | N76 | [One user's queued job stops everybody's jobs](N76-one-queued-job-stops-all-others.md) | a tester |
 | N77 | [Archived tiles stay on a holder that was briefly silent](N77-archived-tiles-stay-on-a-silent-holder.md) | a tester |
+| N78 | [A table is called lost after a passing fault of an operator's S3](N78-a-tile-out-of-reach-is-called-lost.md) | a tester |
 | N85 | [Two different files are taken for one](N85-two-files-taken-for-one.md) | a tester |
 | N86 | [Rows with markers' names in one level are taken for samples](N86-marker-names-in-one-level.md) | a tester |
 | N87 | [IDs in a `.fam` are cut at Unicode spaces](N87-ids-cut-at-unicode-spaces.md) | a tester |

@@ -1,7 +1,15 @@
 """Which cohorts a lost tile is computed from. All cohorts here have the same contents."""
 
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from kinmul.coordinator import maintenance
+from kinmul.coordinator.examiner import Examiner
+from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.ownership import JobProgress
+from kinmul.store.client import GivenUp
 from tests.ledger.desk import TILES, Desk, job_request
 
 
@@ -49,3 +57,17 @@ async def test_a_reused_tables_own_cohort_serves_though_it_is_no_longer_shared(d
     assert await report(ledger, second.id, 0) is None
     [claim] = await desk.claim()
     assert claim.plan.a == twin
+
+
+async def test_a_tile_that_is_out_of_reach_is_computed_again_if_it_can_be_but_never_called_lost(
+    desk: Desk, ledger: Ledger, monkeypatch: pytest.MonkeyPatch
+):
+    monkeypatch.setattr(maintenance.bucket, "require_own", AsyncMock())
+    service = Mock(ledger=ledger, examiner=Examiner(Mock(get_checked=AsyncMock(side_effect=GivenUp("500")))))
+    job_id = await orphaned_table(desk)
+    placed = (await ledger.tables.locate("ann", job_id, [0]))[0]
+    with pytest.raises(Unavailable):
+        await maintenance.examine(service, placed)
+    assert (await ledger.jobs.get("ann", job_id)).error is None
+    await desk.cohort()
+    assert (await maintenance.examine(service, placed)).outcome == "repairing"

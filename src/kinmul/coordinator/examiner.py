@@ -5,7 +5,7 @@ import asyncio
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.ledger.tables import StoredTile
 from kinmul.store import keys
-from kinmul.store.client import Store
+from kinmul.store.client import GivenUp, Store
 
 AT_ONCE = 4  # a tile can be tens of megabytes
 WAITING = 64
@@ -31,6 +31,8 @@ class Examiner:
         try:
             async with asyncio.timeout(DEADLINE_S), self._turns:
                 await self._store.get_checked(key, digest)
+        except GivenUp:
+            raise  # which is no verdict on the tile
         except Corrupt:
             return False
         except TimeoutError:

@@ -17,7 +17,7 @@ from kinmul.ledger.schema import NoTables
 from kinmul.ledger.tables import StoredTile
 from kinmul.protocol import models
 from kinmul.store import durability as store_durability
-from kinmul.store.client import Store
+from kinmul.store.client import GivenUp, Store
 from kinmul.store.keys import cohort_chunk, prefix_of
 
 COLLECT_EVERY_S = 5.0
@@ -172,7 +172,7 @@ async def examine(service: Service, placed: StoredTile) -> models.Verdict:
     """Reads a tile, and has it recomputed if no copy is sound."""
     if placed.good and placed.unarchived:
         verdict = models.Verdict(outcome="intact", message=f"tile {placed.tile} is not archived yet")
-    elif placed.good and await service.examiner.is_intact(placed):
+    elif placed.good and await _is_intact(service, placed):
         verdict = models.Verdict(
             outcome="intact", message=f"the store has a sound copy of tile {placed.tile}"
         )
@@ -185,6 +185,16 @@ async def examine(service: Service, placed: StoredTile) -> models.Verdict:
         log.warning("the store lost a tile: %s", verdict.message, extra={"job": placed.table_id})
     service.metrics.chunk_checks.labels(verdict.outcome).inc()
     return verdict
+
+
+async def _is_intact(service: Service, placed: StoredTile) -> bool:
+    """A tile that is only out of reach may be computed again, but is never recorded as lost."""
+    try:
+        return await service.examiner.is_intact(placed)
+    except GivenUp as error:
+        if await service.ledger.tables.can_be_repaired(placed.table_id):
+            return False
+        raise Unavailable(f"{error}; it cannot be recomputed, since its cohort was deleted") from error
 
 
 async def _reopen(service: Service, placed: StoredTile) -> str | None:

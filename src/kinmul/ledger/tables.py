@@ -125,6 +125,12 @@ class Tables:
         found = await self._database.read(StoredTile, sql, {"user": user, "id": job_id, "tiles": tiles})
         return {stored.tile: stored for stored in found}
 
+    async def can_be_repaired(self, table_id: str) -> bool:
+        """Whether both of its cohorts are there."""
+        inputs = " AND ".join(f"{_repair_input(side)} IS NOT NULL" for side in "ab")
+        sql = f"SELECT 1 FROM jobs t WHERE id = %(id)s AND {inputs}"
+        return bool(await self._database.run(sql, {"id": table_id}))
+
     async def reopen(self, stored: StoredTile) -> str | None:
         """Queues the tile to be computed again, while the job stays done. Or says why that cannot be."""
         epoch = stored.unarchived.epoch if stored.unarchived else None

@@ -79,6 +79,10 @@ class Changed(Unavailable):
         super().__init__(f"{key} changed in a machine's memory before it was stored; try again")
 
 
+class GivenUp(Corrupt):
+    """The store keeps failing at this object alone. Unlike one that is missing, it may yet come back."""
+
+
 class _Broken(TryAgain):
     """The endpoint reported an internal error, or cut the body short."""
 
@@ -270,7 +274,7 @@ class Store:
                 now, before = time.monotonic(), self._given_up_until.items()
                 self._given_up_until = {each: at for each, at in before if at > now} | {key: now + GIVEN_UP_S}
         seconds = (1 + LAST_TRY_SHARE) * self._deadline_s
-        raise Corrupt(f"the store could not read {key} in {seconds:.0f} s, though it serves other objects")
+        raise GivenUp(f"the store could not read {key} in {seconds:.0f} s, though it serves other objects")
 
     async def _last_try(self, key: str, digest: str | None, size: int | None) -> bytes | None:
         """None if the object is to be given up.
