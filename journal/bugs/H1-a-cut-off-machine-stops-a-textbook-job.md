@@ -6,7 +6,7 @@ Status: fixed. Found by the review.
 
 **Cause.** The cut-off machine was the only one whose replies went into no tile, so it alone was independent and got every check. A fetch that went unanswered was held against one tile and one worker, and nothing was learned about the link.
 
-**Fix.** `scheduling/links.py` keeps a job's failed fetches by pair of workers. It leaves out one end of each link that keeps failing, beginning with the worker that explains the most, and the rest of its machine or its side of the partition. These count as down, so their points move and their replies are made again. The choice is made afresh with each failure, which undoes a wrong guess, and workers on two machines always remain. A failure counts for nothing if either worker was away meanwhile. All are forgotten after a minute, and then after twice as long each time, up to 16 minutes, but not while the job stands still and further links keep failing. Who may pass a tile has not changed: a machine that is left out still counts as one of the pool's. A job that cannot go on says which worker gets no answer from which.
+**Fix.** `scheduling/links.py` keeps a job's failed fetches by pair of workers. It leaves out one end of each link that keeps failing, beginning with the worker that explains the most, and the rest of its machine or its side of the partition. These count as down, so their points move and their replies are made again. The choice is made afresh with each failure, which undoes a wrong guess, and workers on two machines always remain. A failure counts for nothing if either worker was away meanwhile. All are forgotten after a minute, and then after twice as long each time, up to 16 minutes, but not while the job stands still and further links keep failing. If a dispute has waited all that time, the other ends are left out next, since it may need the machine that was. Who may pass a tile has not changed: a machine that is left out still counts as one of the pool's. A job that cannot go on says which worker gets no answer from which.
 
 **Cost.** Each job finds a cut for itself, which takes one or more timeouts of 3 to 24 s if it meets one. A sound worker may be left out for a while, and a mended one waits until the failures are forgotten. Far beyond what a code tolerates, the search for two workers that reach each other is slow: when the simulator could cut off all but two, as 23 of 25, four of 7,500 jobs took over three quarters of an hour, or had not ended after one. It now strikes at most three in four.
 

@@ -11,7 +11,7 @@ from kinmul.planning.plan import Request
 from kinmul.scheduling.lateness import HUNG_S
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, FLAKY, RAISES, Lasting, simulate
-from tests.scheduling.simulator import Broken, Worker
+from tests.scheduling.simulator import MISREAD, Broken, Worker
 
 BASES = pytest.mark.parametrize("basis", ["lagrange", "grid"])
 
@@ -91,6 +91,13 @@ def test_the_only_independent_machine_does_not_keep_every_check(ailment):
 @pytest.mark.parametrize("ailment", ["cut off", "cannot be fetched from"])
 def test_a_large_code_spares_as_many_cut_off_workers_as_it_tolerates(ailment):
     assert ends(Calm(0, ailment, machines=24, each=1, sick=8, p=4, q=4, basis="lagrange"))
+
+
+def test_the_machine_that_a_dispute_needs_is_not_left_out_for_ever():
+    """One that misreads shares an island with a worker of the second machine, and the third is outside."""
+    world = Lasting(75900)
+    assert ends(world)
+    assert {each.vice for each in world.sick} == {"", MISREAD}, "the seed's world has changed"
 
 
 def test_a_worker_with_a_full_disk_gets_few_tasks():

@@ -13,7 +13,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 from kinmul.planning.pool import WorkerView
-from kinmul.scheduling.state import STRIKES, JobState, Run, Slot
+from kinmul.scheduling.state import STRIKES, JobState, Run, Slot, TileState
 
 # Failures are forgotten after this long, so that a mended link is used again. It doubles each time.
 FIRST_MEMORY_S, LONGEST_MEMORY_S = 60.0, 960.0
@@ -29,6 +29,7 @@ class Links:
         self._memory_s, self._forget_at = FIRST_MEMORY_S, math.inf
         self._known = 0, 0  # the tiles that were left and the links that had failed, when that time was set
         self._proven: set[Slot] = set()  # have reached another machine since a link first failed
+        self._wanted: set[Slot] = set()  # were left out while a dispute could not be settled
         self.changed = False  # since `cut_off` was last asked
 
     def failed(self, fetch: Run, source: Slot) -> None:
@@ -59,6 +60,11 @@ class Links:
             if tiles_left == self._state.tiles_left and links < len(self._failures):
                 self._remember()
             else:
+                # Two machines that differ need a third, so next time the other ends are left out.
+                tiles = (tile for stripe in self._state.stripes.values() for tile in stripe.tiles.values())
+                stuck = tiles_left == self._state.tiles_left
+                stuck = stuck and any(tile.state is TileState.DISPUTED for tile in tiles)
+                self._wanted = {slot for slot in self._state.slots if stuck and slot.cut_off}
                 self._forget(list(self._failures))
                 self._memory_s = min(2 * self._memory_s, LONGEST_MEMORY_S)
 
@@ -92,7 +98,13 @@ class Links:
                     of_machine[domain(one)] += count
                     far_ends[domain(one)].add(domain(other))
             suspicion = {
-                slot: (bool(slot.side), slot not in self._proven, len(far_ends[domain(slot)]), count)
+                slot: (
+                    slot not in self._wanted,
+                    bool(slot.side),
+                    slot not in self._proven,
+                    len(far_ends[domain(slot)]),
+                    count,
+                )
                 for slot, count in own.items()
                 if slot.name not in kept and (slot.side or of_machine[domain(slot)] >= STRIKES)
             }
