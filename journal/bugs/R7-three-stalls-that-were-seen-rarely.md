@@ -2,6 +2,12 @@
 
 Status: open. Found by the review.
 
-**What is known.** A node whose raylet died just after joining waited 300 s (seen once; `ops/worker_node.py`). If the only independent checker has a full disk, it gets the check for ever (21 of 5,019 simulated schedules), so H1's fix must cover `unavailable` too. The stall of a repair beside paused workers, which the journal records, did not recur in 117 repairs, and its cause is unknown.
+**What is known.** Two of the three are fixed. The stall of a repair beside paused workers, which the journal records, did not recur in 117 repairs, and its cause is still unknown. About a tenth of the simulator's schedules are repairs, also those with lasting faults, and none has shown it. It has no test.
 
-**Fix.** None has been tried yet. It has not been shown on a running cluster, and so has no test.
+**Cause.** If the only independent checker had a full disk, it got the check for ever; see [H3](H3-one-hanging-disk-stops-jobs.md). A node whose raylet had ended just after joining waited 300 s: `ray start` outlives a raylet that ends cleanly, and the supervisor took a node that it had never seen joined for one that was still starting.
+
+**Fix.** H3's rule covers a full disk. A supervisor that has not seen its node join now looks whether the raylet has been started and is gone, and then joins again.
+
+**Cost.** A look at the node's processes with each probe, until it has joined.
+
+**Test.** `test_the_only_independent_machine_does_not_keep_every_check` in `tests/scheduling/test_half_alive.py`, and `test_a_worker_replaces_a_raylet_that_ends_cleanly_before_it_was_seen_to_join` in `tests/ops/test_rejoining.py`.

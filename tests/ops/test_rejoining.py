@@ -96,6 +96,25 @@ def test_a_worker_replaces_a_ray_process_that_dies(cluster, victim):
     comes_back(cluster, worker, old)
 
 
+def test_a_worker_replaces_a_raylet_that_ends_cleanly_before_it_was_seen_to_join(cluster):
+    worker = cluster.workers[2]
+    old = actors(cluster)[worker.name]
+    worker.restart()
+    wait_until(
+        lambda: any("--block" in command_line(each) for each in worker.processes()), "Ray to be started"
+    )
+    worker.process.send_signal(signal.SIGSTOP)  # only the supervisor, so that it misses the joining
+    try:
+        comes_back(cluster, worker, old)
+        old, raylet = actors(cluster)[worker.name], part(worker, "raylet")
+        raylet.terminate()
+        wait_until(lambda: not alive(raylet), "the raylet to end")
+        cluster.wait_for_state("down", worker)
+    finally:
+        worker.process.send_signal(signal.SIGCONT)
+    comes_back(cluster, worker, old)
+
+
 def test_a_thawed_worker_carries_on_as_it_was(cluster):
     worker, before = cluster.workers[0], actors(cluster)
     worker.freeze()

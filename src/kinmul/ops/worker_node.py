@@ -1,15 +1,18 @@
 """A machine of the pool. It keeps a stock Ray node joined to a head, whose driver puts workers on it."""
 
+import contextlib
 import logging
 import random
 import secrets
 from pathlib import Path
 
+import psutil
+
 from kinmul.config import Config, Node
 from kinmul.engine import stock
 from kinmul.engine.messages import Status
 from kinmul.ops import ray_node
-from kinmul.ops.children import Children, NodeFailed, Stopping
+from kinmul.ops.children import Child, Children, NodeFailed, Stopping, alive, tree
 from kinmul.ops.ray_node import START_S, Drivers, Setup
 from kinmul.worker.former import empty_cache
 
@@ -36,6 +39,17 @@ def former_workers(node: Node, directory: Path) -> tuple[Path, ...]:
     """Their folders in the node's. A worker's name depends on how many its node hosts."""
     folders = (tiles.parent for tiles in directory.glob("*/tiles"))
     return tuple(folder for folder in folders if folder.name not in node.worker_names)
+
+
+def _raylet_has_ended(ray: Child) -> bool:
+    """`ray start` outlives a raylet that ends cleanly. One that has written to its log has been started."""
+    if not any(file.stat().st_size for file in stock.SESSION.glob("session_[0-9]*/logs/raylet.out")):
+        return False
+    for process in tree(ray.process.pid):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name() == "raylet" and alive(process):
+                return False
+    return True
 
 
 class _Supervisor:
@@ -87,6 +101,9 @@ class _Supervisor:
                 joined, self._failed_starts = True, 0
             elif status and (joined or (probes := probes + 1) * pause_s > START_S):
                 return "Ray has dropped this node"
+            if not joined and _raylet_has_ended(ray):
+                reason = "the raylet has ended before it was seen to join"
+                return self._failed(reason) if status else reason
             # Coordinators that return from an outage reach one head a moment before the other.
             served = status is not None and status.coordinators > 0
             useless = useless + 1 if not served and self._another_serves(head) else 0
