@@ -10,4 +10,4 @@ Status: open. Found by the review.
 
 **Cost.** A look at the node's processes with each probe, until it has joined.
 
-**Test.** `test_the_only_independent_machine_does_not_keep_every_check` in `tests/scheduling/test_half_alive.py`, and `test_a_worker_replaces_a_raylet_that_ends_cleanly_before_it_was_seen_to_join` in `tests/ops/test_rejoining.py`.
+**Test.** `test_the_only_independent_machine_does_not_keep_every_check` in `tests/scheduling/test_half_alive.py`, and `test_a_worker_replaces_a_raylet_that_ends_cleanly_before_it_was_seen_to_join` in `tests/ops/test_rejoining.py`, which passed four times with this fix and failed without it.

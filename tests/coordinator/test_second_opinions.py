@@ -1,5 +1,6 @@
 """One machine's word neither refuses an upload nor fixes its count of missing calls."""
 
+import itertools
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -9,6 +10,7 @@ from kinmul.coordinator import confirming
 from kinmul.errors import Unavailable
 from kinmul.genotypes.chunks import digest
 from kinmul.protocol.tasks import Confirmed
+from kinmul.worker import confirming as worker
 from tests.coordinator.test_confirming_under_load import CHUNK, MARKERS, Service
 
 MISCOUNT = Confirmed(missing=1)
@@ -75,3 +77,27 @@ async def test_a_count_on_which_two_machines_differ_is_not_stored():
     with pytest.raises(Unavailable, match="no other machine to settle it"):
         await service.confirm()
     assert not service.banned
+
+
+@pytest.mark.parametrize("once", [1, 2])
+async def test_a_passing_miscount_on_one_of_two_machines_is_not_remembered(monkeypatch, once):
+    service, counts, measure = Machines(2, 0, None), itertools.count(1), worker._measure
+    service.faulty = None
+    monkeypatch.setattr(
+        worker, "_measure", lambda *given: (0, 1) if next(counts) == once else measure(*given)
+    )
+    assert (await service.confirm()).missing == 0
+
+
+async def test_not_every_chunk_waits_long_for_a_second_machine_that_cannot_count(monkeypatch):
+    monkeypatch.setattr(confirming, "SECOND_S", 0.2)
+    monkeypatch.setattr(confirming, "HURRIED_S", 0.05)
+    service, allowed = Machines(2, 1, LIES["fails"]), []
+    confirmer = confirming.Confirmer(service, service, service, 2)
+    call = confirmer._recounting.call
+    confirmer._recounting.call = lambda *given, timeout_s: (
+        allowed.append(timeout_s) or call(*given, timeout_s=timeout_s)
+    )
+    for cohort in "abc":
+        await confirmer.confirm(cohort, len(CHUNK), MARKERS, [digest(CHUNK)])
+    assert allowed == [0.2, 0.05, 0.05]

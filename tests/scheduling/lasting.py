@@ -11,6 +11,7 @@ import sys
 from collections import Counter
 
 from kinmul.protocol.tasks import Audit, Fault, Multiply
+from kinmul.worker.peers import LONGEST_PIECE_S, TRICKLE_TIMEOUTS
 from tests.scheduling.simulator import TICK_S, Broken, Result, World
 
 CUTS = "cut off", "cannot fetch", "cannot be fetched from", "partly cut off", "on an island"
@@ -23,6 +24,8 @@ RAISES, FLAKY = "tasks raise", "damages some replies"
 class Lasting(World):
     ailments = AILMENTS
     limit_s = 3600  # a task that hangs is given up after two minutes, and a dozen workers may hang in turn
+
+    timeouts = 1  # after which a fetch over a cut fails
 
     def __init__(self, *arguments, **options):
         self.cuts, self.sick, self.began = set(), {}, {}
@@ -48,6 +51,8 @@ class Lasting(World):
         count = draw.choice([1, 1, 2, draw.randint(1, 3 * len(parts) // 4)])
         if draw.random() < 0.16:
             common, count = draw.choice([RAISES, FLAKY]), 1
+        if count == 1 and len(workers) % 2:  # its cuts let a trickle through
+            self.timeouts = TRICKLE_TIMEOUTS
         for part in parts[:count]:
             if len({self.domains[each] for each in workers if each not in doomed + part}) > 1:
                 doomed += part
@@ -98,7 +103,11 @@ class Lasting(World):
 
     def fetch(self, worker, source, roster):
         if (worker, self.workers[roster[source.slot]]) in self.cuts:
-            return Fault(source.task, "silent") if self.age_s >= self.timeout_s else None
+            return (
+                Fault(source.task, "silent")
+                if self.age_s >= min(self.timeouts * self.timeout_s, LONGEST_PIECE_S)
+                else None
+            )
         fetched, holder = super().fetch(worker, source, roster), self.workers[roster[source.slot]]
         if holder.vice == FLAKY and holder is not worker and isinstance(fetched, Result):
             damaged = Fault(source.task, "spoiled", "sent a reply that fails its checksum")

@@ -152,6 +152,7 @@ def any_plan(draw):
 
 class World:
     limit_s = LIMIT_S
+    misheard = None  # what an owner remembers from earlier jobs
 
     def __init__(self, seed, verbose=False, choose_plan=any_plan):
         self.draw = draw = random.Random(seed)
@@ -287,7 +288,9 @@ class World:
             self.seen["takeover"] += 1
         self.epoch += 1
         views = [replace(w.view, live=name not in self.quarantined) for name, w in self.workers.items()]
-        job = JobScheduler("job", self.epoch, self.plan, set(self.committed), views, self.now)
+        job = JobScheduler(
+            "job", self.epoch, self.plan, set(self.committed), views, self.now, misheard=self.misheard
+        )
         self.owners.append(Owner(job, {name: worker.life for name, worker in self.workers.items()}))
 
     # Coordinators

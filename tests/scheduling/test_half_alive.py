@@ -1,5 +1,6 @@
 """Machines that answer the coordinator, but are cut off from other workers or have a hung or a full disk."""
 
+import itertools
 import multiprocessing
 from collections import Counter
 
@@ -8,7 +9,10 @@ from msgspec.structs import replace
 
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
+from kinmul.protocol.tasks import Fault, Outcome
+from kinmul.scheduling.job import JobScheduler
 from kinmul.scheduling.lateness import HUNG_S
+from kinmul.worker.peers import TRICKLE_TIMEOUTS
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, FLAKY, RAISES, Lasting, simulate
 from tests.scheduling.simulator import MISREAD, Broken, Worker
@@ -98,6 +102,55 @@ def test_the_machine_that_a_dispute_needs_is_not_left_out_for_ever():
     world = Lasting(75900)
     assert ends(world)
     assert {each.vice for each in world.sick} == {"", MISREAD}, "the seed's world has changed"
+
+
+@BASES
+def test_a_job_ends_without_a_source_that_sends_only_a_trickle(basis):
+    for seed in range(4):
+        world = Calm(seed, "cannot be fetched from", machines=4, each=1, sick=1, p=1, q=2, basis=basis)
+        world.timeouts, world.limit_s = TRICKLE_TIMEOUTS, 1800
+        assert ends(world)
+
+
+@BASES
+def test_a_job_ends_without_a_source_whose_pieces_are_always_gone(basis):
+    class Forgetful(Calm):
+        def fetch(self, worker, source, roster):
+            holder = self.workers[roster[source.slot]]
+            if self.domains[holder] == "m0" and holder is not worker:
+                return Fault(source.task, "gone")
+            return super().fetch(worker, source, roster)
+
+    for (machines, each), seed in itertools.product([(3, 2), (6, 1)], range(2)):
+        assert ends(
+            Forgetful(seed, None, machines=machines, each=each, sick=0, p=2, q=2, basis=basis, stripes=6)
+        )
+
+
+def test_small_jobs_together_catch_a_worker_that_damages_all_that_it_receives():
+    misheard, caught = {}, set()
+    for seed in range(12):
+        world = Calm(seed, None, machines=3, each=1, sick=0, p=1, q=2, basis="lagrange", stripes=1)
+        world.misheard, world.workers["w0"].vice = misheard, "mishear"
+        assert ends(world)
+        caught |= world.quarantined
+    assert caught == {"w0"}
+
+
+def test_errors_of_recruits_from_two_sick_machines_do_not_fail_a_job_that_two_others_can_do():
+    views = pool(8, per_machine=2)
+    plan = planner.plan(Request(a=cohort(16), b=cohort(16, name="b"), p=2, q=2, workers=6), views)
+    job = JobScheduler("job", 1, plan, (), views, 0)
+    for view in list(job.state.reserve):
+        job.state.recruit(view)
+    for now in range(30):  # the sound workers happen to have no task at any of these moments
+        for slot in job.state.slots:
+            slot.products.clear()
+            slot.tile_tasks.clear()
+        job.state.now = now
+        for name in "w0", "w1", "w2", "w3":
+            job._note_trouble(job.state.by_name[name], Outcome("job", 1, 0, "error", detail="no thread"))
+    assert job.failure is None
 
 
 def test_a_worker_with_a_full_disk_gets_few_tasks():

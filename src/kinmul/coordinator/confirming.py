@@ -33,6 +33,7 @@ CHUNKS_PER_STORE = 10  # at once, over all coordinators: more would only queue i
 LATE_S = 0.2  # the least wait before a second worker is asked, and how often the first is probed
 DEADLINE_S = 45.0
 SECOND_S = 10.0  # for another machine's answer, which an upload can do without
+HURRIED_S = 0.5  # instead, for as long as none comes, or each chunk would wait for a machine that is sick
 CANDIDATES = 16  # workers that may be asked to confirm a chunk, unless most of those are down
 MOST_BAD = 100
 REMEMBERED = 1 << 15  # chunks. One that is forgotten is asked about again, and its worker may still know
@@ -53,6 +54,7 @@ class Confirmer:
         self._engine = engine
         self._store = store
         self._members = members
+        self._second_s = SECOND_S
         self._width = round(CHUNKS_PER_STORE * max(2, stores))
         self._policy = Policy("worker", min_delay_s=LATE_S, in_flight=self._width)
         self._recounting = Policy("worker", min_delay_s=LATE_S, in_flight=self._width)
@@ -161,11 +163,16 @@ class Confirmer:
         answers = {name: first}
         while True:
             stored = any(not each.bad for each in answers.values())
+            heard = {self._domain(name) for name in answers}
+            timeout_s = self._second_s if stored and len(answers) == 1 else SECOND_S
             try:
-                heard = {self._domain(name) for name in answers}
-                name, answer = await self._ask(replace(request, second=stored), SECOND_S, heard)
-            except (Unavailable, _AllDown):
+                name, answer = await self._ask(replace(request, second=stored), timeout_s, heard)
+            except _AllDown:
                 break
+            except Unavailable:
+                self._second_s = HURRIED_S
+                break
+            self._second_s = SECOND_S
             if any(each == answer or (each.bad and answer.bad) for each in answers.values()):
                 if not answer.bad:  # a chunk that was called bad may only have been sent meanwhile
                     await self._blame(n for n, each in answers.items() if each != answer and not each.bad)
@@ -173,6 +180,12 @@ class Confirmer:
             answers[name] = answer
         good = {name: each for name, each in answers.items() if not each.bad}
         if len(good) > 1:
+            with contextlib.suppress(
+                _AllDown
+            ):  # the first answer is remembered, and its fault may have passed
+                name, answer = await self._ask(again := replace(request, second=True), SECOND_S)
+                if answer == (await self._ask(again, SECOND_S, {self._domain(name)}))[1] and not answer.bad:
+                    return answer
             raise Unavailable(
                 f"{' and '.join(good)} count the calls of chunk {request.index:,} differently, with no other "
                 "machine to settle it; tell the operator"

@@ -117,7 +117,14 @@ class OwnedJob:
                 self._pool.shortlist(panel_of(claim.plan), claim.plan.slots), claim.rank
             )
             self._job = JobScheduler(
-                claim.job_id, claim.epoch, claim.plan, claim.done, workers, now, machines=self._pool.machines
+                claim.job_id,
+                claim.epoch,
+                claim.plan,
+                claim.done,
+                workers,
+                now,
+                machines=self._pool.machines,
+                misheard=self._pool.misheard,
             )
             self._earlier_s = claim.running_s + now - self._began
             forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds

@@ -100,6 +100,7 @@ class Pool:
         self.sessions: dict[str, WorkerSession] = {}
         # All that the pool has had and that were not forgotten. Only if there is one may it check itself.
         self.machines: frozenset[str] = frozenset()
+        self.misheard: dict[str, list[str]] = {}  # which the jobs' schedulers keep between them
         self.homes = Homes(())
         self.lag_s = 0.0  # how far behind this coordinator's event loop has lately been
         self._addresses = b""  # those of `homes`, encoded

@@ -62,8 +62,12 @@ class JobScheduler:
         now: float,
         *,
         machines: Collection[str] = (),
+        misheard: dict[str, list[str]] | None = None,
     ) -> None:
-        """`pool` must have a live worker. `machines` are as in `PoolSeen`."""
+        """`pool` must have a live worker. `machines` are as in `PoolSeen`.
+
+        Jobs share `misheard`: the machines whose tiles each checker has found damaged since it passed one.
+        """
         self.id, self.epoch, self.plan = job_id, epoch, plan
         self.state = state = JobState(plan, done, now)
         self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
@@ -87,7 +91,7 @@ class JobScheduler:
         self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s)
         self._tiles = Tiles(state)
         self._links = Links(state)
-        self._judging = Judging(state, self._tiles, self._links)
+        self._judging = Judging(state, self._tiles, self._links, {} if misheard is None else misheard)
         self._groups.form(pool)
         self._see(pool, machines)
 
@@ -361,7 +365,7 @@ class JobScheduler:
                 self.failure = outcome.detail
 
     def _is_the_jobs_fault(self) -> bool:
-        """Not if one machine would explain the errors, or as many workers as the code can spare.
+        """Not if one machine would explain the errors, or as many as the code can spare while two remain.
 
         Nor while another worker is at a task, which may take long or wait behind other jobs.
         """
@@ -370,6 +374,12 @@ class JobScheduler:
         several = len(erring) >= min(3, plan.workers - 1) and len(erring) > spared
         if not several or (len(set(map(state.domain, erring))) < 2 and not state.on_one_machine):
             return False
-        others = (s for s in state.slots if s.up and s not in erring and s not in self._lateness.hung)
+        others = [s for s in state.slots if s.up and s not in erring and s not in self._lateness.hung]
+        sick = set(map(state.domain, erring))
+        if (
+            len(sick) <= spared
+            and len({*map(state.domain, others), *map(state.domain, state.reserve)} - sick) > 1
+        ):
+            return False
         runs = (run for slot in others for run in (*slot.products.values(), *slot.tile_tasks.values()))
         return all(run.state is RunState.WAITING for run in runs)

@@ -28,13 +28,13 @@ MOST_SPOILED, SPOILED_REST_S = 8, 5.0
 
 
 class Judging:
-    def __init__(self, state: JobState, tiles: Tiles, links: Links) -> None:
+    def __init__(self, state: JobState, tiles: Tiles, links: Links, streaks: dict[str, list[str]]) -> None:
         self._state = state
         self._tiles = tiles
         self._links = links
         self._complaints: dict[Slot, set[str]] = defaultdict(set)  # the failure domains that made them
-        self._misheard: dict[Slot, list[Slot]] = defaultdict(list)  # by checker: the senders, in order
-        self._heard_well: dict[Slot, int] = {}  # how long that list was when it last passed a tile
+        self._misheard: dict[Slot, list[Slot]] = defaultdict(list)  # by checker: the senders
+        self._streaks = streaks
         self.accused: list[tuple[Slot, str]] = []
 
     def judge(self, run: Run, task: Decode | Check | Audit, outcome: Outcome) -> None:
@@ -79,8 +79,7 @@ class Judging:
             ):
                 continue
             self._state.drop(source, "lost")
-            if fault.kind != "gone":
-                self._state.strike(source)
+            self._state.strike(source)
             if fault.kind == "spoiled":
                 self._complain(candidate.verdicts.domain(run.slot), source.slot, fault.detail)
                 self._spoiled(tile, run.slot)
@@ -108,15 +107,13 @@ class Judging:
         state, senders = self._state, self._misheard[checker]
         self._complain(state.domain(checker), maker.slot, flaw)
         senders.append(maker.slot)
-        since = self._heard_well.get(checker, 0)
-        ever, lately = (
-            [state.domain(slot) for slot in some if slot.state is not SlotState.QUARANTINED]
-            for some in (senders, senders[since:])
-        )
-        if len(set(ever)) >= MISHEARD or (len(lately) >= MISHEARD and len(set(lately)) > 1):
+        ever = {state.domain(slot) for slot in senders if slot.state is not SlotState.QUARANTINED}
+        (lately := self._streaks.setdefault(checker.name, [])).append(state.domain(maker.slot))
+        del lately[:-MISHEARD]
+        if len(ever) >= MISHEARD or (len(lately) >= MISHEARD and len(set(lately)) > 1):
             self.accused.append((checker, "found tiles of several machines damaged, which others got whole"))
             del self._misheard[checker]
-            self._heard_well.pop(checker, None)
+            del self._streaks[checker.name]
 
     def _decoded(self, candidate: Candidate, outcome: Outcome) -> None:
         maker = candidate.maker
@@ -130,8 +127,8 @@ class Judging:
         if outcome.status == "done":
             if checkers := candidate.verdicts.add(checker, (outcome.digest, outcome.entries_hash)):
                 self._accept(stripe, tile, candidate, checkers, outcome)
-            if checker in self._misheard and checker is not candidate.maker.slot:
-                self._heard_well[checker] = len(self._misheard[checker])
+            if checker is not candidate.maker.slot:
+                self._streaks.pop(checker.name, None)
         elif outcome.status == "error" and len(set(map(self._state.domain, tile.failures))) > 1:
             # What makes checkers on two machines raise may lie in this attempt, and not in the job.
             self._state.strike(candidate.maker)

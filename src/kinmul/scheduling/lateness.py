@@ -81,7 +81,7 @@ class Lateness:
                 if run.slot.up:
                     self.hung.add(run.slot)
                     state.obstacle = (
-                        f"{run.slot.name}, whose task took over {HUNG_S:.0f} s; its disk may hang"
+                        f"{run.slot.name}, whose task took over {HUNG_S:.0f} s; a disk or link may hang"
                     )
             elif run.state is RunState.RUNNING and age_s > self._limit_s(run) + report_delay_s:
                 rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots))

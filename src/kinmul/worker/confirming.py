@@ -42,7 +42,9 @@ class Confirmations:
         self._known: Recent[Confirm, asyncio.Task[Confirmed]] = Recent(REMEMBERED)
 
     async def answer(self, request: Confirm) -> Confirmed:
-        if (task := self._known.get(request)) and task.done() and not request.second:
+        if request.second:  # it is counted afresh, or a passing fault would last
+            return await self._confirm_within_memory(request)
+        if (task := self._known.get(request)) and task.done():
             try:
                 stored = await self._equipment.store.has(keys.cohort_chunk(request.cohort, request.digest))
             except Unavailable as error:

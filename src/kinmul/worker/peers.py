@@ -14,6 +14,7 @@ GET /store-traffic
     The bytes that this worker has sent to the store, and those that the store has confirmed.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 from http import HTTPStatus
@@ -34,6 +35,9 @@ COOL_DOWN_S = 5.0
 IDLE_LINK_S = 0.02  # twice what a chunk takes at 1 Gbit/s
 OFFER_S = 2.0
 PROBE_S = 5.0  # after which a probe is sent anew, since a broken link may have lost it
+# A piece that has begun to come may take this many timeouts, and the time of its bytes at this rate.
+TRICKLE_TIMEOUTS, SLOWEST_BYTES_S = 10, 1e6
+LONGEST_PIECE_S = 90.0  # of those timeouts, so that its sender is named before the task is given up as hung
 MAX_PIECES = 4096  # asked for at once; the tasks that a worker has in hand bound them
 _PIECES = "Kinmul-Pieces"  # the tag, checksum and size of each piece in the body. A sound worker sends one
 
@@ -128,10 +132,17 @@ class Peers:
         self, peer: Address, tag: Tag, timeout_s: float, has_room: Callable[[int], bool]
     ) -> http.Reply:
         target = "/".join(["/pieces", *map(str, msgspec.structs.astuple(tag))])
+        limit = asyncio.timeout(None)
+
+        def begins(size: int) -> bool:
+            if (room := has_room(size)) and limit.when() is None:
+                allowed_s = min(TRICKLE_TIMEOUTS * timeout_s, LONGEST_PIECE_S) + size / SLOWEST_BYTES_S
+                limit.reschedule(asyncio.get_running_loop().time() + allowed_s)
+            return room
 
         async def send(attempt: Attempt) -> http.Reply:
             while (
-                reply := await self._waiting.request(attempt, "GET", target, has_room=has_room)
+                reply := await self._waiting.request(attempt, "GET", target, has_room=begins)
             ).status == HTTPStatus.ACCEPTED:
                 attempt.progress(postpone_backup=True)
             if reply.status not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND, HTTPStatus.INSUFFICIENT_STORAGE):
@@ -140,7 +151,11 @@ class Peers:
 
         try:
             policy = self._coming if tag.tile == WHOLE else self.pieces
-            return await policy.call([endpoint(peer)], send, timeout_s=timeout_s)
+            async with limit:
+                return await policy.call([endpoint(peer)], send, timeout_s=timeout_s)
+        except TimeoutError:
+            self.cool_down(peer)
+            raise Unavailable(f"{peer.name} sends only a trickle") from None
         except Unavailable:
             self.cool_down(peer)
             raise
