@@ -17,7 +17,7 @@ def test_another_claim_of_the_same_epoch_starts_afresh(monkeypatch):
 
     monkeypatch.setattr(service, "JobTasks", tasks)
     monkeypatch.setattr(service, "JobContext", lambda job, epoch, *_: Mock(epoch=epoch))
-    worker, made = service.Worker(Mock(), Mock()), []
+    worker, made = service.Worker(Mock(), Mock(former=())), []
     worker._equipment, spec = Mock(), msgspec.msgpack.encode(JobSpec(PLAN, ()))
     for owner in ("one", "one", "two"):
         assert worker._apply(owner, JobAssignment("job", 1, 0, 0, (), (), spec=spec, key=owner.encode()))
