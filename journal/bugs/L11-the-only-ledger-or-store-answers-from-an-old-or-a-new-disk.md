@@ -14,3 +14,4 @@ A new ledger on a bucket that the same `cluster.toml` has used is now refused. T
 `cluster_id`, and `test_incarnations.py` keeps the table `marks` when it empties a ledger by hand.
 
 **Test.** `tests/ops/test_wrong_disks.py` swaps real disks, one of them for a copy that lacks only the last revocation, and cuts the power. `tests/backup/test_marks.py` has the races and the cases that must raise no alarm.
+Each file passed four runs, the first of them once on two busy cores, which is fewer than CONTRIBUTING.md asks for. The failover test `tests/ops/postgres_ha/test_service.py` now also requires that no alarm was raised.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** Two queries before a copy.
 
-**Test.** `test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwritten` in `tests/ops/postgres_ha/test_old_disks.py`.
+**Test.** `test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwritten` in `tests/ops/postgres_ha/test_old_disks.py`. The whole case was played once by hand, with the fix: the right disk was kept, and copied over only after the primary's number was raised.
