@@ -110,6 +110,7 @@ class Ledgers:
         before = self._complaints("no primary, since")
         said = until("a decision", awaited)
         subprocess.run([*KINMUL, "accept-loss", "--config", file], check=True)
+        assert len(list(self.root.glob("*/data/global/pg_control"))) > 1, "it can confirm nothing yet"
         self.await_whole()
         return said
 

@@ -6,7 +6,8 @@ import pytest
 
 from kinmul.ledger.positions import Standby
 from kinmul.ops.postgres_ha.losses import EMPTY, possible_loss
-from kinmul.ops.postgres_ha.promotion import choose
+from kinmul.ops.postgres_ha.promotion import accept_loss, choose
+from tests.ops.ledgers import configuration
 
 BEFORE, AFTER = (1, 100), (1, 200)
 
@@ -50,3 +51,7 @@ def test_empty_disks_are_a_possible_loss_exactly_if_a_commit_could_have_missed_a
         missed = any(not voters.keys() & holders for holders in combinations(names, count // 2 + 1))
         voters |= {name: EMPTY for name in names if states[name] == "empty"}
         assert bool(possible_loss(voters, names, BEFORE)) == missed
+
+
+def test_a_machine_that_does_not_reach_etcd_may_go_on_to_accept_a_stores_loss() -> None:
+    assert accept_loss(configuration(3)) is None

@@ -12,11 +12,10 @@ from pathlib import Path
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
-from kinmul.ledger import positions
 from kinmul.ledger.positions import Position, Standby
 from kinmul.ops import credentials, history
 from kinmul.ops.postgres import Server
-from kinmul.ops.postgres_ha import leases, patroni
+from kinmul.ops.postgres_ha import leases
 from kinmul.ops.postgres_ha.etcd import Etcd
 
 # A file in the folder of a node whose data the ledger begins with, until another node has copied it.
@@ -25,7 +24,7 @@ EMPTY = Standby((0, 0), suspect=True)  # the vote of a node without data
 CONFIRMED = "/kinmul/confirmed/"  # for each node, the highest confirmed position that it knows of
 _ACCEPTED = "/kinmul/accepted-loss"  # the leases' values when the operator spoke; any restart changes them
 REMEDY = "put the right disks back, or run `kinmul accept-loss` to go on with what is left"
-_ELECTION_S = 120
+_RECOVERY_S = 600
 _POLL_S = 1
 
 
@@ -74,14 +73,17 @@ def accept(etcd: Etcd) -> None:
     etcd.put(_ACCEPTED, _runs(etcd))
 
 
-def await_primary(config: Config, etcd: Etcd) -> None:
-    nodes, deadline = {node.name: node for node in config.nodes_of("ledger")}, time.monotonic() + _ELECTION_S
+def await_commit(etcd: Etcd, beyond: Position) -> None:
+    """A primary confirms nothing until a standby follows it, which may have to copy the data first."""
+    deadline = time.monotonic() + _RECOVERY_S
     while time.monotonic() < deadline:
         with contextlib.suppress(Unavailable):
-            if (leader := patroni.leader(etcd)) and positions.size(config, nodes[leader]):
+            if confirmed(etcd) > beyond:
                 return
         time.sleep(0.5)
-    raise Unavailable(f"the ledger has no primary after {_ELECTION_S} s; see what `kinmul doctor` says")
+    raise Unavailable(
+        f"the ledger has confirmed nothing in {_RECOVERY_S} s; when its nodes are ready, run this again"
+    )
 
 
 def operators_etcd(config: Config) -> Etcd:

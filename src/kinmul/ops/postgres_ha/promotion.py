@@ -59,13 +59,17 @@ def awaited_loss(config: Config, etcd: Etcd) -> str | None:
 
 
 def accept_loss(config: Config) -> str | None:
-    """The loss that was accepted, if an election waited for that. Returns once there is a primary."""
+    """The loss that was accepted, if an election waited for that. Returns once the ledger serves."""
     if not connect.is_replicated(config):
         return None
     etcd = losses.operators_etcd(config)
-    if loss := awaited_loss(config, etcd):
+    try:
+        reached, loss = losses.confirmed(etcd), awaited_loss(config, etcd)
+    except Unavailable:  # only ledger machines need to reach etcd, and the loss may be the store's
+        return None
+    if loss:
         losses.accept(etcd)
-        losses.await_primary(config, etcd)
+        losses.await_commit(etcd, reached)
     return loss
 
 
