@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 136
+## Settled: 137
 
 | | bug | found by |
 | --- | --- | --- |
@@ -104,6 +104,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N65 | [A replaced primary may take the lock again without an election](N65-a-replaced-primary-may-take-the-lock-again.md) | a tester |
 | N66 | [A standby that cannot follow the primary says that it is ready](N66-a-standby-that-cannot-follow-says-ready.md) | a tester |
 | N67 | [Replacing a token is refused if its answer is lost twice](N67-a-token-whose-answer-is-lost-twice.md) | a tester |
+| N68 | [A primary with a very slow disk, or that takes no new connections, is never replaced](N68-a-primary-with-a-slow-disk-or-no-new-connections-stays.md) | a tester |
 | N69 | [`kinmul accept-loss` stops halfway after two emptied ledger disks](N69-accept-loss-stops-halfway.md) | a tester |
 | N70 | [One machine with a slow link stops jobs](N70-a-slow-link-stops-jobs.md) | a tester |
 | N71 | [On two machines a passing miscount blocks an upload, and a sick machine slows each chunk](N71-a-passing-miscount-is-remembered.md) | a tester |

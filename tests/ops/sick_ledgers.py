@@ -86,10 +86,12 @@ class BehindAFirewall(Ledgers):
         return 5000 + self.config.nodes.index(node)
 
     @contextlib.contextmanager
-    def cut(self, node: Node, *others: Node) -> Iterator[None]:
+    def cut(self, node: Node, *others: Node, only: str = "") -> Iterator[None]:
         """Drops all that either side sends on its connections to the other, even on those that are open."""
         pairs = [pair for other in others for pair in ((node, other), (other, node))]
-        rules = "".join(f"meta skgid {self.group(a)} tcp dport {b.port}-{b.port + 1} drop;" for a, b in pairs)
+        rules = "".join(
+            f"meta skgid {self.group(a)} tcp dport {b.port}-{b.port + 1} {only} drop;" for a, b in pairs
+        )
         table = f"table inet cut {{ chain out {{ type filter hook output priority 0; {rules} }}; }}"
         subprocess.run(["nft", table], check=True)
         try:

@@ -14,6 +14,7 @@ from kinmul.ledger import connect
 
 _NAME = "kinmul heartbeat"
 _EVERY_S = 1
+_PER_CONNECTION = 5  # beats; a node that takes no new connections is of no use either
 _HEARD = """
 SELECT EXISTS (SELECT FROM pg_stat_activity
                WHERE application_name = %s AND state_change > now() - make_interval(secs => %s))
@@ -28,14 +29,18 @@ async def send(config: Config) -> None:
 
 async def _send_to(config: Config, node: Node) -> None:
     options = {"application_name": _NAME, "target_session_attrs": "any", "connect_timeout": "10"}
+    dsn = make_conninfo(connect.dsn_of(config, (node,)), **options)
     while True:
         with contextlib.suppress(psycopg.Error, OSError):
-            dsn = make_conninfo(connect.dsn_of(config, (node,)), **options)
             connection = await psycopg.AsyncConnection.connect(dsn, autocommit=True)
             try:
                 while True:
-                    await connection.execute("SELECT 1")
-                    await asyncio.sleep(_EVERY_S)
+                    for _ in range(_PER_CONNECTION):
+                        await connection.execute("SELECT 1")
+                        await asyncio.sleep(_EVERY_S)
+                    former = connection  # which shows the last beat until the next has a connection
+                    connection = await psycopg.AsyncConnection.connect(dsn, autocommit=True)
+                    await former.close()
             finally:
                 await connection.close()
         await asyncio.sleep(_EVERY_S)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import pytest
 
+from kinmul.ledger import heartbeats
 from kinmul.ops.postgres_ha import patroni
 from tests.cluster import local_configuration
 from tests.ops.ledgers import running, until
@@ -29,9 +30,12 @@ def test_a_primary_that_is_cut_off_from_the_standbys_gives_way(ledgers: BehindAF
 
 
 def test_a_primary_that_is_cut_off_from_the_coordinators_gives_way(ledgers: BehindAFirewall) -> None:
+    """Even if only new connections are dropped, as by a wrong rule in a stateful firewall."""
     await_trusted(ledgers)
     primary, *_ = ledgers.roles()
-    with ledgers.under_load(), ledgers.cut(primary, *ledgers.config.nodes_of("coordinator")):
+    [coordinator] = ledgers.config.nodes_of("coordinator")
+    until("a heartbeat", lambda: heartbeats.heard(ledgers.config, primary, 5))
+    with ledgers.under_load(), ledgers.cut(primary, coordinator, only="tcp flags & syn == syn"):
         await_successor(ledgers, primary)
 
 

@@ -5,7 +5,7 @@ import time
 import psutil
 
 from kinmul.ops.postgres_ha import losses
-from kinmul.ops.postgres_ha.health import UNHEARD, Report, succession
+from kinmul.ops.postgres_ha.health import SLOW, UNHEARD, Report, succession
 from tests.ops.ledgers import TIMELINE, Ledgers, until
 from tests.ops.sick_ledgers import await_trusted
 
@@ -29,6 +29,11 @@ def test_a_primary_gives_way_only_to_standbys_that_could_elect_one_of_themselves
 def test_a_primary_that_no_coordinator_reaches_gives_way_only_to_a_standby_that_one_does() -> None:
     assert not successor(UNHEARD, a=sound("b"), b=sound("a"))
     assert successor(UNHEARD, a=sound("b"), b=sound("a", heard=True)) == "b"
+
+
+def test_a_primary_with_a_slow_disk_gives_way_only_to_standbys_with_quick_ones() -> None:
+    assert successor(SLOW, a=sound("b"), b=sound("a")) == "a"
+    assert not successor(SLOW, a=sound("b"), b=Report(False, ["a"], heard=True, quick=False))
 
 
 def test_after_a_power_cut_the_lock_goes_to_the_candidate_that_reaches_all() -> None:

@@ -2,7 +2,7 @@
 
 A holder in trouble says so in etcd. Every node then tests its own disk and its links, again and again, and
 reports. On a starved machine those reports are late too, so a primary that is merely slow stays. Giving
-way is as safe as a crash, since `promotion` judges the successor. The limits count polls, not time.
+way is as safe as a crash, since `promotion` judges the successor. Its patience counts polls, not time.
 """
 
 import contextlib
@@ -34,15 +34,20 @@ _POLL_S = 0.5
 _COMMIT_S = 0.4
 _STALLED_POLLS = 4  # without a commit, after which the holder asks
 _SLOW_DISK_POLLS = 60  # for one sync of a new file; a disk that hangs is noticed sooner, by the commits
+_MUTE_TESTS = 5  # in a row, in which the primary did not answer its own supervisor
+# A request needs two syncs or more within 5 s. So a disk that is slow gives way, but only to quick ones.
+_SLOW_SYNC_S, _QUICK_SYNC_S = 2, 0.5
 _FRESH_POLLS = 10  # a report takes 3 s if a peer is silent
 # For how long the trouble must last, with a successor standing by throughout.
 _PRIMARY_POLLS = 14
+_SLOW_POLLS = 30
 _CUT_OFF_POLLS = 6  # a candidate that lacks the votes; nothing is lost if it was about to get them
 _CANDIDATE_POLLS = 120  # one that has them, and may be waiting for a long replay
 # The primary is given longer, so that a coordinator that is merely slow never seems to reach only standbys.
 _HEARD_BY_STANDBY_S, _HEARD_BY_PRIMARY_S = 3, 5
 
 UNHEARD = "the coordinators reach a standby and not this primary"
+SLOW = "its disk is far slower than the standbys'"
 
 
 @dataclass(frozen=True)
@@ -52,6 +57,7 @@ class Report:
     suspect: bool
     reaches: list[str]  # the standbys that have answered it
     heard: bool  # a coordinator
+    quick: bool = True  # its sync
 
 
 def disk_fault(directory: Path) -> str | None:
@@ -86,9 +92,13 @@ def succession(
     """Who should have the lock instead, and after how many polls. None if nobody would do better."""
     if holder in reports and holder not in (able := electable(reports, nodes)):
         return (able[0], _CUT_OFF_POLLS) if able else None
-    able = electable({name: report for name, report in reports.items() if name != holder}, nodes)
+    others = {
+        name: each for name, each in reports.items() if name != holder and (each.quick or trouble != SLOW)
+    }
+    able = electable(others, nodes)
     best = [name for name in able if reports[name].heard] or ([] if trouble == UNHEARD else able)
-    return (best[0], _CANDIDATE_POLLS if holder in reports else _PRIMARY_POLLS) if best else None
+    patience = _CANDIDATE_POLLS if holder in reports else _SLOW_POLLS if trouble == SLOW else _PRIMARY_POLLS
+    return (best[0], patience) if best else None
 
 
 class Health:
@@ -102,6 +112,7 @@ class Health:
         self._polls = self._committed_at = self._synced_at = 0
         self._timeline = 0  # unless our PostgreSQL runs as a primary
         self._disk_fault: str | None = None
+        self._sync_s = 0.0  # of the last one that has ended
         self._unheard = False
         self._reports: dict[str, tuple[str, int]] = {}  # each with the poll in which it was new
         for work in (self._judge, self._commit, self._test):
@@ -119,15 +130,19 @@ class Health:
             time.sleep(_POLL_S)
 
     def _test(self) -> None:
-        config, node = self._server.config, self._server.node
+        config, node, mute = self._server.config, self._server.node, 0
         while True:
             time.sleep(2 * _POLL_S)
             with contextlib.suppress(Unavailable):
                 asked = self._leader and self._etcd.read(_TROUBLE).get("") == self._leader
                 if asked or self._leader == self._name:
+                    began = time.monotonic()
                     self._disk_fault, self._synced_at = disk_fault(self._server.directory), self._polls
+                    self._sync_s = time.monotonic() - began
                 if self._leader == self._name and config.nodes_of("coordinator"):
-                    self._unheard = heartbeats.heard(config, node, _HEARD_BY_PRIMARY_S) is False
+                    heard = heartbeats.heard(config, node, _HEARD_BY_PRIMARY_S)
+                    mute = mute + 1 if heard is None else 0
+                    self._unheard = heard is False or mute >= _MUTE_TESTS
                 if asked:
                     report = None if self._disk_fault else self._report()
                     text = json.dumps([report and asdict(report), secrets.token_hex(4)])
@@ -149,7 +164,7 @@ class Health:
         heard = heartbeats.heard(config, self._server.node, _HEARD_BY_STANDBY_S)
         for thread in threads:
             thread.join()
-        return Report(own.suspect, reaches, bool(heard))
+        return Report(own.suspect, reaches, bool(heard), self._sync_s < _QUICK_SYNC_S)
 
     def _judge(self) -> None:
         while True:
@@ -169,7 +184,7 @@ class Health:
         self._committed_at = self._synced_at = self._polls
         self._disk_fault, self._unheard, self._reports = None, False, {}
         asking: bool | None = None
-        strikes = patience = 0
+        strikes, stage = 0, 0
         while self._leader == self._name:
             self._polls += 1
             trouble = self._trouble()
@@ -178,9 +193,10 @@ class Health:
                 asking, self._reports = bool(trouble), {}
             verdict = succession(self._name, trouble, self._fresh(), len(self._nodes)) if trouble else None
             # A candidate that was promoted, or has lost its votes, starts afresh.
-            strikes = strikes + 1 if verdict and verdict[1] == patience else 0
-            patience = verdict[1] if verdict else 0
-            if trouble and verdict and strikes >= patience:
+            before, stage = stage, verdict[1] if verdict else 0
+            same = before == stage or {before, stage} == {_SLOW_POLLS, _PRIMARY_POLLS}
+            strikes = strikes + 1 if same else 0
+            if trouble and verdict and strikes >= verdict[1]:
                 self._give_way(verdict[0], trouble)
                 return
             time.sleep(_POLL_S)
@@ -189,7 +205,10 @@ class Health:
     def _trouble(self) -> str | None:
         if self._disk_fault:
             return self._disk_fault
-        if self._polls - self._committed_at > _STALLED_POLLS:
+        stalled = self._polls - self._committed_at
+        if self._sync_s > _SLOW_SYNC_S and stalled <= _SLOW_POLLS:
+            return SLOW
+        if stalled > _STALLED_POLLS:
             return "it could confirm no commit"
         if self._polls - self._synced_at > _SLOW_DISK_POLLS:
             return "its disk hangs"
