@@ -44,6 +44,7 @@ def test_a_candidate_that_is_cut_off_from_the_others_gives_way(ledgers: BehindAF
     primary, other, lonely = ledgers.roles()
     etcd = ledgers.etcd()
     with ledgers.cut(lonely, primary, other):
+        until("it to say that it is not ready", lambda: not (ledgers.folder(lonely) / "ready").exists())
         ledgers.write()
         ledgers.signal(signal.SIGSTOP, other)  # so that it loses the race for the lock
         ledgers.processes[primary].terminate()

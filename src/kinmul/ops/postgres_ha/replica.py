@@ -31,6 +31,7 @@ _STALLED_POLLS = 60
 _MISDIRECTED_POLLS = 20  # a sound standby turns to a new leader within one
 _RETRY_POLLS = 20  # between attempts to copy the data from the same primary
 _ASIDE_POLLS = 20
+_UNREACHED_POLLS = 6  # of up to 3 s each, in which the holder of the lock has not answered as a primary
 _NO_TARGET = (0, 0)
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
@@ -55,6 +56,7 @@ class Replica:
         self._health = Health(server, self._etcd)
         self._target = _NO_TARGET  # where the primary's log ended at some moment since we started
         self._replayed = self._stalls = self._exits = self._leaderless = self._misdirected = 0
+        self._unreached = 0
         self._source: Node | None = None  # the primary whose data is to be copied next
         self._retry_in: dict[str, int] = {}  # polls until we may copy from that primary
 
@@ -245,6 +247,9 @@ class Replica:
         server, leader = self._server, patroni.leader(self._etcd)
         self._leaderless = 0 if leader else self._leaderless + 1
         progress = positions.progress(server.config, self._nodes[leader], server.node) if leader else None
+        self._unreached = self._unreached + 1 if leader and progress is None else 0
+        if self._unreached > _UNREACHED_POLLS:
+            server.ready.unlink(missing_ok=True)
         if progress is None or patroni.leader(self._etcd) != leader:
             self._track_without_primary()
             return
