@@ -3,21 +3,20 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 9
+## Open: 8
 
 | | bug | found by |
 | --- | --- | --- |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | the review |
-| S10 | [One user takes all of the ledger's connections](S10-one-user-takes-all-of-the-ledgers-connections.md) | the review |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 137
+## Settled: 138
 
 | | bug | found by |
 | --- | --- | --- |
@@ -149,6 +148,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | S7 | [A small upload fills a worker's memory](S7-a-small-upload-fills-a-workers-memory.md) | the review |
 | S8 | [One user's unreadable chunks stall all uploads](S8-one-users-unreadable-chunks-stall-all-uploads.md) | the review |
 | S9 | [Labels escape the quota](S9-labels-escape-the-quota.md) | the review |
+| S10 | [One user takes all of the ledger's connections](S10-one-user-takes-all-of-the-ledgers-connections.md) | the review |
 | S11 | [Half-sent requests crash a coordinator, or get others' jobs failed](S11-half-sent-requests.md) | the review |
 | R2 | [Python lacks the command line's notes](R2-notes-in-python.md) | the review |
 | R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | the review |

@@ -1,13 +1,14 @@
 # S10: One user takes all of the ledger's connections
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**How it showed.** One user's 2,000 connections take all of the ledger's: others wait 6 s or get 503. The figure depends on the machine.
+**How it showed.** One user shared and unshared a cohort over 2,000 connections. Other users waited 6 s or got 503.
 
-**Cause.** `ledger/database.py`.
+**Cause.** Calls waited for a coordinator's eight connections in the order in which they came, and the wait counted against their deadline.
 
-**Fix.** None has been tried yet. The review suggests this: Turns by user, for every request.
+**Fix.** A free connection goes to the waiting user who holds the fewest, and no user holds more than six (`ledger/fairness.py`). The check of a token waits as the user who last held it,
+and all unknown tokens wait as one user. A user's call that has had no connection after 4 s gets a 503 with the numbers, and no longer makes the pool drop its idle connections.
 
-**Test.** `tests/cases/one_user_takes_all_ledger_connections.py`, which is expected to fail.
+**Cost.** A lone user gets six connections where there were eight. A user's first request to a coordinator can still wait behind a flood of unknown tokens. Changes of shares still take one lock in turn, behind at most six of each other user's at each coordinator.
 
-**For users.** Others wait for seconds, or get 503, while one user holds thousands of connections. Limit connections in a proxy.
+**Test.** `tests/api/test_turns.py`, and `tests/ledger/test_fairness.py` for the queue itself.

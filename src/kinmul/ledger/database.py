@@ -18,6 +18,7 @@ from psycopg.rows import dict_row
 from kinmul.config import Config
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
+from kinmul.ledger.fairness import Crowded, FairSlots
 
 DEADLINE_S = 5.0
 
@@ -53,7 +54,7 @@ class Database:
         # It may refuse any call, and is shown each new connection.
         self.guard: Callable[[Connection | None], Awaitable[None]] = _unguarded
         self._config = config
-        self._slots = asyncio.Semaphore(size)
+        self._slots = FairSlots(size)
         self._idle: list[Connection] = []
         self._abandoned: set[asyncio.Task[Any]] = set()
 
@@ -70,8 +71,11 @@ class Database:
         With `confirm`, all that the call wrote or saw is replicated by the time it returns.
         """
         try:
-            async with asyncio.timeout(deadline_s), self._slots:
+            # A call that got its connection only at the deadline would be cut, and the connection with it.
+            async with asyncio.timeout(deadline_s), self._slots.held(0.8 * deadline_s):
                 return await self._detached(self._run(sql, values, confirm))
+        except Crowded as error:
+            raise Unavailable(str(error)) from None
         except TimeoutError:
             self.close()
             raise Unavailable(f"the ledger did not answer within {deadline_s:g} s") from None

@@ -24,6 +24,7 @@ from kinmul.coordinator.deriving import REQUESTS_PER_USER as CHOICES_PER_USER
 from kinmul.coordinator.service import Service
 from kinmul.coordinator.turns import Queued, Turns
 from kinmul.errors import Refused, Unavailable
+from kinmul.ledger.fairness import on_behalf_of
 from kinmul.ledger.users import ADMIN, User
 from kinmul.net import proof
 from kinmul.protocol import models
@@ -35,6 +36,8 @@ BODY_DEADLINE_S = 120
 REQUESTS_PER_USER = 2048
 SERVING = "serving"  # in a request's state: `Listener.serving`, which charges a connection to its user
 
+_STRANGERS = "(strangers)"  # all tokens that are not known yet share one user's turns at the ledger
+_REMEMBERED_TOKENS = 10_000
 _OPEN = ("/", "/healthz", "/openapi.json", "/pool/certificate")  # the last checks the pool's key itself
 _COMPLETION = re.compile("POST /v1/uploads/[^/]+/complete")
 _CHOICE = re.compile("POST /v1/(uploads/[^/]+/derive|cohorts/[^/]+/counts)")
@@ -95,6 +98,7 @@ class RequestGate:
         self._large_answers = Turns()
         # A choice of a few kilobytes expands to over a hundred megabytes, so it waits as it was sent.
         self._choices: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(CHOICES_PER_USER))
+        self._last_holders: dict[str, str] = {}  # by a token's hash; it grants nothing but a place in a queue
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         began, status = time.monotonic(), 0
@@ -130,7 +134,7 @@ class RequestGate:
             return
         request = Request(scope, receive)
         request.state.user = user = await self._user_of(request)
-        with self._requests.holding(user.name, 1), ExitStack() as held:
+        with self._requests.holding(user.name, 1), on_behalf_of(user.name), ExitStack() as held:
             if serving := scope["state"].get(SERVING):
                 held.enter_context(serving(scope["client"], user.name))
             unread = [await self._body_of(request, user, held)]
@@ -161,7 +165,13 @@ class RequestGate:
         await self._service.ledger.marks.admit(None)
         if hmac.compare_digest(hashed, self._admin_hash):
             return ADMIN
-        if user := await self._service.ledger.users.holder_of(hashed):
+        with on_behalf_of(self._last_holders.get(hashed, _STRANGERS)):
+            user = await self._service.ledger.users.holder_of(hashed)
+        self._last_holders.pop(hashed, None)
+        if user:
+            self._last_holders[hashed] = user.name
+            if len(self._last_holders) > _REMEMBERED_TOKENS:
+                del self._last_holders[next(iter(self._last_holders))]
             return user
         raise Refused("unauthorized", "the token is unknown or was revoked; ask an administrator for one")
 
