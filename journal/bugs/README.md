@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 8
+## Open: 7
 
 | | bug | found by |
 | --- | --- | --- |
@@ -12,11 +12,10 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | the review |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
-| R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 138
+## Settled: 139
 
 | | bug | found by |
 | --- | --- | --- |
@@ -153,6 +152,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R2 | [Python lacks the command line's notes](R2-notes-in-python.md) | the review |
 | R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | the review |
 | R4 | [Cohorts are never scrubbed, and erasure's periods can clash](R4-cohorts-are-never-scrubbed-and-erasures-periods-can-clash.md) | the review |
+| R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
 | T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | the review |
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T4 | [A test's disk image gives EIO after its power cut](T4-a-remounted-image-gives-eio.md) | the review |

@@ -3,11 +3,13 @@
 from datetime import UTC, datetime, timedelta
 
 import psycopg
+import pytest
 
 from benchmarks import year_of_jobs
 from benchmarks.year_of_jobs import BUSIEST, cohort_id
+from kinmul.errors import Refused
 from kinmul.ledger import Ledger, connect
-from kinmul.ledger.erasure import ERASED_PER_PASS
+from kinmul.ledger.erasure import ERASED_PER_PASS, SHARES_PER_CALL
 from kinmul.ledger.users import User
 from tests.ledger.desk import Desk
 
@@ -35,6 +37,29 @@ async def test_others_lose_access_at_once_and_the_collector_deletes_the_rest(des
     assert not await ledger.erasure.stored_by("admin", BUSIEST, None, 1)
     assert (await ledger.users.accounts(BUSIEST))[0].stored_bytes == 0
     assert desk.server.sql(others) == before
+
+
+async def test_a_users_shares_are_ended_in_batches_and_only_if_the_user_may_be_erased(
+    desk: Desk, ledger: Ledger
+):
+    """One transaction for 150,000 of them never ended within its deadline."""
+    count = 2 * SHARES_PER_CALL + 1
+    numbers = f"generate_series(1, {count}) AS n"
+    desk.server.sql(f"INSERT INTO shares SELECT 'c-' || n, 'bob', 'ann', 'cohort', now() FROM {numbers}")
+    with pytest.raises(Refused):
+        await ledger.erasure.erase("admin", "ann")
+    assert desk.server.sql("SELECT count(*) FROM shares") == [count]
+    await ledger.sharing.add_member("ann", "ann:lab", "bob")
+    await ledger.users.set_token("ann", None)
+    assert await ledger.erasure.erase("admin", "ann")
+    assert desk.server.sql("SELECT count(*) FROM shares UNION ALL SELECT count(*) FROM group_members") == [
+        0,
+        0,
+    ]
+    by_transaction = desk.server.sql(
+        "SELECT count(*) FROM audit WHERE action = 'unshare' GROUP BY xmin::text"
+    )
+    assert sorted(by_transaction) == [1, SHARES_PER_CALL, SHARES_PER_CALL]
 
 
 async def test_new_tokens_last_as_long_as_the_policy_says_unless_they_are_given_a_lifetime(desk: Desk):

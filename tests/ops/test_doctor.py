@@ -16,3 +16,15 @@ def test_what_a_worker_has_cached_counts_as_room_for_its_cache(tmp_path):
     with (cache / "chunk").open("wb") as sparse:
         sparse.truncate(TIB)
     assert "worker.cache_bytes" not in " ".join(doctor._machine(config, tmp_path))
+
+
+def test_every_workers_tiles_need_room_too(tmp_path):
+    wanted = shutil.disk_usage(tmp_path).free + 3 * TIB // 4
+    config = with_settings(fresh([]), ["worker.cache_bytes=1e6", f"worker.tile_bytes={wanted}"])
+    assert "worker.tile_bytes" in " ".join(doctor._machine(config, tmp_path))
+    (tiles := tmp_path / "worker-000" / "tiles").mkdir(parents=True)
+    with (tiles / "tile").open("wb") as sparse:
+        sparse.truncate(TIB)
+    assert "worker.tile_bytes" not in " ".join(doctor._machine(config, tmp_path))
+    (tmp_path / "worker-001" / "tiles").mkdir(parents=True)
+    assert "worker.tile_bytes" in " ".join(doctor._machine(config, tmp_path))

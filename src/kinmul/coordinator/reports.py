@@ -31,7 +31,7 @@ def report(service: Service, job: JobRecord) -> models.JobInfo:
 
 
 def reports(service: Service, jobs: list[JobRecord]) -> list[models.JobInfo]:
-    live = _live_workers(service) if any(job.state == "queued" for job in jobs) else None
+    live = _live_workers(service) if any(job.state == "queued" or job.lapsed for job in jobs) else None
     alone = live is not None and service.runner.lacks_second_machine
     return [_report(job, live, alone, backlog_limit(service.config, live or 0)) for job in jobs]
 
@@ -99,6 +99,8 @@ def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int)
     if job.state == "running":
         if job.computed:
             return f"the archive: {job.tiles_unarchived:,} of its tiles are not in the store yet"
+        if job.lapsed and live is not None and live < 2:  # for which its owner has let the lease go
+            return f"workers: it needs at least 2 and {live} are live"
         if job.lapsed:
             return f"a coordinator to take over from {job.owner}"
         return job.progress.waiting_for if job.progress else None

@@ -16,6 +16,7 @@ from kinmul.ledger.sharing import IN_TURN, dissolve
 from kinmul.ledger.users import ADMIN, EXPIRED
 
 ERASED_PER_PASS = 500  # jobs, and as many cohorts, of each user
+SHARES_PER_CALL = 2000  # any number of them would not end within a call's deadline
 
 
 class StoredItem(msgspec.Struct, frozen=True):
@@ -80,10 +81,14 @@ _IS_ERASED = "EXISTS (SELECT FROM users WHERE name = %(name)s AND erased)"
 _THEIR_GROUPS = """ARRAY(
     SELECT group_name FROM group_members
     WHERE user_name = %(name)s AND split_part(group_name, ':', 1) = %(name)s)"""
-_MEMBERS = f"(user_name = %(name)s OR group_name = ANY ({_THEIR_GROUPS})) AND {_IS_ERASED}"
-_SHARES = f"(owner = %(name)s OR recipient = ANY ({_THEIR_GROUPS} || %(name)s::text)) AND {_IS_ERASED}"
+_THEIR_SHARES = f"""SELECT ctid FROM shares
+    WHERE (owner = %(name)s OR recipient = ANY ({_THEIR_GROUPS} || %(name)s::text)) AND {_IS_ERASED}"""
+_SHARES = f"ctid = ANY (ARRAY({_THEIR_SHARES} LIMIT {SHARES_PER_CALL}))"
+# The groups go with the last shares, which are found through them.
+_MEMBERS = f"""(user_name = %(name)s OR group_name = ANY ({_THEIR_GROUPS})) AND {_IS_ERASED}
+    AND NOT EXISTS ({_THEIR_SHARES} OFFSET {SHARES_PER_CALL})"""
 
-# Whatever others could read is closed to them at once, however long the deleting then takes.
+# Whatever others could read is closed to them before `erase` returns, however long the deleting then takes.
 _ERASE = f"""
 {IN_TURN}
 WITH {FRESH}, marked AS (
@@ -97,7 +102,9 @@ UPDATE cohorts SET shared = false WHERE id = ANY (ARRAY(
     ORDER BY id FOR NO KEY UPDATE));
 WITH {dissolve(_MEMBERS, _SHARES)}
 {ERASE_SOME};
-SELECT erased FROM users WHERE name = %(name)s
+SELECT erased, EXISTS ({_THEIR_SHARES}) OR erased AND EXISTS (
+    SELECT FROM group_members WHERE user_name = %(name)s) AS more
+FROM users WHERE name = %(name)s
 """
 
 
@@ -113,7 +120,10 @@ class Erasure:
     async def erase(self, admin: str, name: str, key: str | None = None) -> bool:
         """False if there is no such user. The collector deletes what this call leaves."""
         values = {"user": admin, "name": name, "admin": ADMIN.name, "key": key}
-        rows = await change(self._database, ADMINISTRATORS, name, _ERASE, values)
+        while True:
+            rows = await change(self._database, ADMINISTRATORS, name, _ERASE, values)
+            if not (rows and rows[0]["more"]):
+                break
         if rows and not rows[0]["erased"]:
             raise Refused(
                 "bad-input",

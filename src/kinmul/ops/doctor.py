@@ -231,9 +231,14 @@ def _machine(config: Config, directory: Path | None) -> Iterator[str]:
     if settings.memory_bytes > memory:
         yield f"worker.memory_bytes is {_gib(settings.memory_bytes)} of {_gib(memory)}; lower it"
     existing = next(folder for folder in (directory, *directory.absolute().parents) if folder.exists())
-    cached = sum(file.stat().st_size for file in directory.glob("*/cache/*"))
-    if settings.cache_bytes > (room := shutil.disk_usage(existing).free + cached):
-        yield f"worker.cache_bytes is {_gib(settings.cache_bytes)} and {existing} has {_gib(room)}; lower it"
+    kept = [file for name in ("cache", "tiles") for file in directory.glob(f"*/{name}/*")]
+    room = shutil.disk_usage(existing).free + sum(file.stat().st_size for file in kept)
+    workers = max(1, len(list(directory.glob("*/tiles"))))
+    if (needed := workers * (settings.cache_bytes + settings.tile_bytes)) > room:
+        yield (
+            f"worker.cache_bytes and worker.tile_bytes come to {_gib(needed)} for the workers here "
+            f"({workers}), and {existing} has {_gib(room)}; lower them"
+        )
 
 
 def _unreachable(nodes: list[Node]) -> list[Node]:

@@ -1,0 +1,16 @@
+"""A job's report gives the true reason for its wait."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from kinmul.coordinator import reports
+from kinmul.ops.configure import fresh
+
+
+@pytest.mark.parametrize(("live", "reason"), [(0, "workers"), (1, "workers"), (2, "a coordinator")])
+def test_a_job_without_a_lease_waits_for_workers_if_too_few_are_live(monkeypatch, live, reason):
+    runner = SimpleNamespace(census=lambda: SimpleNamespace(live=range(live)), lacks_second_machine=False)
+    job = SimpleNamespace(state="running", no_room=False, computed=False, lapsed=True, owner="coordinator-0")
+    monkeypatch.setattr(reports, "_report", reports._waiting_for)
+    assert reports.report(SimpleNamespace(runner=runner, config=fresh([])), job).startswith(reason)
