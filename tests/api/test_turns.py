@@ -7,7 +7,7 @@ from tests.api.caller import Caller
 from tests.cluster import Cluster, wait_until
 
 SHARING = "hashtext('kinmul sharing')"
-BLOCKED = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+BLOCKED = "SELECT count(DISTINCT pid) FROM pg_locks WHERE NOT granted"
 
 
 def test_another_user_is_served_while_all_of_one_users_calls_are_slow(
