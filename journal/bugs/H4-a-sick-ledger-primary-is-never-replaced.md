@@ -15,3 +15,5 @@ The election is the usual one, so giving way is as safe as a crash. A supervisor
 Each coordinator holds one more connection to every ledger node. A primary with under 16 MiB free counts as full. Standbys of an earlier release send no reports, so the primary stays until they are upgraded.
 
 **Test.** In `tests/ops/postgres_ha/`, `test_sick_disks.py` and the first two tests of `test_cut_links.py`. `test_succession.py` has the rule, and a primary that stays although every commit takes seconds.
+
+The test of a full disk was seen to fail without the fix. On a loaded machine the tests of disks passed twice, those of links three times, and that of slow commits three times. They have not been repeated ten times, nor on two busy cores.

@@ -12,3 +12,5 @@ It also does so if its own disk is full or hangs, and after a minute for any oth
 **Cost.** Three restarts in which the cut-off node was made to win the race cost 17, 14 and 21 s.
 
 **Test.** `test_a_candidate_that_is_cut_off_from_the_others_gives_way` in `tests/ops/postgres_ha/test_cut_links.py`, and the rule in `test_succession.py`.
+
+It was seen to fail without the fix, and passed three times with it on a loaded machine.

@@ -20,3 +20,5 @@ The marker of a replicated ledger node has a new line, `count`.
 
 Four earlier tests lose two disks and expected the service to go on by itself. The first of those above is one. It, `test_a_refusal_does_not_outlast_the_return_of_a_disk` and `test_they_do_not_wait_for_a_timeline_that_no_disk_holds`
 now require that it waits, and accept the loss. `test_timelines.py` clears the markers' positions instead, so that it still depends on the claims alone.
+
+The first test was seen to fail without the fix and passed twice with it, and the other tests with nodes passed once each, on a loaded machine. They have not been repeated ten times.

@@ -12,3 +12,5 @@ And a firewall that drops only new connections, or a paused postmaster, left the
 **Cost.** Each coordinator opens a connection to each ledger node every five seconds.
 
 **Test.** `test_a_primary_that_is_cut_off_from_the_coordinators_gives_way` now drops only new connections. The slow disk has only the rule's test in `test_succession.py`.
+
+The test of links passed once in this form. The cases of a slow disk and of a paused postmaster have not been shown on running nodes.

@@ -12,3 +12,5 @@ and all unknown tokens wait as one user. A user's call that has had no connectio
 **Cost.** A lone user gets six connections where there were eight. A user's first request to a coordinator can still wait behind a flood of unknown tokens. Changes of shares still take one lock in turn, behind at most six of each other user's at each coordinator.
 
 **Test.** `tests/api/test_turns.py`, and `tests/ledger/test_fairness.py` for the queue itself.
+
+The first passed twice, and was not run without the fix.
