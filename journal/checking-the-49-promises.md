@@ -129,3 +129,17 @@ A first try of G hung in the checker itself, which forked beside a product of Op
 Holding a restored cluster only to the deletions before its backup began is right, but the check was weaker than P27. The cluster was never asked for anything that had been
 deleted, except filtered copies (2 observations in F), nor for what was cancelled or unshared. And any error passed as "still deleted", also `Corrupt`.
 It is now asked for everything that was confirmed before the backup (687 observations of deleted things in G), only a refusal passes, and a cancelled job must not be readable.
+
+## After the fixes of H1 to H5 and H11
+
+The three episodes that broke P3 and P34 in run F were played again on three new seeds, at commit 9164b3b and a load average of 60 to 130. Later fixes were not part of these runs.
+
+| seed | faults | jobs | reads compared | held | broken | not observed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7301 | 13 | 624 | 1,294 | 36 | none | 13 |
+| 7302 | 13 | 652 | 1,324 | 36 | none | 13 |
+| 7303 | 13 | 699 | 1,404 | 36 | none | 13 |
+
+```sh
+run.py --seed N --replicated --workers 8 --seconds 0 --no-trials --episodes spares/cut:store,spares/cut:worker,one_node_away/ledger/cut:ledger
+```

@@ -11,3 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** Requests wait for those 5 s, and then for the usual 3 to 7 s. A sound disk that is so much slower than the others now costs the store such a failover. A disk that hangs for reads only, or only in some of its blocks, is not noticed.
 
 **Test.** `tests/store/test_hung_disk.py`, and one rule in `tests/store/test_rules.py`.
+The first passed nine runs of nine under load, two of them on two busy cores. No test covers a hang during an erasure.
