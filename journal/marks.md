@@ -57,7 +57,7 @@ The verdict is reached afresh each second, so it ends when the right disk is bac
    when answering was right, so no rule can tell the two situations apart. Only clients know better.
 2. **Changes to the ledger while the store can take no mark**, if the ledger then goes back to within that time or just before it, and every coordinator that saw a later number has ended as well.
    The store has not changed, so again all that is left is as it was. The store takes no mark while it is full, or when a round of comparing and marking has taken 6 s. This ends with the first mark after its return, which the retries' pause can put off by 2 s.
-3. **An old ledger while the store is away for longer than those 6 or 20 s**, unless the coordinator remembers a later number. The only witness is then out of reach, and the choice is between answering and stopping a sound service.
+3. **An old or a new ledger while the store is away for longer than those 6 or 20 s**, unless the coordinator remembers a later number. The only witness is then out of reach, and the choice is between answering and stopping a sound service.
    Nothing is deleted from the store, archived or backed up meanwhile, and the alarm comes when the store returns. What was confirmed on the old disk in between is lost if the right one is put back.
    A count in the marker beside the ledger's folder would narrow this where that marker does not go back too. It has not been built.
 4. **The time before the first mark.** A folder of fe26d86 must be on its right disks when this version first starts.
@@ -73,4 +73,4 @@ The verdict is reached afresh each second, so it ends when the right disk is bac
 ## Cost
 
 A request that changes something waits for two listings, one PUT and four calls to the ledger, and completing an upload does so twice. When the store goes away, such requests wait for up to 6 s, once.
-An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store, and one that has never issued a mark until the store answers. The ledger gains the table `marks`, and the bucket some twenty objects.
+An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store. The ledger gains the table `marks`, and the bucket some twenty objects.

@@ -15,7 +15,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 139
+## Settled: 140
 
 | | bug | found by |
 | --- | --- | --- |
@@ -120,6 +120,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N90 | [Small faults of the client and the readers](N90-small-faults-of-the-client.md) | a tester |
 | N91 | [After a spell of reset connections, sound workers stay down](N91-a-reset-connection-keeps-a-worker-down.md) | a tester |
 | N92 | [A DataArray's markers are recognised and then thrown away](N92-a-data-arrays-markers-are-thrown-away.md) | a tester |
+| N93 | [A ledger that has no mark yet is not used until the store answers](N93-a-ledger-without-a-mark-waits-for-the-store.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

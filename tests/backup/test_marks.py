@@ -163,6 +163,22 @@ async def test_a_ledger_that_restarts_while_the_store_is_away_is_used_and_compar
     assert bool(ledger.marks.refusal) == bool(await site.findings()) == (disk == "old")
 
 
+async def test_a_ledger_without_a_mark_is_used_while_the_store_is_away_and_compared_later(
+    server: Server,  # noqa: F811
+    site: Site,
+):
+    await mark(site)
+    new = Site(Desk(Database(server)), site.bucket_of)
+    await (ledger := new.desk.ledger).migrate()
+    ledger.marks.store_silent_s = lambda: 60
+    await ledger.marks._vouch()
+    at = await ledger.marks.position()
+    assert at.compared
+    await ledger.marks.issue(at, agreed=False)
+    assert "stranger" in await new.findings()
+    new.desk.close()
+
+
 async def test_a_new_ledger_is_a_stranger_even_to_a_bucket_without_data(server: Server, site: Site):  # noqa: F811
     await mark(site)
     new = Site(Desk(Database(server)), site.bucket_of)

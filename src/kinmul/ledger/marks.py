@@ -164,9 +164,9 @@ class Marks:
         )
 
     async def _vouch(self) -> None:
-        """Lets the ledger be used without the store. One without a mark may be a new disk, and waits."""
+        """Lets the ledger be used without the store. It is compared as soon as that answers."""
         at = await self.position()
-        if at.ledger in self._used or (at.issued and self.store_silent_s() >= STARTED_S):
+        if at.ledger in self._used or self.store_silent_s() >= STARTED_S:
             await self._database.run(_VOUCH, {"run": at.run})
 
     async def _one(self, sql: str, values: dict[str, object]) -> int:

@@ -1,0 +1,13 @@
+# N93: A ledger that has no mark yet is not used until the store answers
+
+Status: fixed. Found by a tester.
+
+**How it showed.** A new cluster whose store had not been started refused every request, also to add a user. So would a folder of fe26d86 whose store is away at the first start.
+
+**Cause.** [The marks](../marks.md) took a ledger without one for a disk that may be new, and waited for the store without end.
+
+**Fix.** It waits for 20 s, like any ledger that has restarted, and is compared when the store answers.
+
+**Cost.** A ledger on a new machine answers as an empty one for as long as the store is away too. An emptied folder is still refused by the marker beside it.
+
+**Test.** `test_a_ledger_without_a_mark_is_used_while_the_store_is_away_and_compared_later` in `tests/backup/test_marks.py`.
