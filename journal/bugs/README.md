@@ -3,16 +3,18 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 7
+## Open: 9
 
 | | bug | found by |
 | --- | --- | --- |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | the review |
+| N94 | [A DataArray's marker names are dropped under some coordinates](N94-marker-names-under-other-coordinates.md) | a tester |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
+| R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
 ## Settled: 140
