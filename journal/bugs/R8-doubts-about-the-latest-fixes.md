@@ -10,7 +10,7 @@ Status: open. Found by a tester.
 4. N41 trusts the ledger without comparing marks, so an old ledger together with vanished names could have wanted bytes erased.
 5. A primary whose syncs take 1.3 to 2 s may stop writes and yet stay (N68).
 6. After a change was confirmed on an old ledger, the right disk is refused too, with the same advice.
-7. With `policy.keep_tables_s` set, one large waiting job can hold back all others for that long, even if it could not start (N76).
+7. After an outage of the store, a simulated job with 10 of 27 disks hung took 4,735 s instead of 9.
 8. The scrub calls a cohort damaged if an operator's S3 fails one chunk for over a minute (N78).
 9. In the simulator, a job with most of its workers cut off can take over an hour, also within its code's tolerance. A source that always answers "gone" or "coming" stalls a job. With two machines that raise errors, about 3 of 800 jobs failed.
 10. A share with a group that was given up can still land after that group was deleted and made again, and a late release can lift a newer quarantine (N57).
