@@ -10,6 +10,6 @@ Status: fixed. Found by the review.
 
 **Cost.** Each job finds a cut for itself, which takes one or more timeouts of 3 to 24 s if it meets one. A sound worker may be left out for a while, and a mended one waits until the failures are forgotten. With most workers cut off, also within what a code tolerates, the search for two workers that reach each other is slow: when the simulator could cut off all but two, as 23 of 25, four of 7,500 jobs took over three quarters of an hour, or had not ended after one. It now strikes at most three in four.
 
-**Test.** `tests/scheduling/test_half_alive.py`, and the simulator with lasting faults, `tests/scheduling/lasting.py`. Before the fix, 31 of its first 300 schedules failed. With it, one of 95,000 did, which led to the rule for disputes. That run was before the fixes of N70 to N73, and 100,000 have not been run since. On a real cluster with a firewall, the job that had never ended took 3.4 s, and six jobs that were cut in mid-run took 3.6 to 5.0 s.
+**Test.** `tests/scheduling/test_half_alive.py`, and the simulator with lasting faults, `tests/scheduling/lasting.py`. Before the fix, 31 of its first 300 schedules failed. With it, one of 95,000 did, which led to the rule for disputes. That run was before the fixes of N70 to N73. On a real cluster with a firewall, the job that had never ended took 3.4 s, and six jobs that were cut in mid-run took 3.6 to 5.0 s.
 
 At commit 6e2b43b, the simulator passed 100,000 schedules with lasting faults. Its generator strikes at most three machines in four, and a tester found that this hides [very slow jobs](R8-doubts-about-the-latest-fixes.md).

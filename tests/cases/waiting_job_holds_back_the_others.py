@@ -19,7 +19,9 @@ STORE = 40_000_000
 
 
 def main():
-    calls = lambda n, seed: np.random.default_rng(seed).integers(0, 3, (n, 1000), dtype=np.int8)
+    def calls(n, seed):
+        return np.random.default_rng(seed).integers(0, 3, (n, 1000), dtype=np.int8)
+
     with Cluster(
         "--workers",
         2,
@@ -47,7 +49,7 @@ def main():
         if large:
             time.sleep(1)
             print(f"Ann's job of {n} samples is {large.state}: {large.info.waiting_for}")
-        for done in range(8):
+        for done in range(8):  # noqa: B007 (it is reported below)
             job = bob.submit(*bobs, reuse=False)
             try:
                 job.wait(15, archived=True)
