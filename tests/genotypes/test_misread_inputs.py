@@ -211,6 +211,40 @@ def test_a_data_arrays_markers_are_labelled_however_their_coordinates_are_spelt(
     )
 
 
+@pytest.mark.parametrize("index", [None, [5, 6, 7, 8, 9, 10]])
+@pytest.mark.parametrize("called", ["rsid", "marker", "snp_id", "ID", "probeset"])
+def test_data_arrays_markers_are_paired_by_their_names_whatever_the_coordinate_is_called(called, index):
+    calls, order = np.arange(24).reshape(4, 6) % 5 % 3, [3, 0, 5, 1, 2, 4]
+    names = np.array([f"AX-{11086525 + n}" for n in range(6)])
+    others = {"allele": ("variant", list("ACGTAC")), "gene": ("variant", list("xxxyyz"))}
+    others |= {"variant": index} if index else {}
+    a, b = (
+        xr.DataArray(calls[:, each], {called: ("variant", names[each]), **others}, ("sample", "variant"))
+        for each in (slice(None), order)
+    )
+    left, right = open_inputs(a, b)
+    assert [marker.name for marker in left.labels.markers] == list(names)
+    assert np.array_equal(codes(left), codes(right))
+
+
+@pytest.mark.parametrize("called", ["rsid", "marker", "snp_id"])
+def test_a_coordinate_with_the_markers_names_tells_which_way_round_a_data_array_is(called):
+    array = xr.DataArray(
+        np.zeros((3, 2), np.int8), {called: ("dim_0", ["AX-1", "AX-2", "AX-3"])}, ("dim_0", "dim_1")
+    )
+    assert frames.read(array).transposed
+
+
+def test_samples_can_be_kept_by_a_data_arrays_coordinate():
+    array = xr.DataArray(np.eye(3, dtype=np.int8), {"sample": ["a", "b", "c"]}, ("sample", "variant"))
+    assert open_source(array, keep=array["sample"][1:]).labels.samples == ["b", "c"]
+
+
+def test_a_missing_label_in_a_data_frame_is_no_raw_error():
+    for index in (pd.array([0, pd.NA], "Int64"), pd.array([pd.NA, "b"], "string")):
+        assert len(frames.read(pd.DataFrame(np.zeros((2, 2), np.int8), index)).labels.samples) == 2
+
+
 @pytest.mark.parametrize("name", ["chr1_{}_A_G_b38", "GSA-rs{}"])
 def test_rows_that_are_named_as_gtex_or_an_array_names_markers_are_refused(name):
     with pytest.raises(Refused, match="named like markers"):

@@ -108,6 +108,14 @@ async def test_a_database_that_was_moved_with_pg_dump_is_restored(
     assert await contents(fresh) == await contents(origin)
 
 
+async def test_a_schema_whose_name_needs_quotes_holds_a_ledger(server: Server, migrated: Opener):
+    database = Database(server)
+    server.sql(f'ALTER SCHEMA {database.name} RENAME TO "My {database.name}"')
+    database.dsn = make_conninfo(database.dsn, options=f'-c search_path="My\\ {database.name}"')
+    database.config = msgspec.structs.replace(database.config, external=External(ledger_dsn=database.dsn))
+    await contents(await fill(await migrated(database)))
+
+
 @pytest.mark.parametrize("kind", [["LATIN1"], ["SQL_ASCII"], ["UTF8", "DateStyle=SQL,DMY"]])
 async def test_a_database_of_another_encoding_or_style_is_restored(
     server: Server, migrated: Opener, tmp_path: Path, kind: list[str]

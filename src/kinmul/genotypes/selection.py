@@ -248,6 +248,8 @@ def _listed(names: Names | NameList | None) -> NameList | None:
         return NameList([fields for fields, _ in read], Path(names).name, [text for _, text in read])
     if isinstance(names, bytes) or not isinstance(names, Iterable) or getattr(names, "ndim", 1) != 1:
         raise Refused("bad-input", f"{_LIST_OF_IDS}, and not this {type(names).__name__}")
+    if hasattr(names, "dims"):  # the entries of a DataArray are DataArrays
+        names = np.asarray(names).tolist()
     return NameList([[_id(name)] for name in names], None, [])
 
 

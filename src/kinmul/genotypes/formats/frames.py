@@ -4,6 +4,7 @@ import re
 import sys
 from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
+from numbers import Real
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -125,8 +126,7 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     families = _coordinate(array, rows, "fid") if samples else None
     markers = _markers(
         array.shape[1],
-        _texts(_coordinate(array, columns, "variant_id", "snp", "sid", columns) or ())
-        or _texts(_telling_labels(array, columns, columns)),
+        _marker_names(array, columns),
         _coordinate(array, columns, "chromosome", "chrom", "contig")
         or _contigs(array, columns)
         or _coordinate(array, columns, *_spelt_like(_CHROMOSOME, array.coords.keys() - {"variant_contig"})),
@@ -136,6 +136,30 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     )
     labels = SourceLabels(samples, list(map(label_text, families)) if families else None, markers)
     return Frame(name, array, labels, _axes(array.dims), transposed)
+
+
+def _marker_names(array: "xarray.DataArray", dimension: Hashable) -> list[str] | None:
+    """The coordinate that is surest to name the markers. Numbers in the index may be left by a selection."""
+    if names := _texts(_coordinate(array, dimension, "variant_id", "snp", "sid") or ()):
+        return names
+    index = _coordinate(array, dimension, dimension) or []
+    if all(isinstance(label, int) for label in index):
+        others = sorted(array.coords.keys() - {dimension, *_spelt_like(_CHROMOSOME, array.coords)}, key=str)
+        along = {name: labels for name in others if (labels := _coordinate(array, dimension, name))}
+        for labels in (
+            *(along[name] for name in _spelt_like(_MARKER_LEVEL, along)),
+            *filter(_like_markers, along.values()),
+            *filter(_like_ids, along.values()),
+        ):
+            if names := _texts(labels):
+                return names
+    return _texts(index)
+
+
+def _like_ids(labels: list[object]) -> bool:
+    """Whether they are texts that are no alleles, and nine in ten differ."""
+    texts = {label for label in labels if isinstance(label, str) and label.upper().strip("ACGT")}
+    return 10 * len(texts) >= 9 * len(labels)
 
 
 def _spelt_like(kind: re.Pattern[str], names: Iterable[Hashable]) -> list[Hashable]:
@@ -149,11 +173,13 @@ def _dimension_name(array: "xarray.DataArray", dimension: Hashable) -> Hashable:
     known = ("sample_id", "iid", "variant_id", "snp", "sid")
     if found := [name for name in known if _coordinate(array, dimension, name)]:
         return found[0]
+    along = [name for name, values in array.coords.items() if values.dims == (dimension,)]
+    if alike := [*_spelt_like(_SAMPLE_AXIS, along), *_spelt_like(_MARKER_LEVEL, along)]:
+        return alike[0]
     if dimension in array.indexes and array.indexes[dimension].nlevels > 1:
         level = _axis_name(array.indexes[dimension].names)
         if _SAMPLE_AXIS.fullmatch(level) or _MARKER_LEVEL.fullmatch(level):
             return level
-    along = [name for name, values in array.coords.items() if values.dims == (dimension,)]
     return "marker" if _has_places(along) else dimension
 
 
@@ -187,7 +213,7 @@ def _coordinate(array: "xarray.DataArray", dimension: Hashable, *names: Hashable
 def _texts(index: Iterable[object]) -> list[str] | None:
     """None for 0, 1, 2 and so on, which is the index of an axis that nobody labelled."""
     labels = list(index)
-    if labels == list(range(len(labels))):
+    if all(isinstance(label, Real) and label == number for number, label in enumerate(labels)):
         return None
     return [":".join(map(label_text, label if isinstance(label, tuple) else [label])) for label in labels]
 

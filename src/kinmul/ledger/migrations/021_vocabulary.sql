@@ -15,7 +15,7 @@ DECLARE
 BEGIN
     FOR old IN
         SELECT conrelid::regclass AS owner, conname FROM pg_constraint
-        WHERE connamespace = current_schema()::regnamespace AND conname ~ '^(deeds|graves|chunks|jobs_worded|jobs_meant)_'
+        WHERE connamespace = quote_ident(current_schema())::regnamespace AND conname ~ '^(deeds|graves|chunks|jobs_worded|jobs_meant)_'
     LOOP
         renamed := replace(replace(replace(old.conname, 'deeds', 'idempotency_keys'), 'graves', 'tombstones'), 'chunk', 'tile');
         renamed := replace(replace(renamed, 'worded', 'request_hash'), 'meant', 'resolved_hash');
