@@ -125,6 +125,8 @@ class OwnedJob:
                 now,
                 machines=self._pool.machines,
                 misheard=self._pool.misheard,
+                # A ledger that has lost a claim gives its epoch again, and tiles are released by task.
+                first_task=secrets.randbits(30) << 32,
             )
             self._earlier_s = claim.running_s + now - self._began
             forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds

@@ -63,13 +63,14 @@ class JobScheduler:
         *,
         machines: Collection[str] = (),
         misheard: dict[str, list[str]] | None = None,
+        first_task: int = 0,
     ) -> None:
         """`pool` must have a live worker. `machines` are as in `PoolSeen`.
 
         Jobs share `misheard`: the machines whose tiles each checker has found damaged since it passed one.
         """
         self.id, self.epoch, self.plan = job_id, epoch, plan
-        self.state = state = JobState(plan, done, now)
+        self.state = state = JobState(plan, done, now, first_task)
         self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
         self.cpu_s: dict[str, float] = {}
         self.failure: str | None = None

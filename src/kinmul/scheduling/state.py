@@ -198,7 +198,7 @@ class Group:
 
 
 class JobState:
-    def __init__(self, plan: Plan, done: Collection[int], now: float) -> None:
+    def __init__(self, plan: Plan, done: Collection[int], now: float, first_task: int = 0) -> None:
         self.plan = plan
         self.now = self._began = now
         self.slots: list[Slot] = []
@@ -215,7 +215,7 @@ class JobState:
         self.instructions = Instructions()
         self.dropped: list[Run] = []  # since the last instructions
         self.timeline: list[tuple[str, str, int, float, float, str]] = []  # its owner takes the rows away
-        self._ids = itertools.count()
+        self._ids = itertools.count(first_task)
 
     @property
     def on_one_machine(self) -> bool:
