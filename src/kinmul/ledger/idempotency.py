@@ -1,13 +1,14 @@
 """Changes that are made once for each key, however often and however late they are asked for.
 
 A key that the ledger has issued also bears a turn. Its change is refused once the same sender has made one
-with a later turn to the same thing, so a request that they gave up cannot undo what they did next.
+with a later turn to the same thing, so a request that they gave up cannot undo what they did next. It is
+also refused if it is older than the group that it shares with, or than the quarantine that it would lift.
 """
 
 import re
 import secrets
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 from kinmul.errors import Refused
@@ -28,10 +29,12 @@ FROM turns WHERE slot = -1
 ON CONFLICT (slot) DO UPDATE SET turn = greatest(turns.turn, excluded.turn);
 """
 
+_NEXT_TURN = "(SELECT coalesce(max(turn), 0) + 1 FROM turns WHERE slot = -1)"
+
 # A part of a WITH clause, and the condition that goes with it. Where %(key)s is NULL, that always holds.
 FRESH = """fresh AS (
     INSERT INTO idempotency_keys SELECT %(key)s WHERE %(key)s IS NOT NULL
-        AND NOT EXISTS (SELECT FROM turns WHERE slot = %(slot)s AND turn > %(turn)s::bigint)
+        AND NOT EXISTS (SELECT FROM turns WHERE slot IN (%(slot)s, %(since)s) AND turn > %(turn)s::bigint)
     ON CONFLICT DO NOTHING RETURNING 1)"""
 IS_FRESH = "(%(key)s IS NULL OR EXISTS (SELECT FROM fresh))"
 
@@ -41,18 +44,34 @@ def once(change: str) -> str:
     return f"WITH {FRESH} {change} AND {IS_FRESH};"
 
 
+def slot_of(sender: str, thing: str) -> int:
+    own, slot = (zlib.crc32(text.encode(errors="replace")) for text in (sender, thing))
+    return own % 2**24 * SLOTS + slot % SLOTS
+
+
+def overtake(slots: Iterable[int], condition: str = "true") -> str:
+    """Statements after which these slots refuse every key that has been issued so far."""
+    return "".join(
+        f"""INSERT INTO turns SELECT {slot}, {_NEXT_TURN} WHERE {condition}
+        ON CONFLICT (slot) DO UPDATE SET turn = greatest(turns.turn, excluded.turn);"""
+        for slot in sorted(slots)
+    )
+
+
 async def issue_key(database: Database) -> str:
     [row] = await database.run(_ISSUE)
     return f"turn-{row['turn']}-{secrets.token_hex(12)}"
 
 
 async def change(
-    database: Database, sender: str, thing: str, sql: str, values: Mapping[str, Any]
+    database: Database, sender: str, thing: str, sql: str, values: Mapping[str, Any], since: int | None = None
 ) -> list[Row]:
-    """Runs statements that have `FRESH` in them, and whose `values` have the key."""
+    """Runs statements that have `FRESH` in them, and whose `values` have the key.
+
+    `since` is another slot that can refuse the key. The statements must take the lock that guards it.
+    """
     found = _TURN.match((values["key"] or "").rpartition("\n")[2])  # its user's name may stand before it
-    own, slot = (zlib.crc32(text.encode(errors="replace")) for text in (sender, thing))
-    place = {"slot": own % 2**24 * SLOTS + slot % SLOTS, "turn": found and int(found[1])}
+    place = {"slot": slot_of(sender, thing), "since": since, "turn": found and int(found[1])}
     rows = await database.run(_TAKE_TURN + sql, {**values, **place})
     if found and not await database.run("SELECT 1 FROM idempotency_keys WHERE key = %(key)s", values):
         raise Refused("bad-input", OVERTAKEN)

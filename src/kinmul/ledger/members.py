@@ -13,7 +13,7 @@ from psycopg.rows import dict_row
 from kinmul.config import Config
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import ADMINISTRATORS, FRESH, IS_FRESH, change, once
+from kinmul.ledger.idempotency import ADMINISTRATORS, FRESH, IS_FRESH, change, once, overtake, slot_of
 from kinmul.protocol.members import Member
 
 _ALL = "SELECT * FROM members ORDER BY name"
@@ -100,9 +100,12 @@ class Members:
         await self._database.run(statement, {"actors": actors})
 
     async def quarantine(self, name: str, reason: str, job_id: str | None) -> None:
-        """The first reason stands until an administrator releases the worker."""
+        """The first reason stands until an administrator releases the worker, with a newer key."""
+        found = await self._database.run("SELECT machine FROM members WHERE name = %(name)s", {"name": name})
+        names = [name, *(row["machine"] for row in found)]  # forgetting either would lift it too
         await self._database.run(
-            "UPDATE members SET quarantined = coalesce(quarantined, %(reason)s) WHERE name = %(name)s",
+            overtake(slot_of(ADMINISTRATORS, each) for each in names)
+            + "UPDATE members SET quarantined = coalesce(quarantined, %(reason)s) WHERE name = %(name)s",
             {"name": name, "reason": (f"{reason} (job {job_id})" if job_id else reason).replace("\0", "")},
         )
 

@@ -9,7 +9,7 @@ import msgspec
 from kinmul.errors import Refused
 from kinmul.ledger.audit import LOG
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import FRESH, IS_FRESH, change
+from kinmul.ledger.idempotency import FRESH, IS_FRESH, change, overtake, slot_of
 
 GROUPS_PER_USER = 100
 
@@ -110,8 +110,8 @@ _GROUP_OWNER = "split_part(group_name, ':', 1)"
 _HAS_ROOM = f"""(
     SELECT count(*) < {GROUPS_PER_USER} FROM group_members
     WHERE user_name = %(user)s AND {_GROUP_OWNER} = %(user)s AND group_name <> %(group)s)"""
+_IS_NEW = "NOT EXISTS (SELECT FROM group_members WHERE group_name = %(group)s)"
 _ADD_MEMBER = f"""
-{IN_TURN}
 WITH {FRESH}, added AS (
     INSERT INTO group_members SELECT %(group)s, unnest(ARRAY[%(user)s, %(member)s])
     WHERE {IS_FRESH} AND {_is_user("%(member)s")} AND {_is_user("%(user)s")} AND {_HAS_ROOM}
@@ -154,7 +154,8 @@ class Sharing:
     async def share(self, user: str, subject: str, recipient: str, key: str | None = None) -> bool:
         """False if the user owns no such cohort or job."""
         values = {"id": subject, "recipient": recipient} | _asked_by(user, key)
-        for row in await change(self._database, user, f"{subject} {recipient}", _SHARE, values):
+        since = _made(recipient) if ":" in recipient else None
+        for row in await change(self._database, user, f"{subject} {recipient}", _SHARE, values, since):
             if not row["known"]:
                 raise Refused(
                     "not-found",
@@ -185,7 +186,8 @@ class Sharing:
         """Makes the group if need be."""
         _require_owner(user, group)
         values = {"group": group, "member": member} | _asked_by(user, key)
-        [row] = await change(self._database, user, group, _ADD_MEMBER, values)
+        sql = IN_TURN + overtake([_made(group)], _IS_NEW) + _ADD_MEMBER
+        [row] = await change(self._database, user, group, sql, values)
         if not row["known"]:
             raise Refused("not-found", f"there is no user {member!r}; an administrator can add them")
         if not row["has_room"]:
@@ -208,6 +210,11 @@ class Sharing:
 
 def owner_of(group: str) -> str:
     return group.partition(":")[0]
+
+
+def _made(group: str) -> int:
+    """The slot that says when the group was made. An older share was meant for a former one of its name."""
+    return -2 - slot_of(owner_of(group), group)
 
 
 def _require_owner(user: str, group: str) -> None:

@@ -1,0 +1,45 @@
+"""A change that was given up, and arrives after the thing that it meant has been replaced."""
+
+import pytest
+
+from kinmul.errors import Refused
+from kinmul.ledger import Ledger
+from kinmul.ledger.users import User
+from kinmul.protocol.models import OVERTAKEN
+from tests.ledger.desk import Desk
+
+
+@pytest.mark.parametrize("owner", ["ann", "bob"])
+async def test_a_share_does_not_reach_a_group_that_was_made_after_its_key(
+    desk: Desk, ledger: Ledger, owner: str
+):
+    cohort, sharing, group = await desk.cohort(), ledger.sharing, f"{owner}:lab"
+    await ledger.users.add(User("cat", False), "cat")
+    await sharing.add_member(owner, group, "ann", await ledger.users.issue_key())
+    late = [await ledger.users.issue_key()]
+    await sharing.delete_group(owner, group, await ledger.users.issue_key())
+    making = await ledger.users.issue_key()
+    late.append(await ledger.users.issue_key())
+    await sharing.add_member(owner, group, "ann", making)
+    adding, timely = await ledger.users.issue_key(), await ledger.users.issue_key()
+    await sharing.add_member(owner, group, "cat", adding)
+    for key in late:
+        with pytest.raises(Refused, match=OVERTAKEN):
+            await sharing.share("ann", cohort.id, group, key)
+    assert not await ledger.cohorts.find("cat", cohort.id)
+    assert await sharing.share("ann", cohort.id, group, timely)
+    assert await ledger.cohorts.find("cat", cohort.id)
+
+
+@pytest.mark.parametrize(("deed", "name"), [("release", "checker"), ("forget", "checker"), ("forget", "two")])
+async def test_a_quarantine_is_not_lifted_by_a_change_that_is_older(ledger: Ledger, deed: str, name: str):
+    async def quarantined() -> list[str]:
+        return [member.name for member in await ledger.members.all() if member.quarantined]
+
+    lift, late = getattr(ledger.members, deed), await ledger.users.issue_key()
+    await ledger.members.quarantine("checker", "it miscomputes", None)
+    with pytest.raises(Refused, match=OVERTAKEN):
+        await lift(name, late)
+    assert await quarantined() == ["checker"]
+    assert await lift(name, await ledger.users.issue_key())
+    assert await quarantined() == []
