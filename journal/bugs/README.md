@@ -21,7 +21,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 144
+## Settled: 145
 
 | | bug | found by |
 | --- | --- | --- |
@@ -130,6 +130,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N94 | [A DataArray's marker names are dropped under some coordinates](N94-marker-names-under-other-coordinates.md) | a tester |
 | N120 | [The owner of a lost claim can release the winner's tiles](N120-a-lost-claim-releases-the-winners-tiles.md) | a tester |
 | N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a tester |
+| N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
 | N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |

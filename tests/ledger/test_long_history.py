@@ -170,6 +170,7 @@ async def maintain(ledger: Ledger) -> None:
         await ledger.tables.next_to_scrub(age_s)
         await ledger.cohorts.next_to_scrub(age_s)
     await ledger.cohorts.scrubbed(cohort_id(0), "rot")
+    await ledger.cohorts.unread(cohort_id(1), "500", 0)
     await ledger.cohorts.damaged(100)
 
 

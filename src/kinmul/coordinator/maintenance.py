@@ -145,6 +145,10 @@ async def scrub_cohorts(service: Service) -> float:
         for digest in dict.fromkeys(read_index(index.packed)):
             chunk = await store.get_chunk(cohort_chunk(cohort.id, digest), digest)
             await asyncio.sleep(len(chunk.packed) / SCRUB_BYTES_PER_S)
+    except GivenUp as error:
+        log.warning("the cohort %s could not be checked: %s", cohort.id, error)
+        await ledger.cohorts.unread(cohort.id, str(error), every_s)
+        return 0.05
     except Corrupt as error:
         await bucket.require_own(ledger, store)
         damage = str(error)

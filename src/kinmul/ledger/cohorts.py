@@ -1,6 +1,6 @@
 """Uploads, and the cohorts that they become. Every query names the user, so an ID alone grants nothing."""
 
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any, Literal
 
 import msgspec
@@ -17,6 +17,8 @@ from kinmul.planning.plan import CohortFacts
 
 OPEN_UPLOADS = 1000  # for each user
 LISTED = 10_000
+OUT_OF_REACH = "could not be read"  # how the scrub's finding begins if the cohort may well be sound
+READ_AGAIN_S = 600
 
 
 class PackedLabels(msgspec.Struct, frozen=True):
@@ -226,6 +228,13 @@ RETURNING facts
 _SCRUBBED = """
 UPDATE cohorts SET damage = %(damage)s, checked_at = now() WHERE id = %(id)s AND state = 'ready' RETURNING 1
 """
+# It replaces no other finding. Only the first brings the next reading forward: on Ceph, each read of an
+# object that is lost for good ties up a gateway.
+_UNREAD = f"""
+UPDATE cohorts SET damage = %(damage)s,
+    checked_at = now() - make_interval(secs => CASE WHEN damage IS NULL THEN %(sooner_s)s ELSE 0 END)
+WHERE id = %(id)s AND state = 'ready' AND coalesce(starts_with(damage, '{OUT_OF_REACH}'), true)
+"""
 
 
 def _resolve(user: str, reference: str, rows: list[dict[str, Any]]) -> CohortRecord:
@@ -412,6 +421,12 @@ class Cohorts:
     async def scrubbed(self, cohort_id: str, damage: str | None) -> bool:
         """False if the cohort was deleted meanwhile, which explains any damage."""
         return bool(await self._database.run(_SCRUBBED, {"id": cohort_id, "damage": damage}))
+
+    async def unread(self, cohort_id: str, why: str, age_s: float) -> None:
+        """The scrub has had to give up, which is no verdict. `age_s` is as for `next_to_scrub`."""
+        damage = f"{OUT_OF_REACH} at {datetime.now(UTC):%Y-%m-%d %H:%M} UTC ({why})"
+        values = {"id": cohort_id, "damage": damage, "sooner_s": max(0, age_s - READ_AGAIN_S)}
+        await self._database.run(_UNREAD, values)
 
     async def damaged(self, limit: int) -> list[tuple[str, str, str]]:
         """The ID, the owner and the damage of each."""

@@ -26,6 +26,7 @@ from kinmul.engine.messages import driver_nodes
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger, connect, members, positions
 from kinmul.ledger import durability as ledger_durability
+from kinmul.ledger.cohorts import OUT_OF_REACH
 from kinmul.ops import layout, ports
 from kinmul.ops.admin import admin_client
 from kinmul.ops.ceph import reports, rules
@@ -150,7 +151,9 @@ def _cohorts(config: Config) -> list[str]:
             return await ledger.cohorts.damaged(_MOST_COHORTS)
 
     return [
-        f"{owner}'s cohort {cohort} is damaged ({damage}); have it deleted and uploaded again"
+        f"{owner}'s cohort {cohort} {damage}; check the store. It may be sound, and will be read again"
+        if damage.startswith(OUT_OF_REACH)
+        else f"{owner}'s cohort {cohort} is damaged ({damage}); have it deleted and uploaded again"
         for cohort, owner, damage in asyncio.run(damaged())
     ]
 
