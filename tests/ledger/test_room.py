@@ -61,6 +61,43 @@ async def test_a_job_that_waits_for_tables_which_never_expire_holds_nobody_back(
     assert await started(desk) == [small.id]
 
 
+async def test_room_is_held_back_only_when_the_tables_in_the_way_are_about_to_expire(desk: Desk):
+    room.report(desk.server.config, 10_000, 10_000, 10_000)
+    cohort, month = await desk.cohort(), desk.open(keep_tables_s=30 * 86400)
+    await desk.finished(cohort, month)
+    running = await desk.job(cohort, size=2000, through=month)
+    assert await started(desk) == [running.id]
+    await desk.job(cohort, size=8000)
+    small = await desk.job(user="bob", size=1000, rank=1)
+    assert not small.held_back and await started(desk) == [small.id]
+    await desk.ledger.jobs.cancel("bob", small.id)
+
+    await desk.ledger.ownership.commit(running.id, 1, TILES, JobProgress(), finished=True)
+    await desk.archive()
+    await desk.ledger.cohorts.begin("bob", "open", 1, 1, 500)
+    small = await desk.job(user="bob", size=1000, rank=1)
+    assert not small.held_back
+    desk.server.sql("UPDATE jobs SET expires_at = now() + interval '30 min' WHERE state = 'done'")
+    assert await started(desk) == [] and (await desk.ledger.jobs.get("bob", small.id)).held_back
+
+
+@pytest.mark.parametrize("stuck", ["waiting", "running"])
+async def test_no_room_is_held_back_while_the_wait_is_also_for_workers(
+    desk: Desk, ledger: Ledger, stuck: str
+):
+    """A pinned job needs four workers here."""
+    room.report(desk.server.config, 10_000, 10_000, 10_000)
+    cohort = await desk.cohort()
+    await desk.job(cohort, size=2000, pinned=stuck == "running", through=desk.open(keep_tables_s=60))
+    assert await started(desk)
+    await desk.job(cohort, size=8000, pinned=stuck == "waiting")
+    small = await desk.job(user="bob", size=1000, rank=1)
+    assert small.held_back and await started(desk, live_workers=4) == []
+    assert await started(desk, live_workers=3, limit=0) == []
+    assert not (await ledger.jobs.get("bob", small.id)).held_back
+    assert await started(desk, live_workers=3) == [small.id]
+
+
 async def test_a_burst_leaves_a_tenth_of_the_store_for_uploads(desk: Desk, ledger: Ledger):
     room.report(desk.server.config, 10_000, 10_000, 10_000)
     cohort = await desk.cohort()

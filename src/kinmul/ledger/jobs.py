@@ -13,7 +13,7 @@ from kinmul.ledger.audit import LOG
 from kinmul.ledger.cohorts import VISIBLE
 from kinmul.ledger.database import IN_INDEX_ORDER, Database, as_json
 from kinmul.ledger.limits import BACKLOG_BYTES, ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
-from kinmul.ledger.ownership import ABANDONED, JobProgress
+from kinmul.ledger.ownership import ABANDONED, JobProgress, Ownership
 from kinmul.ledger.room import (
     KEPT,
     LARGEST_TABLE,
@@ -278,8 +278,9 @@ def _search(condition: str, of_one_user: bool) -> str:
 class Jobs:
     """Where `user` may be None, that means anybody's job, and is for administrators."""
 
-    def __init__(self, database: Database, policy: PolicySettings, room: int) -> None:
+    def __init__(self, database: Database, policy: PolicySettings, room: int, ownership: Ownership) -> None:
         self._database = database
+        self._ownership = ownership
         self._policy = policy
         self._room = room
 
@@ -381,7 +382,8 @@ class Jobs:
 
     async def _records(self, sql: str, values: dict[str, Any]) -> list[JobRecord]:
         limits = {"per_user": self._policy.running_jobs_per_user, "room": self._room}
-        return await self._database.read(JobRecord, sql, values | limits)
+        pool = {"live_workers": self._ownership.live_workers}
+        return await self._database.read(JobRecord, sql, values | limits | pool)
 
     async def _why_not(self, values: dict[str, Any]) -> Exception:
         sql = f"""SELECT (SELECT count(*) {_UNFINISHED}) AS unfinished,

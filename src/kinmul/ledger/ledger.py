@@ -28,10 +28,10 @@ class Ledger:
         self.audit = Audit(self._requests)
         self.erasure = Erasure(self._requests)
         self.cohorts = Cohorts(self._requests, config.policy, room.configured_bytes(config))
-        self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config))
+        self.ownership = Ownership(self._running, config)
+        self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config), self.ownership)
         self.tables = Tables(self._requests)
         self.garbage = Garbage(self._requests, config.policy)
-        self.ownership = Ownership(self._running, config)
         self.archive = Archive(self._requests)
         self.members = Members(self._running)
         self._sequels = {"097_machines.sql": known_machines(config)}

@@ -235,6 +235,7 @@ class Ownership:
     def __init__(self, database: Database, config: Config) -> None:
         self._database = database
         self._config = config
+        self.live_workers: int | None = None  # at the last claim, so that reports give that claim's reasons
 
     async def lapsed(self, *, lease_s: float, has_workers: bool) -> dict[str, str]:
         """The jobs that the caller might take over, each with its owner."""
@@ -253,6 +254,7 @@ class Ownership:
         overdue: Collection[str] | None = None,
     ) -> list[Claim]:
         """Takes jobs that have no owner, and those whose lease has lapsed: all, or those of `overdue`."""
+        self.live_workers = live_workers
         values = {
             "owner": owner,
             "lease_s": lease_s,

@@ -63,13 +63,18 @@ def fits(size: str, after: str = "0") -> str:
     return f"coalesce({after} + {needed(size)} <= (SELECT free FROM room), true)"
 
 
-# The oldest job that lacks room, and will have it when tables have expired. Later jobs' tables may together
-# take only what it leaves of the store. So it starts when the earlier tables have expired, at the latest. A
-# job that needs somebody to delete something holds nobody back, since that may never happen. OFFSET keeps
-# PostgreSQL from looking for it among all jobs.
+SOON_S = 3600  # about the longest that one waiting job keeps others from room that is free
+_HAS_WORKERS = "needs <= coalesce(%(live_workers)s, needs)"
+
+# The oldest job that lacks only room, and will have it when the tables that expire soon have gone. Later
+# jobs' tables may together take only what it leaves of the store. A job that needs somebody to delete
+# something, a distant expiry or more workers holds nobody back, since all would wait as long as it does.
+# OFFSET keeps PostgreSQL from looking for it among all jobs.
 KEPT = f"""expiring AS MATERIALIZED (
-    SELECT accepted_at, table_bytes FROM jobs WHERE expires_at IS NOT NULL AND NOT deleted AND table_bytes > 0
-    UNION ALL SELECT accepted_at, table_bytes FROM jobs WHERE active AND state = 'running' AND keep_s > 0
+    SELECT accepted_at, table_bytes FROM jobs
+    WHERE expires_at <= now() + interval '{SOON_S} s' AND NOT deleted AND table_bytes > 0
+    UNION ALL SELECT accepted_at, table_bytes FROM jobs
+    WHERE active AND state = 'running' AND keep_s > 0 AND keep_s <= {SOON_S} AND {_HAS_WORKERS}
 ), kept AS MATERIALIZED (
     SELECT since,
         leaves - (SELECT coalesce(sum(table_bytes), 0) FROM expiring WHERE accepted_at > since) AS for_others
@@ -77,7 +82,8 @@ KEPT = f"""expiring AS MATERIALIZED (
         SELECT * FROM (
             SELECT accepted_at AS since, (SELECT capacity FROM room) - {RESERVED}
                 + (SELECT sum(table_bytes) FROM expiring) - {needed("table_bytes")} AS leaves
-            FROM jobs WHERE active AND state = 'queued' AND NOT {fits("table_bytes")} OFFSET 0) AS waiting
+            FROM jobs WHERE active AND state = 'queued' AND {_HAS_WORKERS} AND NOT {fits("table_bytes")}
+            OFFSET 0) AS waiting
         WHERE leaves >= 0 ORDER BY since LIMIT 1) AS oldest)"""
 
 
