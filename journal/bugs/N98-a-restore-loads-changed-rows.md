@@ -1,13 +1,13 @@
 # N98: A restore loads rows that changed after they were tested
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** A bit of a file of rows was flipped while the objects were copied. The restore exited with 0, and a user had another name.
 
-**Cause.** The files are held against the manifest only before the copying.
+**Cause.** The files were held against the manifest only before the copying. When they were loaded, they were held against a second reading of themselves.
 
-**Fix.** What is loaded should be held against the manifest. It was found too late to be tested with the whole suite.
+**Fix.** The bytes that are sent to the database are held against the manifest, before the transaction ends. The manifest itself is now read once, where it was tested in one reading and used in another.
 
-**Test.** `tests/cases/restore_loads_changed_rows.py`, which is expected to fail.
+**Cost.** None. Each file is read once less.
 
-**For users.** Damage that strikes a backup's files of rows during a restore goes unnoticed. Restore from a sound disk.
+**Test.** `test_rows_that_change_on_the_disk_while_the_objects_are_copied_are_not_restored` in `tests/backup/test_claims.py`. Three helpers of other tests now pass `dump.load` the digests with the files.

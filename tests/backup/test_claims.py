@@ -85,7 +85,7 @@ class Site:
         """A restore of the ledger alone."""
         dump.begin_snapshot(original.config, "first")
         dumped = dump.write(original.config, folder)
-        dump.load(self.config, dumped.files, dumped.migrations, dumped.history)
+        dump.load(self.config, dumped.rows, dumped.migrations, dumped.history)
 
     async def start(self) -> None:
         await maintenance.claim_bucket(SimpleNamespace(ledger=self.desk.ledger, store=self.store))
@@ -426,6 +426,22 @@ async def test_rows_in_which_a_bit_flips_are_neither_backed_up_nor_restored(
     with monkeypatch.context() as patch, pytest.raises(Unavailable, match="changed while it was loaded"):
         patch.setattr(Path, "open", open_spoiling)
         await copy.restore(archive)
+    await copy.restore(archive)
+    assert copy.desk.server.sql("SELECT id FROM cohorts") == [cohort]
+
+
+async def test_rows_that_change_on_the_disk_while_the_objects_are_copied_are_not_restored(
+    sites: list[Site], tmp_path: Path
+):
+    original, copy = sites
+    cohort = await original.upload()
+    archive = await original.back_up(tmp_path)
+    [rows] = tmp_path.glob("snapshots/*/cohorts.rows")
+    sound = rows.read_bytes()
+    spoilt = sound.replace(cohort.encode(), flipped(cohort.encode()))
+    with pytest.raises(Unavailable, match="The ledger is unchanged"):
+        await copy.restore(archive, lambda *_: rows.write_bytes(spoilt))
+    rows.write_bytes(sound)
     await copy.restore(archive)
     assert copy.desk.server.sql("SELECT id FROM cohorts") == [cohort]
 

@@ -23,7 +23,7 @@ async def restore(desk, folder):
     written = dump.write(desk.server.config, folder)
     desk.server.sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
     await desk.ledger.migrate()
-    dump.load(desk.server.config, written.files, written.migrations, [])
+    dump.load(desk.server.config, written.rows, written.migrations, [])
 
 
 async def ran_on(desk, workers):

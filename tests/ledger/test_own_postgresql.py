@@ -16,6 +16,7 @@ from kinmul.config import External
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import connect, dump, schema
 from kinmul.ops import postgres
+from kinmul.ops.backup.archive import file_digest
 from tests.cluster import wait_until
 from tests.ledger.desk import Desk, Server
 
@@ -74,7 +75,8 @@ def absent_standby(server: Server) -> Iterator[None]:
 
 
 def restore(desk: Desk, dumped: dump.Dump, files: list[Path] | None = None) -> None:
-    dump.load(desk.server.config, files or dumped.files, dumped.migrations, [])
+    rows = {path: file_digest(path) for path in files or dumped.files}
+    dump.load(desk.server.config, rows, dumped.migrations, [])
 
 
 async def contents(desk: Desk) -> tuple[object, ...]:

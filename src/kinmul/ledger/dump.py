@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,6 +17,7 @@ from kinmul.ledger import garbage, members, schema
 from kinmul.ledger.connect import short_connection
 
 Connection = psycopg.Connection[Any]
+Rows = Mapping[Path, str]  # the files of a snapshot, each with the digest that it had when it was dumped
 
 _DEADLINE_S = 1800
 _STORED_DEADLINE_S = 120  # a store node does not compact while it waits
@@ -76,6 +77,10 @@ class Dump:
     counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
     history: list[str]  # the snapshots that this ledger wrote or descends from, oldest first
 
+    @property
+    def rows(self) -> Rows:
+        return {path: self.digests[path.name] for path in self.files}
+
 
 def begin_snapshot(config: Config, name: str) -> None:
     """Records that the snapshot of this name, if it is ever finished, was written from this ledger."""
@@ -132,7 +137,7 @@ def require_fresh(config: Config) -> None:
         _require_fresh(connection)
 
 
-def require_loadable(config: Config, files: Sequence[Path], migrations: Collection[str]) -> None:
+def require_loadable(config: Config, files: Rows, migrations: Collection[str]) -> None:
     """Refuses whatever `load` would, by loading the rows and taking them back."""
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction(force_rollback=True):
         _fill(connection, files, migrations)
@@ -140,7 +145,7 @@ def require_loadable(config: Config, files: Sequence[Path], migrations: Collecti
 
 def load(
     config: Config,
-    files: Sequence[Path],
+    files: Rows,
     migrations: Collection[str],
     history: Sequence[str],
     left_over: Collection[str] = (),
@@ -163,7 +168,7 @@ def load(
         connection.execute(_DISCARD_UNKNOWN, [list(left_over)])
 
 
-def _fill(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
+def _fill(connection: Connection, files: Rows, migrations: Collection[str]) -> None:
     connection.execute("LOCK users IN EXCLUSIVE MODE")  # every cohort and job refers to a user
     _require_fresh(connection)
     try:
@@ -179,7 +184,7 @@ def _fill(connection: Connection, files: Sequence[Path], migrations: Collection[
         ) from None
 
 
-def _copy_in(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
+def _copy_in(connection: Connection, files: Rows, migrations: Collection[str]) -> None:
     """Earlier versions listed the files in the catalogue's order, with any tables of the operator's own."""
     paths, tables = {path.stem: path for path in files}, _tables(migrations)
     chosen = [paths[table] for table in tables if table in paths]
@@ -187,18 +192,15 @@ def _copy_in(connection: Connection, files: Sequence[Path], migrations: Collecti
     _empty(connection, tables)
     for path in chosen:
         statement = _on("COPY {} FROM STDIN", path.stem) + sql.SQL(" (ENCODING {})").format(encoding)
-        sent, stored = blake3(), blake3()
+        sent = blake3()
         with path.open("rb") as file, connection.cursor().copy(statement) as rows:
             while block := file.read(MIB):
                 rows.write(block)
                 sent.update(block)
-            file.seek(0)
-            while block := file.read(MIB):
-                stored.update(block)
-            if sent.digest() != stored.digest():
+            if sent.hexdigest() != files[path]:
                 raise Unavailable(
-                    f"{path} changed while it was loaded. The ledger is unchanged; test this machine's "
-                    "memory, and restore again"
+                    f"{path} changed while it was loaded, or since the restore began. The ledger is "
+                    "unchanged; test this machine's memory and disk, and restore again"
                 )
 
 
@@ -226,7 +228,7 @@ def _is_utf8(path: Path) -> bool:
     return True
 
 
-def _copy_in_and_upgrade(connection: Connection, files: Sequence[Path], migrations: Collection[str]) -> None:
+def _copy_in_and_upgrade(connection: Connection, files: Rows, migrations: Collection[str]) -> None:
     """Rebuilds the older ledger in a schema of its own, migrates it there, and copies its rows over."""
     [(home,)] = connection.execute("SELECT current_schema()")
     connection.execute(_on("CREATE SCHEMA {0}; SET LOCAL search_path = {0}", _SCRATCH))

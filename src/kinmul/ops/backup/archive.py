@@ -128,14 +128,16 @@ class Archive:
 
     def manifest(self, name: str) -> SnapshotManifest:
         folder = self._snapshots / name
-        _require_sound(folder / _MANIFEST, _bytes_of(folder / _SEAL).decode(errors="replace"))
-        return msgspec.json.decode((folder / _MANIFEST).read_bytes(), type=SnapshotManifest)
+        data = _bytes_of(folder / _MANIFEST)  # read once, so that what is used is what was tested
+        if blake3(data).hexdigest().encode() != _bytes_of(folder / _SEAL):
+            raise _unsound(folder / _MANIFEST)
+        return msgspec.json.decode(data, type=SnapshotManifest)
 
-    def rows(self, name: str) -> list[Path]:
+    def rows(self, name: str) -> dict[Path, str]:
         files = {self._snapshots / name / file: wanted for file, wanted in self.manifest(name).rows.items()}
         for path, wanted in files.items():
             _require_sound(path, wanted)
-        return list(files)
+        return files
 
     def prune(self, own: Sequence[str], keep: int) -> None:
         """Deletes all but the last `keep` snapshots of `own`, then the objects that none needs any more.
@@ -199,4 +201,8 @@ def _require_sound(path: Path, wanted: str) -> None:
             raise
         sound = False
     if not sound:
-        raise Corrupt(f"{path} is missing or fails its hash; choose another snapshot, or delete this one")
+        raise _unsound(path)
+
+
+def _unsound(path: Path) -> Corrupt:
+    return Corrupt(f"{path} is missing or fails its hash; choose another snapshot, or delete this one")
