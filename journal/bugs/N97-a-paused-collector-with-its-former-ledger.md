@@ -1,13 +1,14 @@
 # N97: A paused collector deletes restored cohorts if its former ledger still runs
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** As in N59, but the new ledger had another address and the former one ran on. 32 of 40 restored cohorts were deleted.
 
-**Cause.** The second fix of N59 asks only the ledger when its permit has lapsed.
+**Cause.** The second fix of N59 asked only the ledger when its permit had lapsed. And the permit went by a clock that stands still while a machine is suspended.
 
-**Fix.** It should ask the bucket again too. It was found too late to be tested with the whole suite.
+**Fix.** A lapsed permit asks the bucket again, and then the ledger. The store may take its time, but if the coordinator stood still for 5 s while it waited, the answer does not count, since it may have lain in a socket.
+The permit lapses as soon as either the monotonic clock or the wall clock says so. A virtual machine that is paused with both of its clocks cannot know that it was; new secrets for the new cluster shut that out.
 
-**Test.** `tests/cases/paused_collector_with_its_former_ledger.py`, which is expected to fail.
+**Cost.** Two more listings for every 5 s of deleting.
 
-**For users.** A coordinator of the former cluster can delete from a restored store that has the same address and key. End all former nodes before a restore, and give the new cluster new secrets.
+**Test.** `test_a_collector_that_was_stopped_does_not_delete_on_the_word_of_its_former_ledger` in `tests/backup/test_claims.py`, for each of the three ways.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import sys
+import time
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,7 +15,7 @@ import msgspec
 import pytest
 
 from kinmul.config import Config
-from kinmul.coordinator import bucket, maintenance
+from kinmul.coordinator import bucket, maintenance, marks
 from kinmul.coordinator.archive.archiver import Archiver
 from kinmul.coordinator.examiner import Examiner
 from kinmul.errors import Corrupt, Refused, Unavailable
@@ -361,6 +362,39 @@ async def test_a_pass_of_the_collector_that_was_paused_deletes_nothing_that_was_
     ledger.marks, store.keys = original.desk.ledger.marks, list_and_pause
     await maintenance.empty_prefixes(ledger, store)
     assert replaced.is_set() and await copy.objects(cohort) == 2
+
+
+@pytest.mark.parametrize("stopped", ["between two deletions", "by suspending", "before it read an answer"])
+async def test_a_collector_that_was_stopped_does_not_delete_on_the_word_of_its_former_ledger(
+    sites: list[Site], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, stopped: str
+) -> None:
+    """That ledger still runs, and the restored store has taken the former one's address."""
+    (original, copy), compare, ahead = sites, marks.compare, {"monotonic": 0.0, "time": 0.0}
+    await original.upload()
+    await copy.restore(await original.back_up(tmp_path))
+    ledger, store = original.desk.ledger, Mock(wraps=original.store)
+    clocks = SimpleNamespace(
+        monotonic=lambda: time.monotonic() + ahead["monotonic"], time=lambda: time.time() + ahead["time"]
+    )
+    monkeypatch.setattr(bucket, "time", clocks)
+    monkeypatch.setattr(bucket, "PERMIT_S", 600)
+
+    def stop_for_the_restore() -> None:
+        store.keys, store.get = copy.store.keys, copy.store.get
+        ahead.update(monotonic=0 if stopped == "by suspending" else 3600, time=3600)
+
+    async def compare_and_stop(*both) -> None:
+        await compare(*both)
+        stop_for_the_restore()
+
+    permit = bucket.Permit(ledger, store, (await ledger.identity()).name)
+    if stopped == "before it read an answer":
+        monkeypatch.setattr(marks, "compare", compare_and_stop)
+    else:
+        await permit()
+        stop_for_the_restore()
+    with pytest.raises(Unavailable, match=r"belongs to another ledger|was paused"):
+        await permit()
 
 
 @pytest.mark.parametrize("spoilt", ["manifest.json", f"{chunks.digest(CHUNK)}.draft"])

@@ -1,5 +1,6 @@
 """Whether the ledger and the bucket belong together. Whatever confirms or deletes data asks here first."""
 
+import asyncio
 import time
 
 from kinmul.coordinator import marks
@@ -24,22 +25,48 @@ class Permit:
     """Leave to delete what the ledger of this name has called garbage.
 
     It lapses, since a coordinator may be paused while a restore puts the same keys into another store at the
-    same address.
+    same address. Then both are asked again: the former ledger may still be running.
     """
 
     def __init__(self, ledger: Ledger, store: Store, name: str) -> None:
         self._ledger, self._store, self._name = ledger, store, name
-        self._until = 0.0
+        self._granted: _Stopwatch | None = None
+        self._renewing = asyncio.Lock()
 
     async def __call__(self) -> None:
-        if not self._until:
-            await require_own(self._ledger, self._store)
-        if (now := time.monotonic()) >= self._until:  # only the ledger is asked again: the store may be slow
-            if (await self._ledger.identity()).name != self._name:
-                raise Unavailable("the ledger has been replaced since it named what to delete")
-            if time.monotonic() >= now + PERMIT_S:
-                raise Unavailable("the ledger's answer is too old to delete by")
-            self._until = max(self._until, now + PERMIT_S)
+        async with self._renewing:
+            if self._granted is None or self._granted.has_run_out():
+                await self._ask_the_bucket()
+                asked = _Stopwatch()
+                if (await self._ledger.identity()).name != self._name:
+                    raise Unavailable("the ledger has been replaced since it named what to delete")
+                if asked.has_run_out():
+                    raise Unavailable("the ledger's answer is too old to delete by")
+                self._granted = asked
+
+    async def _ask_the_bucket(self) -> None:
+        """A slow store may take its time. But an answer that lay waiting while we were paused is too old."""
+        asking = asyncio.create_task(require_own(self._ledger, self._store))
+        asking.add_done_callback(lambda done: done.cancelled() or done.exception())
+        try:
+            while not asking.done():
+                awake = _Stopwatch()
+                await asyncio.wait([asking], timeout=PERMIT_S / 10)
+                if awake.has_run_out():
+                    raise Unavailable("this coordinator was paused while it asked whose bucket it is")
+            asking.result()
+        finally:
+            asking.cancel()
+
+
+class _Stopwatch:
+    """The monotonic clock stands still while a machine is suspended, and the wall clock may be set back."""
+
+    def __init__(self) -> None:
+        self._monotonic, self._wall = time.monotonic(), time.time()
+
+    def has_run_out(self) -> bool:
+        return max(time.monotonic() - self._monotonic, time.time() - self._wall) >= PERMIT_S
 
 
 async def claim(ledger: Ledger, store: Store) -> None:

@@ -211,6 +211,7 @@ class Store:
             async for page in obstore.list(bucket, prefix, chunk_size=DELETE_BATCH):
                 if permit:
                     await permit()
+                    attempt.progress(postpone_backup=True)  # it may have had to ask the store too
                 await obstore.delete_async(bucket, [entry["path"] for entry in page])
                 attempt.progress(postpone_backup=True)
             await obstore.delete_async(bucket, [prefix.rstrip("/")])  # some stores list an empty folder
