@@ -1,13 +1,14 @@
 # N96: A right ledger disk is overwritten once an old ledger has answered a change
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
-**How it showed.** All three ledger disks were old, the store started over 20 s late, and one change was answered. A right disk that was then put back by itself was copied over. If all are put back together, they are refused with the same advice as the old ones.
+**How it showed.** All three ledger disks were old, the store started over 20 s late, and one change was answered. A right disk that was then put back by itself was copied over. If all were put back together, they were refused with the same advice as the old ones.
 
-**Cause.** N64 compares with the number that the primary has issued, and since N63 an old primary can issue one without the store. An error in that comparison also allows the copy.
+**Cause.** N64 compared with the number that the primary had issued, and since N63 an old primary can issue one without the store. An error in that comparison also allowed the copy.
 
-**Fix.** It should compare with the last number that was issued in agreement with the store. It was found too late to be tested with the whole suite.
+**Fix.** A standby compares with the last number that the primary issued in agreement with the store. If the primary does not say, nothing is copied. If the standby's own PostgreSQL does not answer, it may be slow to start or damaged for good,
+so the node goes by the file `stored-mark` in its folder, in which it notes its last mark every 2 s. The refusal and the documents say to stop all nodes before a disk is changed, and on which disk to accept a loss when both have confirmed changes.
 
-**Test.** `tests/cases/right_ledger_disk_is_overwritten.py`, which is expected to fail.
+**Cost.** Each ledger node makes one more query every 2 s, and one small synced write if there was a mark.
 
-**For users.** Putting the right ledger disks back one at a time can destroy them. Copy them first, stop all ledger and etcd nodes, and swap all together. If they are still refused, run `accept-loss` on the right ones.
+**Test.** `test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwritten` in `tests/ops/postgres_ha/test_old_disks.py` now also has a change without the store, a silent primary and a silent standby.

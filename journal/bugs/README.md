@@ -3,14 +3,13 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 10
+## Open: 9
 
 | | bug | found by |
 | --- | --- | --- |
 | N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | the review |
-| N96 | [A right ledger disk is overwritten once an old ledger has answered a change](N96-a-right-ledger-disk-is-overwritten.md) | a tester |
 | N99 | [A ledger primary whose syncs take nearly 2 s stops writes, and stays](N99-a-primary-with-slow-syncs-stays.md) | a tester |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
@@ -18,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 148
+## Settled: 149
 
 | | bug | found by |
 | --- | --- | --- |
@@ -126,6 +125,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N93 | [A ledger that has no mark yet is not used until the store answers](N93-a-ledger-without-a-mark-waits-for-the-store.md) | a tester |
 | N94 | [A DataArray's marker names are dropped under some coordinates](N94-marker-names-under-other-coordinates.md) | a tester |
 | N95 | [Where tables expire, one large waiting job holds back everybody's jobs](N95-a-waiting-job-holds-back-the-others.md) | a tester |
+| N96 | [A right ledger disk is overwritten once an old ledger has answered a change](N96-a-right-ledger-disk-is-overwritten.md) | a tester |
 | N97 | [A paused collector deletes restored cohorts if its former ledger still runs](N97-a-paused-collector-with-its-former-ledger.md) | a tester |
 | N98 | [A restore loads rows that changed after they were tested](N98-a-restore-loads-changed-rows.md) | a tester |
 | N120 | [The owner of a lost claim can release the winner's tiles](N120-a-lost-claim-releases-the-winners-tiles.md) | a tester |

@@ -225,7 +225,9 @@ def _ledger_lacks(at: Position, newest: Mark) -> str:
     return (
         f"the ledger has gone back, as on an old disk: it lacks the uploads, jobs, shares, deletions "
         f"and revocations from {_when(at.last_mark)} to {_when(newest.number)}. Nothing is answered or "
-        f"deleted. Put the ledger's newest disk {REMEDY}"
+        f"deleted. Stop all its nodes before you change any disk. If the right disk is refused too, the old "
+        f"one has confirmed changes meanwhile; then accept the loss on the right one. Put the "
+        f"ledger's newest disk {REMEDY}"
     )
 
 

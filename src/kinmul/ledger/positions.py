@@ -116,22 +116,26 @@ def size(config: Config, primary: Node) -> int | None:
     return int(total)
 
 
-def holds_more(config: Config, node: Node, primary: Node) -> bool:
-    """Whether a standby has recorded a mark in the store that the primary never issued.
+def stored_mark(config: Config, node: Node) -> int | None:
+    """The last mark that this replica has recorded as stored. None if it does not answer."""
+    return _mark(config, node, "stored")
 
-    A number is replicated before its mark is made, so then the primary lacks confirmed commits.
-    """
 
-    def read(source: Node, column: str) -> int:
-        dsn = make_conninfo(connect.dsn_of(config, (source,)), target_session_attrs="any")
+def last_mark(config: Config, primary: Node) -> int | None:
+    """The last mark that it may have put into the store, as `marks.Position.last_mark`."""
+    return _mark(config, primary, "coalesce(unverified_from, issued)")
+
+
+def _mark(config: Config, node: Node, column: str) -> int | None:
+    dsn = make_conninfo(connect.dsn_of(config, (node,)), target_session_attrs="any")
+    try:
         with connect.with_deadline(dsn, 3) as connection:
             [(number,)] = connection.execute(f"SELECT {column} FROM marks".encode())
-        return int(number)
-
-    try:
-        return read(node, "stored") > read(primary, "issued")
+    except psycopg.errors.UndefinedTable:
+        return 0
     except psycopg.Error:
-        return False
+        return None
+    return int(number)
 
 
 def commits(config: Config, primary: Node, every_s: float) -> Iterator[Position]:

@@ -1,9 +1,15 @@
 """A replica that returns on an old disk neither serves nor counts before it has caught up."""
 
+import contextlib
+from types import SimpleNamespace
 from unittest.mock import Mock
 
+import psycopg
 import pytest
 
+from kinmul.config import Node
+from kinmul.errors import Unavailable
+from kinmul.ledger import connect, positions
 from kinmul.ops import history
 from kinmul.ops.postgres_ha import copying, losses, patroni
 from kinmul.ops.postgres_ha.replica import Replica
@@ -85,17 +91,39 @@ def test_two_old_disks_and_a_stale_one_are_recognised_even_after_a_power_cut(led
 def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwritten(
     ledgers: Ledgers, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """One row stands for both disks, since only the standby's `stored` and the primary's `issued` count."""
+    """One row stands for both disks, since only the standby's `stored` and the primary's last mark count."""
 
-    def would_copy() -> bool:
+    def would_copy(*silent: Node) -> bool:
         primary, standby, _ = ledgers.roles()
         ledgers.await_whole()
         replica = Mock(_etcd=ledgers.etcd(), _name=standby.name, _retry_in={}, _source=None)
-        replica._nodes, replica._server = {primary.name: primary}, Mock(config=ledgers.config, node=standby)
-        return Replica._find_source(replica)
+        replica._nodes = {primary.name: primary}
+        replica._server = Mock(config=ledgers.config, node=standby, directory=ledgers.folder(standby))
+
+        def answer(conninfo: str, deadline_s: float):
+            if any(f"port={node.port}" in conninfo for node in silent) and "dbname=kinmul" in conninfo:
+                raise psycopg.OperationalError("connection timeout expired")
+            return connect.with_deadline(conninfo, deadline_s)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(positions, "connect", SimpleNamespace(**vars(connect) | {"with_deadline": answer}))
+            return Replica._find_source(replica)
 
     monkeypatch.setattr(copying, "has_room", lambda *_: True)
-    until("the table", lambda: ledgers.ask("CREATE TABLE IF NOT EXISTS marks AS SELECT 5 stored, 4 issued"))
+    table = "CREATE TABLE IF NOT EXISTS marks AS SELECT 5 stored, 4 issued, NULL::int unverified_from"
+    until("the table", lambda: ledgers.ask(table))
+    notes = [ledgers.folder(node) / "stored-mark" for node in ledgers.replicas]
     assert not until("a decision", lambda: [would_copy()])[0]
-    until("the loss to be accepted", lambda: ledgers.ask("UPDATE marks SET issued = 6"))
+
+    until(
+        "a change without the store", lambda: ledgers.ask("UPDATE marks SET issued = 6, unverified_from = 4")
+    )
+    assert not until("a decision", lambda: [would_copy()])[0]
+    with contextlib.suppress(Unavailable):
+        assert not would_copy(ledgers.roles()[0])
+    until("the notes", lambda: all(note.exists() and note.read_text() == "5" for note in notes))
+    assert not until("a decision", lambda: [would_copy(ledgers.roles()[1])])[0]
+
+    until("the loss to be accepted", lambda: ledgers.ask("UPDATE marks SET unverified_from = NULL"))
     until("a source", would_copy)
+    until("a source for data that does not start", lambda: would_copy(ledgers.roles()[1]))

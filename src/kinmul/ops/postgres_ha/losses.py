@@ -10,22 +10,27 @@ import time
 from collections.abc import Collection, Mapping
 from pathlib import Path
 
-from kinmul.config import Config
+from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
+from kinmul.ledger import positions
 from kinmul.ledger.positions import Position, Standby
 from kinmul.ops import credentials, history
+from kinmul.ops.configure import write_private
 from kinmul.ops.postgres import Server
 from kinmul.ops.postgres_ha import leases
 from kinmul.ops.postgres_ha.etcd import Etcd
 
 # A file in the folder of a node whose data the ledger begins with, until another node has copied it.
 ONLY_COPY = "only-copy"
+# One with the last mark that the node's data was seen to hold, for when its PostgreSQL does not answer.
+STORED_MARK = "stored-mark"
 EMPTY = Standby((0, 0), suspect=True)  # the vote of a node without data
 CONFIRMED = "/kinmul/confirmed/"  # for each node, the highest confirmed position that it knows of
 _ACCEPTED = "/kinmul/accepted-loss"  # the leases' values when the operator spoke; any restart changes them
 REMEDY = "put the right disks back, or run `kinmul accept-loss` to go on with what is left"
 _RECOVERY_S = 600
 _POLL_S = 1
+_NOTE_S = 2
 
 
 def confirmed(etcd: Etcd) -> Position:
@@ -48,6 +53,39 @@ def witness(etcd: Etcd, server: Server) -> None:
             elif known > own:
                 history.record_count(*place, known[0] << 64 | known[1])
         time.sleep(_POLL_S)
+
+
+def note_marks(server: Server) -> None:
+    """Keeps `STORED_MARK` up to date. Runs in a thread."""
+    while True:
+        with contextlib.suppress(OSError):
+            noted = _noted_mark(server)
+            if (number := positions.stored_mark(server.config, server.node)) not in (None, noted):
+                write_private(server.directory / STORED_MARK, str(number))
+        time.sleep(_NOTE_S)
+
+
+def holds_more(server: Server, primary: Node) -> bool:
+    """Whether this node has recorded a mark in the store that the primary never issued.
+
+    A number is replicated before its mark is made, so then the primary lacks confirmed commits.
+    """
+    if not server.has_data:
+        return False
+    if (own := positions.stored_mark(server.config, server.node)) is None:
+        own = _noted_mark(server)
+    if not own:
+        return False
+    if (last := positions.last_mark(server.config, primary)) is None:
+        raise Unavailable(f"{primary.name} did not say how far it has come")
+    return own > last
+
+
+def _noted_mark(server: Server) -> int:
+    try:
+        return int((server.directory / STORED_MARK).read_text())
+    except (FileNotFoundError, ValueError):
+        return 0
 
 
 def possible_loss(voters: Mapping[str, Standby], nodes: Collection[str], reached: Position) -> str | None:

@@ -53,6 +53,7 @@ class Replica:
         witness = self._etcd, server.directory, self._name
         threading.Thread(target=timelines.witness, args=witness, daemon=True).start()
         threading.Thread(target=losses.witness, args=(self._etcd, server), daemon=True).start()
+        threading.Thread(target=losses.note_marks, args=(server,), daemon=True).start()
         self._health = Health(server, self._etcd)
         self._target = _NO_TARGET  # where the primary's log ended at some moment since we started
         self._replayed = self._stalls = self._exits = self._leaderless = self._misdirected = 0
@@ -228,10 +229,11 @@ class Replica:
             return False
         if self._retry_in.get(leader):
             self._retry_in[leader] -= 1
-        elif positions.holds_more(self._server.config, self._server.node, self._nodes[leader]):
+        elif losses.holds_more(self._server, self._nodes[leader]):
             log.error(
-                "this disk has confirmed commits that the primary, %s, lacks, so it is not overwritten; put "
-                "the other nodes' right disks back too, or run `kinmul accept-loss`",
+                "this disk has confirmed commits that the primary, %s, lacks, so it is not overwritten. Stop "
+                "all ledger nodes, put their right disks back, and start them; or give those commits up with "
+                "`kinmul accept-loss`",
                 leader,
             )
             self._retry_in = {leader: _RETRY_POLLS}
