@@ -714,7 +714,9 @@ def shares(h):
 @promise(44, "only the owner acts, and administrators get nothing")
 def owners(h):
     for call in h.answered("trespass"):
-        if call["owners_only"] or call["user"] == "admin":
+        # What its owner has shared with everybody is open to an administrator, as to any other user.
+        stranger = call["user"] == "admin" and not h.is_open(call["target"], "admin", call, surely=False)
+        if call["owners_only"] or stranger:
             yield unless(
                 call["got"]["status"] in (400, 401, 404, 503),
                 call,

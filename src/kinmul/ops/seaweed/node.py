@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import os
 import re
@@ -62,6 +63,9 @@ class Supervisor:
         self.began = time.monotonic()
         self.seaweed = Seaweed(config, node, disk, children)
         self.seaweed.start("master")
+        self._unmended: set[int] = set()  # volumes whose index could not be rebuilt
+        self._lacked_room = False  # for the indexes, since the volume server was last started
+        self._complained = False
         self._rebuild_at_start()
         self.survey = Survey(node, self.seaweed, disk, config.store)
         self.full = self._open = self._ran_out = False
@@ -152,6 +156,9 @@ class Supervisor:
         second = self.meanwhile(lambda: look(list(first)))
         if not (wrong := [number for number in second if first[number] & second[number]]):
             return []
+        if not volumes.room_for_indexes(self._disk.volumes):  # the running server can still read them
+            self._unmended.update(wrong)
+            return wrong
         self.seaweed.stop("s3", "filer", "volume")
         left = [number for number in wrong if not self._rebuild(number, read_names)]
         self.wait(until=lambda: self.seaweed.listens("s3"))
@@ -179,7 +186,10 @@ class Supervisor:
             volumes.rebuild(self._disk.volume(number), partial(_is_named, read_names, number))
         except OSError as error:
             log.error("the index of volume %d could not be rebuilt: %s", number, error)
+            self._unmended.add(number)
+            self._lacked_room |= error.errno in (errno.ENOSPC, errno.EDQUOT)
             return False
+        self._unmended.discard(number)
         log.warning("the index of volume %d disagreed with the volume, and was rebuilt", number)
         return True
 
@@ -187,14 +197,43 @@ class Supervisor:
         seaweed, running, listed = self.seaweed, self.seaweed.running, self.survey.listed.value
         require_alive(list(running.values()))
         if listed is not None and "volume" not in running:
+            self._prepare_volumes()
             seaweed.start("volume")
             seaweed.start("filer")
         # Until its volumes are listed, a node would call intact objects unreadable.
         serving = self._open and listed and self.survey.report.value
-        if serving and "s3" not in running and seaweed.listens("filer"):
+        if serving and "s3" not in running and seaweed.listens("filer") and self._has_loaded_what_it_can():
             self.full = self.survey.is_full()
             seaweed.allow(writes=not self.full)
             seaweed.start("s3")
+
+    def _prepare_volumes(self) -> None:
+        """Puts right what a full disk leaves behind. The volume server must be stopped."""
+        self._lacked_room = not volumes.room_for_indexes(self._disk.volumes)
+        read_names = cache(self.read_names)
+        for number, path in volumes.of(self._disk.volumes).items():
+            path.with_suffix(".sdx").unlink(missing_ok=True)  # the sorted copy may have been cut short
+            if (number in self._unmended or volumes.is_torn(path)) and not path.with_suffix(".cpc").exists():
+                self._rebuild(number, read_names)
+
+    def _has_loaded_what_it_can(self) -> bool:
+        """Without a volume, the gateway would call intact objects lost. So it waits for room to load it."""
+        if not (report := self.survey.report.value):
+            return False
+        held = {
+            number for number, path in volumes.of(self._disk.volumes).items() if volumes.holds_records(path)
+        }
+        absent = self._unmended | held - {volume.id for volume in report.volumes}
+        has_room = volumes.room_for_indexes(self._disk.volumes)
+        if not absent or (has_room and not self._lacked_room):
+            self._complained = False
+            return True
+        if not self._complained:
+            log.error("the store answers nothing until its disk has room to load volume %d", min(absent))
+        self._complained, self._lacked_room = True, True
+        if has_room:
+            self.seaweed.stop("filer", "volume")
+        return False
 
     def _watch_room(self) -> None:
         self._disk.ballast.adjust()

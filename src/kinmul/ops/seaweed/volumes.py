@@ -6,7 +6,9 @@ Compaction copies only what the index lists. `weed fix` would rebuild it, but st
 """
 
 import bisect
+import contextlib
 import os
+import shutil
 import struct
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
@@ -22,6 +24,7 @@ _FRAME_BYTES = 16 + 4 + 8  # around a body: its header, a checksum and a time
 _MOST_METADATA = 1 << 17  # in a body, beside the data
 _ENTRY = struct.Struct(">QIBi")  # the key, the offset's four lower bytes and its fifth, and the size
 _DELETED = -1
+_SPARE_BYTES = 1 << 20
 
 
 class Entry(NamedTuple):
@@ -38,6 +41,20 @@ def of(folder: Path) -> dict[int, Path]:
 def indexed(volume: Path) -> set[int]:
     """The keys that can be read."""
     return set(_live(_index(volume)[0]))
+
+
+def is_torn(volume: Path) -> bool:
+    """Whether its index ends in part of an entry, as a full disk leaves it. SeaweedFS will not load it so."""
+    return _index_bytes(volume) % _ENTRY.size > 0
+
+
+def holds_records(volume: Path) -> bool:
+    return _bytes(volume) > _SUPERBLOCK_BYTES
+
+
+def room_for_indexes(folder: Path) -> bool:
+    """To rebuild an index, and for the sorted copies that SeaweedFS makes when it loads read-only volumes."""
+    return shutil.disk_usage(folder).free > _SPARE_BYTES + sum(map(_index_bytes, of(folder).values()))
 
 
 def disagreements(volume: Path, is_named: Callable[[int], bool]) -> set[int]:
@@ -60,6 +77,16 @@ def rebuild(volume: Path, is_named: Callable[[int], bool]) -> None:
     finally:
         draft.unlink(missing_ok=True)
     disks.sync(volume.parent)
+
+
+def _index_bytes(volume: Path) -> int:
+    return _bytes(volume.with_suffix(".idx"))
+
+
+def _bytes(file: Path) -> int:
+    with contextlib.suppress(FileNotFoundError):
+        return file.stat().st_size
+    return 0
 
 
 def _index(volume: Path) -> tuple[list[Entry], bool]:

@@ -1,0 +1,74 @@
+"""A full disk cuts an entry of an index short. The single store never calls the volume's objects missing."""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from kinmul.config import MIB
+from kinmul.store.client import Store
+from tests.cluster import wait_until
+from tests.store.rig import Stores, fill, on_disks, unreadable
+from tests.store.test_damage import NAME, data_of, indexes_of
+
+
+@pytest.fixture
+def stores(tmp_path: Path) -> Iterator[Stores]:
+    with on_disks(Stores.of(tmp_path, 1), [1024 * MIB]) as stores:
+        yield stores
+
+
+def tear(index: Path) -> None:
+    """What is left of an entry that reached the end of a block, when there was no next block."""
+    with index.open("ab") as file:
+        file.write(bytes(9))
+
+
+def take_all_room(stores: Stores) -> Path:
+    """The node's ballast too, which it would give up after a while."""
+    folder = stores.root / NAME
+    with stores.paused(NAME), (taken := folder / "taken").open("ab", buffering=0) as file:
+        (folder / "ballast").unlink()
+        for size in (64 * MIB, MIB, 4096):
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
+    assert shutil.disk_usage(folder).free < MIB
+    wait_until(lambda: "the store is full" in stores.output(NAME), "the node to notice")
+    return taken
+
+
+def volume_servers(stores: Stores) -> set[int]:
+    return {process.pid for process in stores.part(NAME, "volume")}
+
+
+async def test_objects_are_read_while_the_disk_is_full_and_once_it_has_room_again(stores: Stores) -> None:
+    store = Store(stores.config, deadline_s=60)
+    objects = await fill(store, "kept", 30, 1000)
+    tear(indexes_of(stores, objects)[0])
+    taken = take_all_room(stores)
+    os.utime(stores.root / NAME / "erased", (1, 1))  # an erasure looks at every index first
+    wait_until(lambda: "could not be rebuilt" in stores.output(NAME), "an erasure")
+    assert await unreadable(store, objects) == []
+    before = volume_servers(stores)
+    taken.unlink()
+    wait_until(lambda: volume_servers(stores) - before, "the volume server to be started again")
+    assert await unreadable(store, objects) == []
+
+
+@pytest.mark.parametrize("fills_again", [False, True])
+async def test_a_torn_index_is_rebuilt_before_the_gateway_answers(stores: Stores, fills_again: bool) -> None:
+    store = Store(stores.config, deadline_s=60)
+    objects = await fill(store, "kept", 30, 1000)
+    tear(index := indexes_of(stores, objects)[0])
+    if fills_again:  # for the first attempt to rebuild it
+        index.with_suffix(".rebuilt").symlink_to("/dev/full")
+    taken, before = take_all_room(stores), volume_servers(stores)
+    taken.unlink()
+    wait_until(lambda: volume_servers(stores) - before, "the volume server to be started again")
+    assert await unreadable(store, objects) == []
+    assert not list(data_of(stores).glob("volumes/*.rebuilt"))
+    assert await unreadable(store, await fill(store, "later", 30, 1000)) == []
