@@ -17,6 +17,8 @@ settings.load_profile("untimed")
 
 # These start first, or the run would end with one of them alone. `pytest --durations=30` finds them.
 LONGEST = (
+    "history/test_half_alive_replicated.py",
+    "history/test_half_alive_single.py",
     "store/test_on_machines.py",
     "ops/test_rejoining.py",
     "test_safeguards.py",

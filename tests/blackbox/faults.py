@@ -27,7 +27,7 @@ TALKS_TO = {  # for cuts between a node and only one other role
 EPISODES = (
     "storm", "storm", "one_node_away", "one_node_away", "one_node_away", "blackout", "power_cut", "sick_disk",
     "sick_disk", "flapping", "single_processes", "store_again", "holders", "takeover", "spares", "drill",
-    "no_workers", "only_disk_emptied", "failovers", "one_of_each", "bad_network", "standstill",
+    "no_workers", "only_disk_emptied", "failovers", "one_of_each", "bad_network", "standstill", "half_alive",
 )  # fmt: skip
 
 
@@ -255,6 +255,21 @@ class Faults:
             time.sleep(seconds)
             over.set()
             [each.result() for each in running]
+
+    def half_alive(self):
+        """Every role at once: its busiest node is cut off, stopped, and gets a full and a hung disk."""
+
+        def strike(node, draw):
+            others = {other.role for other in self.cluster.role(*TALKS_TO[node.role]) if other is not node}
+            hows = ["cut", f"cut:{draw.choice(sorted(others))}", "stop", *["full", "hang"] * bool(node.disk)]
+            for how in draw.sample(hows, len(hows)):
+                time.sleep(draw.uniform(2, 8))
+                with self.fault(node, how):
+                    time.sleep(draw.choice([2, 5, 12]))
+
+        struck = [self.cluster.busiest(nodes) for role in TALKS_TO if (nodes := self.cluster.role(role))]
+        with ThreadPoolExecutor(len(struck)) as threads:
+            list(threads.map(strike, struck, [random.Random(self.random.random()) for _ in struck]))
 
     def one_node_away(self, role=None, how=None):
         """A node that the service can spare stays away for as long as it takes to do all that is owed.
