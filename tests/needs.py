@@ -1,6 +1,6 @@
 """Reasons to skip a test, and a pytest plugin that turns a skip into a failure where KINMUL_CI is set.
 
-The only exception is a test for which the hardware is too small, since no script can install that.
+The only exception is a test of another kind of CPU. Too little memory or too few cores are no excuse.
 """
 
 import os
@@ -25,6 +25,10 @@ def packages(*names: str) -> str:
 
 def hardware(what: str) -> str:
     return f"{_HARDWARE}: {what}"
+
+
+def room(what: str) -> str:
+    return f"the machine is too small: it needs {what}"
 
 
 def program(name: str) -> pytest.MarkDecorator:

@@ -22,11 +22,16 @@ def test_mount(disk):
     pass
 
 def test_memory():
-    pytest.skip(needs.hardware("a terabyte"))
+    pytest.skip(needs.room("a terabyte"))
+
+def test_cpu():
+    pytest.skip(needs.hardware("another CPU"))
 """
 
 
-@pytest.mark.parametrize(("ci", "summary"), [("", "= 3 skipped in"), ("1", "= 1 skipped, 2 errors in")])
+@pytest.mark.parametrize(
+    ("ci", "summary"), [("", "= 4 skipped in"), ("1", "= 1 failed, 1 skipped, 2 errors in")]
+)
 def test_what_is_missing_fails_a_test_only_under_ci(tmp_path: Path, ci: str, summary: str) -> None:
     report = inner.run(tmp_path, SUITE, KINMUL_CI=ci).stdout
     assert summary in report and "`apt-get install no-such-program`" in report, report

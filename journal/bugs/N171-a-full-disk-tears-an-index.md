@@ -1,6 +1,6 @@
 # N171: After a full disk, the single store calls confirmed objects lost
 
-Status: fixed. Found by the black-box checker, while T3 was mended.
+Status: fixed. Found by a tester's checker, while T3 was mended.
 
 **How it showed.** The only store's disk was full for 13 s under load. From then on, two of its six volumes were gone. Reads said `Corrupt`, tables were called lost for good, jobs failed with "upload it again", and backups lacked the objects (P8, P31, P33). The bytes were still on the disk.
 

@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 9
+## Open: 8
 
 | | bug | found by |
 | --- | --- | --- |
@@ -15,9 +15,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
-| T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 
-## Settled: 150
+## Settled: 151
 
 | | bug | found by |
 | --- | --- | --- |
@@ -132,7 +131,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a tester |
 | N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
 | N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a tester |
-| N171 | [After a full disk, the single store calls confirmed objects lost](N171-a-full-disk-tears-an-index.md) | the review |
+| N171 | [After a full disk, the single store calls confirmed objects lost](N171-a-full-disk-tears-an-index.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
@@ -168,6 +167,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
 | T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | the review |
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
+| T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
 | T4 | [A test's disk image gives EIO after its power cut](T4-a-remounted-image-gives-eio.md) | the review |
 | T5 | [A store node that returns may be the last to erase](T5-a-returning-node-erases-late.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |

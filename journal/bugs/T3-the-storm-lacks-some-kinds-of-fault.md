@@ -1,7 +1,15 @@
 # T3: The storm lacks some kinds of fault
 
-Status: open. Found by the review.
+Status: fixed. Found by the review.
 
-**What is known.** CI's storm has no partition, no full or hung disk and no SIGTERM. Power cuts and the 300 workers pass by skipping if a mount fails or the host is small.
+**How it showed.** CI's storm had no partition, no full or hung disk and no SIGTERM. Power cuts and the 300 workers passed by skipping if a mount failed or the host was small.
 
-**Fix.** None has been tried yet. It is a fault of the tests, and users see nothing of it.
+**Cause.** The storm's nodes share one network and one disk.
+
+**Fix.** CI now also plays the episode `half_alive` of [the black-box checker](../../tests/blackbox/README.md), on both layouts. Under load, one node of every role at once is cut off wholly and in part, stopped by SIGTERM, and given a full and a hung disk. Then all is read back, a backup is restored, and the record is held to the promises. The test fails if one of those faults was not played. Its first trial found [N171](N171-a-full-disk-tears-an-index.md).
+
+Under CI, a mount that fails was already a failure. Now a machine with too little memory or too few cores is one too. Only the tests of another CPU's instructions may be skipped.
+
+**Cost.** Two tests of about eight minutes on a busy machine, beside the others. CI needs 80 GB of memory and 16 cores.
+
+**Test.** `tests/history/test_half_alive_single.py`, `tests/history/test_half_alive_replicated.py` and `tests/test_needs.py`.

@@ -7,7 +7,7 @@ from tests import matrices, needs
 from tests.cluster import running, wait_until
 
 pytestmark = pytest.mark.skipif(
-    psutil.virtual_memory().total < 20 << 30, reason=needs.hardware("20 GB of memory")
+    psutil.virtual_memory().total < 20 << 30, reason=needs.room("20 GB of memory")
 )
 
 

@@ -118,7 +118,7 @@ def test_kinship_is_exact_whichever_worker_is_frozen(six, tmp_path, missing, wit
 @pytest.fixture(scope="module")
 def many(tmp_path_factory):
     if psutil.virtual_memory().total < 16 << 30:
-        pytest.skip(needs.hardware("16 GB of memory"))
+        pytest.skip(needs.room("16 GB of memory"))
     with without_timeouts(tmp_path_factory, 24) as cluster:
         yield cluster
 

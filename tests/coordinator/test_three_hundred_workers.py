@@ -15,7 +15,7 @@ pytestmark = [
     pytest.mark.timeout(900),
     pytest.mark.skipif(
         psutil.virtual_memory().total < MEMORY or len(os.sched_getaffinity(0)) < 16,
-        reason=needs.hardware(f"{MEMORY >> 30} GB of memory and 16 cores"),
+        reason=needs.room(f"{MEMORY >> 30} GB of memory and 16 cores"),
     ),
 ]
 
