@@ -16,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 151
+## Settled: 156
 
 | | bug | found by |
 | --- | --- | --- |
@@ -132,6 +132,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
 | N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a tester |
 | N171 | [After a full disk, the single store calls confirmed objects lost](N171-a-full-disk-tears-an-index.md) | a tester |
+| N172 | [A DataArray's alleles are ignored](N172-a-data-arrays-alleles-are-ignored.md) | a tester |
+| N173 | [A DataFrame's chromosomes are ignored](N173-a-data-frames-chromosomes-are-ignored.md) | a tester |
+| N174 | [Calls that are true or false turn 1/1 into 0/1](N174-boolean-calls-in-vcf-zarr.md) | a tester |
+| N175 | [A refused `kinmul share` has shared the cohort](N175-a-refused-share-has-shared.md) | a tester |
+| N176 | [Chromosome 23 is X in every species](N176-chromosome-23-of-other-species.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

@@ -3,6 +3,7 @@ import os
 import signal
 import subprocess
 import sys
+from functools import partial
 
 import numpy as np
 import pytest
@@ -129,6 +130,22 @@ def test_users_share_cohorts_and_lose_their_tokens(kinmul):
     assert "revoked" in kinmul("user", "list").stdout
     assert json.loads(kinmul("jobs", "--json", KINMUL_TOKEN=bob, status=1).stdout)["reason"] == "unauthorized"
     kinmul("jobs", KINMUL_TOKEN=kinmul("user", "token", "bob").stdout.strip())
+
+
+def test_a_share_or_a_group_with_a_misspelt_name_gives_nobody_anything(kinmul):
+    eve, _, _ = (kinmul("user", "add", name).stdout.strip() for name in ("eve", "fay", "gus"))
+    as_eve = partial(kinmul, KINMUL_TOKEN=eve)
+    as_eve("upload", "york.bed", "--name", "eves")
+    as_eve("share", "eves", "fay")
+    as_eve("share", "eves", "--everyone", "fay", "gus", "nobody", status=1)
+    state = json.loads(as_eve("share", "eves", "--json").stdout)
+    assert (state["shared"], state["shared_with"]) == (False, ["fay"])
+    as_eve("groups", "add", "lab", "fay", "nobody", status=1)
+    assert json.loads(as_eve("groups", "--json").stdout) == []
+    as_eve("groups", "add", "lab", "fay")
+    before = as_eve("groups", "--json").stdout
+    as_eve("groups", "add", "lab", "fay", "gus", "nobody", status=1)
+    assert as_eve("groups", "--json").stdout == before
 
 
 def test_workers_are_listed_drained_and_released(cluster, kinmul):

@@ -1,6 +1,8 @@
 """Commands that share cohorts and results, manage groups, and show the audit log."""
 
 import re
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -35,12 +37,11 @@ def share(
 ) -> None:
     """Let users or groups use a cohort, or read a result. Without WHO, show who may."""
     subject = _find(connect(), what)
-    if everyone:
-        if not isinstance(subject, Cohort):
-            raise Refused("bad-input", "only a cohort can be shared with everyone; name users or groups")
+    if everyone and not isinstance(subject, Cohort):
+        raise Refused("bad-input", "only a cohort can be shared with everyone; name users or groups")
+    _all_or_none(who or (), subject.info.shared_with, subject.share_with, subject.stop_sharing_with)
+    if everyone and isinstance(subject, Cohort):
         subject.share()
-    for recipient in who or ():
-        subject.share_with(recipient)
     _show_sharing(subject, json)
 
 
@@ -57,6 +58,24 @@ def unshare(what: Subject, who: Recipients = None, json: options.Json = False) -
     for recipient in who or subject.info.shared_with:
         subject.stop_sharing_with(recipient)
     _show_sharing(subject, json)
+
+
+def _all_or_none(
+    names: Iterable[str],
+    had: Iterable[str],
+    give: Callable[[str], object],
+    take_back: Callable[[str], object],
+) -> None:
+    """Only the service knows whether a name is misspelt, so a refusal undoes what was given before it."""
+    earlier, given = set(had), []
+    try:
+        for name in dict.fromkeys(names):
+            give(name)
+            given += [name] * (name not in earlier)
+    except Refused:
+        for name in given:
+            take_back(name)
+        raise
 
 
 def _find(client: Client, what: str) -> Cohort | Job:
@@ -90,8 +109,16 @@ def list_groups(context: typer.Context, everyone: Everyone = False, json: option
 def add(group: Group, members: Members, json: options.Json = False) -> None:
     """Add users to a group of yours, which is made if need be. They get all that is shared with it."""
     client = connect()
-    for member in members:
-        group = client.add_to_group(group, member)
+    group = group if ":" in group else f"{client.me().name}:{group}"
+    had = {each.name: each.members for each in client.groups()}.get(group)
+    try:
+        _all_or_none(
+            members, had or (), partial(client.add_to_group, group), partial(client.remove_from_group, group)
+        )
+    except Refused:
+        if had is None and group in {each.name for each in client.groups()}:
+            client.delete_group(group)
+        raise
     confirm(f"Added {', '.join(members)} to {group}.", {"group": group, "added": members}, json)
 
 

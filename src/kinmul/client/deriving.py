@@ -16,7 +16,7 @@ from kinmul.client.transfer import Progress
 from kinmul.client.upload import CONFIRMED_BYTES_S, abandon, labels_of
 from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes import chunks
-from kinmul.genotypes.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step
+from kinmul.genotypes.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
 from kinmul.genotypes.packing import MISSING
 from kinmul.genotypes.reading import Missing
 from kinmul.genotypes.sources import Source, refuse_missing
@@ -210,7 +210,9 @@ def _markers(lists: models.Markers, count: int) -> list[Marker] | None:
         return None
     blank = [""] * count
     alleles = [given or blank for given in (lists.counted, lists.other)]
-    if any(map(any, alleles)):  # a PLINK .raw file, for one, names only the counted allele
+    if any(map(any, alleles)) and not are_a_frames(
+        lists.counted, lists.other
+    ):  # a PLINK .raw file, for one, names only the counted allele
         alleles = [[allele or UNKNOWN_ALLELE for allele in given] for given in alleles]
     places = lists.chromosomes or blank, lists.positions or [0] * count
     return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))

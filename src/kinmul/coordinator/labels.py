@@ -2,6 +2,7 @@
 
 import zlib
 from collections import Counter
+from collections.abc import Iterator
 from itertools import repeat
 from typing import Any
 
@@ -15,6 +16,8 @@ from kinmul.genotypes.chunks import digest
 from kinmul.genotypes.labels import (
     UNKNOWN_ALLELE,
     Marker,
+    are_a_frames,
+    comparable,
     is_autosome,
     marker_differences,
     refuse_control_characters,
@@ -90,10 +93,18 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
         shared |= {"counted", "other"}  # what one counts may be the other's other allele
     if not shared:
         return None
-    columns = (
-        [(name in shared and side[name]) or repeat(_BLANKS[name]) for name in _BLANKS] for side in sides
-    )
-    return marker_differences(*(map(Marker, *side) for side in columns))  # type: ignore[arg-type]
+
+    def markers(side: dict[str, Any]) -> Iterator[Marker]:
+        blanks = _BLANKS | ({"counted": ""} if is_frame(side) else {})
+        return map(Marker, *((name in shared and side[name]) or repeat(blanks[name]) for name in blanks))
+
+    def is_frame(side: dict[str, Any]) -> bool:
+        return "other" in shared and are_a_frames(side["counted"], side["other"])
+
+    left, right = map(markers, sides)
+    if any(map(is_frame, sides)):
+        return marker_differences(*comparable(list(left), list(right)))
+    return marker_differences(left, right)
 
 
 def not_autosomal(packed: PackedLabels) -> int:

@@ -12,6 +12,7 @@ from kinmul.genotypes.labels import (
     Marker,
     comparable,
     marker_differences,
+    places,
     same_alleles,
 )
 from kinmul.genotypes.reading import Reading
@@ -63,13 +64,13 @@ def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False)
 
 def align_markers(a: Sequence[Marker], b: Sequence[Marker], *, same_set: bool = False) -> Alignment:
     """`same_set` is for lists that must match in full. There a position does for a marker without a name."""
-    places: defaultdict[tuple[str, int | str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
-    for side, markers in enumerate((a, b)):
-        for column, marker in enumerate(markers):
-            places[marker.place][side].append(column)
+    at: defaultdict[tuple[str, int | str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+    for side, of_side in enumerate(places(a, b)):
+        for column, place in enumerate(of_side):
+            at[place][side].append(column)
     shared: list[tuple[int, int, Relation]] = []
     dropped: tuple[Counter[str], Counter[str]] = (Counter(), Counter())
-    for left, right in places.values():
+    for left, right in at.values():
         shared += _pair_off({i: a[i] for i in left}, {j: b[j] for j in right}, dropped, same_set)
     shared.sort()
     corrected = Counter(relation for _, _, relation in shared if relation != "same")
@@ -107,7 +108,9 @@ def _pair_off(
 
 def _relate(a: Marker, b: Marker, same_set: bool) -> Relation | None:
     """Without alleles, only the name tells a variant from another that begins at the same base."""
-    if a.alleles == b.alleles == ("", ""):  # the labels of a DataFrame or DataArray
+    if not (a.counted or b.counted):  # the labels of a DataFrame or DataArray
+        if not same_alleles(a.alleles, b.alleles):  # they do not say which is counted, so none is swapped
+            return None
         if UNNAMED in (a.name, b.name):
             return "same" if same_set else "ambiguous"
         return "same" if a.name == b.name else None

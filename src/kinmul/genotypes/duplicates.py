@@ -31,7 +31,7 @@ def refuse_repeated_markers(name: str, markers: Sequence[Marker]) -> None:
     for marker in known:
         if alike[marker.name, marker.position] > 1:
             # A/AT and AT/A are an insertion and a deletion, to which dbSNP often gives one name.
-            alleles = marker.alleles if len(marker.counted) != len(marker.other) else _either_way(marker)
+            alleles = marker.alleles if len(set(map(len, marker.alleles))) > 1 else _either_way(marker)
             variants.setdefault((marker.name, *marker.place, *alleles), []).append(marker)
     if repeated := [copies[0] for copies in variants.values() if copies[1:]]:
         distinct = len(known) - sum(len(copies) - 1 for copies in variants.values())

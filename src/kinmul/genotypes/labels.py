@@ -1,8 +1,9 @@
 """The labels of samples and markers, and the comparison of two cohorts' markers."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from typing import NamedTuple
 
 from kinmul.errors import Refused
@@ -10,7 +11,7 @@ from kinmul.errors import Refused
 UNKNOWN_ALLELE = "."
 UNNAMED = "."  # as VCF writes it
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
-_CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT", "M": "MT"}  # PLINK 1 writes numbers
+_CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT"}  # PLINK 1 writes numbers
 # Human X, Y and MT in RefSeq and in GenBank: of GRCh37 and GRCh38, and then of T2T-CHM13.
 _OTHER_ACCESSIONS = {
     *("NC_000023", "NC_000024", "NC_012920", "NC_001807", "CM000685", "CM000686", "J01415"),
@@ -22,7 +23,8 @@ _SURROGATE = re.compile(r"[\ud800-\udfff]")
 class Marker(NamedTuple):
     """A genotype is the number of copies of `counted`: ALT in VCF and pgen, allele 1 in a bim file.
 
-    The labels of a DataFrame or DataArray have empty alleles, and perhaps an empty chromosome and position 0.
+    The labels of a DataFrame or DataArray do not say which allele is counted, so `counted` is empty. If they
+    name the alleles, `other` has both, as in A/G. They may have an empty chromosome and position 0.
     """
 
     name: str
@@ -33,7 +35,9 @@ class Marker(NamedTuple):
 
     def __str__(self) -> str:
         where = f" at {self.chromosome}:{self.position}" if self.chromosome or self.position else ""
-        return self.name + where + (f" counting {self.counted} over {self.other}" if self.counted else "")
+        if not self.counted:
+            return self.name + where + (f" with the alleles {self.other}" if self.other else "")
+        return f"{self.name}{where} counting {self.counted} over {self.other}"
 
     @property
     def place(self) -> tuple[str, int | str]:
@@ -43,7 +47,8 @@ class Marker(NamedTuple):
     @property
     def alleles(self) -> tuple[str, str]:
         """The normalised (counted, other). PLINK writes 0 for an allele that no sample carries."""
-        counted, other = (UNKNOWN_ALLELE if a == "0" else a.upper() for a in (self.counted, self.other))
+        written = (self.counted, self.other) if self.counted else self.other.partition("/")[::2]
+        counted, other = (UNKNOWN_ALLELE if a == "0" else a.upper() for a in written)
         return counted, other
 
 
@@ -117,11 +122,30 @@ def comparable(a: list[Marker], b: list[Marker]) -> tuple[list[Marker], list[Mar
         return a, b
     chromosomes = bool(a[0].chromosome and b[0].chromosome)
     positions = all(any(marker.position for marker in side) for side in (a, b))
+    alleles = bool(a[0].other and b[0].other)
 
-    def reduce(marker: Marker) -> Marker:
-        return Marker(marker.name, marker.chromosome * chromosomes, marker.position * positions, "", "")
+    def reduce(side: list[Marker], opposite: list[Marker]) -> list[Marker]:
+        order = _usual_order(side, opposite) if alleles and side[0].counted else 1
+        pairs = ("/".join(marker.alleles[::order]) if alleles else "" for marker in side)
+        return [
+            Marker(marker.name, marker.chromosome * chromosomes, marker.position * positions, "", pair)
+            for marker, pair in zip(side, pairs, strict=True)
+        ]
 
-    return list(map(reduce, a)), list(map(reduce, b))
+    return reduce(a, b), reduce(b, a)
+
+
+def are_a_frames(counted: list[str] | None, other: list[str] | None) -> bool:
+    """Whether stored alleles came from a DataFrame or DataArray."""
+    return not any(counted or ()) and all("/" in pair for pair in other or [""])
+
+
+def _usual_order(of_file: list[Marker], of_frame: list[Marker]) -> int:
+    """-1 if the frame mostly lists the file's counted allele second, and otherwise 1."""
+    listed = {(marker.name, *marker.alleles) for marker in of_frame}
+    return max(
+        1, -1, key=lambda order: sum((each.name, *each.alleles[::order]) in listed for each in of_file)
+    )
 
 
 def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
@@ -132,11 +156,28 @@ def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
     return bool(known) and all(known)
 
 
+def is_not_human(chromosome: str) -> bool:
+    """Whether its number is beyond 28, PLINK's last for people."""
+    return (bare := _bare(chromosome)).isdecimal() and len(bare) < 10 and int(bare) > 28
+
+
+def places(a: Sequence[Marker], b: Sequence[Marker]) -> list[list[tuple[str, int | str]]]:
+    """Of both cohorts' markers. 23 is not X if a cohort has both, or more chromosomes than people have."""
+    written = [set(map(_bare, {marker.chromosome for marker in side})) for side in (a, b)]
+    twice = any(len(set(map(_normalised, side))) < len(side) for side in written)
+    name = _bare if twice or any(map(is_not_human, chain(*written))) else _normalised
+    return [[(name(marker.chromosome), marker.position or marker.name) for marker in side] for side in (a, b)]
+
+
 def _normalised(chromosome: str) -> str:
+    return _CHROMOSOMES.get(bare := _bare(chromosome), bare)
+
+
+def _bare(chromosome: str) -> str:
     bare = chromosome.upper().removeprefix("CHR")
     if len(bare) == 2:  # `plink2 --output-chr 0M` writes 01, 0X and 0M
         bare = bare.removeprefix("0")
-    return _CHROMOSOMES.get(bare, bare)
+    return "MT" if bare == "M" else bare
 
 
 def _same(a: Marker, b: Marker) -> bool:

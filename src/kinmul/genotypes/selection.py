@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from kinmul.errors import Refused
-from kinmul.genotypes import duplicates
+from kinmul.genotypes import duplicates, species
 from kinmul.genotypes.files import open_panel
 from kinmul.genotypes.formats.panel import (
     NO_MARKERS,
@@ -85,7 +85,7 @@ class Selection:
         self.files: list[tuple[str, list[Marker]]] = []  # the same markers, by the file that gave them
         self.left_out: Counter[str] = Counter()
         self.seen = 0  # markers, whether kept or not
-        self._reading = reading
+        self._reading, self._autosomes = reading, reading.autosomes or reading.autosomes_if_known
         self._keep, self._names = _listed(reading.keep), _listed(reading.extract)
         self._extract = {name for line in self._names.lines for name in line} if self._names else None
 
@@ -119,6 +119,8 @@ class Selection:
             with closing(panel.slabs):
                 if panel.samples != first.samples or panel.families not in (None, families):
                     raise bad_file(path, "does not list the samples of the files before it in the same order")
+                if self._autosomes:
+                    species.refuse_other_declaration(path)
                 start, seen = len(self.markers), self.seen
                 yield from (self._filter(slab, path) for slab in panel.slabs)
             if paths[1:] and self.seen == seen:
@@ -157,6 +159,8 @@ class Selection:
 
     def choose_markers(self, markers: list[Marker], flaws: dict[int, Flaw], path: Path | str) -> list[int]:
         """The places of those to keep among a source's next markers."""
+        if self._autosomes:
+            species.refuse_other_chromosomes(path, {marker.chromosome for marker in markers})
         reasons = [self._reason(marker, flaws.get(row), path) for row, marker in enumerate(markers)]
         self.left_out.update(f"dropped_{reason}" for reason in reasons if reason)
         rows = [row for row, reason in enumerate(reasons) if not reason]
@@ -178,8 +182,7 @@ class Selection:
                 remedy = "rename it, or pass a list in Python"
                 raise bad_file(path, f"{marker.name!r} has a space, at which --extract cuts names; {remedy}")
             return "not_extracted"
-        autosomes = self._reading.autosomes or self._reading.autosomes_if_known
-        if autosomes and not is_autosome(marker.chromosome):
+        if self._autosomes and not is_autosome(marker.chromosome):
             return "not_autosomal"
         if flaw and not self._reading.drop_unusable:
             raise bad_file(

@@ -29,6 +29,7 @@ _MARKER_NAME = re.compile(
 )
 _CHROMOSOME = re.compile(r"#?(variant_)?(chr|chrom|chromosome|contig)", re.I)
 _POSITION = re.compile(r"(variant_|bp_)?(pos|position|bp)", re.I)
+_ALLELES = ("a0", "a1"), ("a1", "a2"), ("allele_1", "allele_2"), ("allele1", "allele2"), ("alt", "ref")
 _PEDIGREE_COLUMNS = {"FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"}  # of PLINK's .raw files
 
 
@@ -88,7 +89,10 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
         families, samples = (
             [label_text(ids[level]) for ids in rows] for level in _family_and_sample(rows.names)
         )
-    labels = SourceLabels(samples, families, _markers(len(columns), names, None, None))
+    levels = {level: list(columns.get_level_values(n)) for n, level in enumerate(columns.names)}
+    chromosomes = next((levels[level] for level in _spelt_like(_CHROMOSOME, levels)), None)
+    markers = _markers(len(columns), names, chromosomes, None, _alleles(levels))
+    labels = SourceLabels(samples, families, markers)
     return Frame(name, _FrameRows(frame, transposed), labels, _axes([rows.name, columns.name]), transposed)
 
 
@@ -133,6 +137,7 @@ def _data_array(array: "xarray.DataArray") -> Frame:
         _coordinate(
             array, columns, "position", "pos", "variant_position", *_spelt_like(_POSITION, array.coords)
         ),
+        _alleles({name: each for name in array.coords if (each := _coordinate(array, columns, name))}),
     )
     labels = SourceLabels(samples, list(map(label_text, families)) if families else None, markers)
     return Frame(name, array, labels, _axes(array.dims), transposed)
@@ -154,6 +159,17 @@ def _marker_names(array: "xarray.DataArray", dimension: Hashable) -> list[str] |
             if names := _texts(labels):
                 return names
     return _texts(index)
+
+
+def _alleles(labels: dict[Hashable, list[object]]) -> list[str] | None:
+    """Both alleles of each marker, as in A/G. Which of them is counted, these labels do not say."""
+    called = {str(name).lower(): each for name, each in labels.items()}
+    for first, second in _ALLELES:
+        if first in called and second in called:
+            return [
+                "/".join(map(label_text, pair)) for pair in zip(called[first], called[second], strict=True)
+            ]
+    return None
 
 
 def _like_ids(labels: list[object]) -> bool:
@@ -219,18 +235,26 @@ def _texts(index: Iterable[object]) -> list[str] | None:
 
 
 def _markers(
-    count: int, names: list[str] | None, chromosomes: list[object] | None, positions: list[object] | None
+    count: int,
+    names: list[str] | None,
+    chromosomes: list[object] | None,
+    positions: list[object] | None,
+    alleles: list[str] | None,
 ) -> list[Marker] | None:
     if not (names or chromosomes or positions):
         return None
     if not all(str(position).isdecimal() for position in positions or ()):
         raise Refused("bad-input", "the markers' positions must be whole numbers of bases")
     columns = zip(
-        names or [UNNAMED] * count, chromosomes or [""] * count, positions or [0] * count, strict=True
+        names or [UNNAMED] * count,
+        chromosomes or [""] * count,
+        positions or [0] * count,
+        alleles or [""] * count,
+        strict=True,
     )
     return [  # beside a NaN, pandas turns chromosome 23 into 23.0
-        Marker(name, str(chromosome).removesuffix(".0"), int(str(position)), "", "")
-        for name, chromosome, position in columns
+        Marker(name, str(chromosome).removesuffix(".0"), int(str(position)), "", pair)
+        for name, chromosome, position, pair in columns
     ]
 
 

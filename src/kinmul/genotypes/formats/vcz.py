@@ -35,6 +35,8 @@ def read(path: Path, hard_calls: bool) -> Panel:
 def _check(path: Path, arrays: dict[str, Any]) -> None:
     if absent := [name for name in _NEEDED if name not in arrays]:
         raise bad_file(path, f"is not VCF Zarr with called genotypes: it lacks {', '.join(absent)}")
+    if (kind := arrays["call_genotype"].dtype).kind not in "iu":
+        raise bad_file(path, f"call_genotype holds {kind}, and not the numbers of alleles; write it as int8")
     markers, samples = arrays["variant_position"].shape[0], arrays["sample_id"].shape[0]
     for name, array in arrays.items():
         start = {"call": (markers, samples), "variant": (markers,)}.get(name.split("_")[0], ())

@@ -1,0 +1,45 @@
+"""Which chromosomes are autosomes is known only for people, so other species' are not chosen from."""
+
+import contextlib
+import gzip
+import re
+import zlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import IO
+
+import zstandard
+
+from kinmul.genotypes.formats.panel import bad_file
+from kinmul.genotypes.labels import is_not_human
+
+_HEAD_BYTES = 1 << 20
+_DECLARATION = re.compile(rb"^##chrSet=<[^>\n]*(autosomePairCt|haploidAutosomeCt)=(\d+)", re.MULTILINE)
+_REMEDY = (
+    "kinmul knows the autosomes only of people. Choose them first (`plink2 --autosome`), leave out "
+    "--autosomes, and give kinship and grm --all-chromosomes"
+)
+
+
+def refuse_other_chromosomes(path: Path | str, chromosomes: Iterable[str]) -> None:
+    if strange := sorted(filter(is_not_human, chromosomes)):
+        raise bad_file(path, f"has a chromosome {strange[0]}, and {_REMEDY}")
+
+
+def refuse_other_declaration(path: Path) -> None:
+    """plink2 writes the species into a .pvar, VCF or BCF file."""
+    headed = map(path.with_suffix, (".pvar", ".pvar.zst")) if path.suffix == ".pgen" else [path]
+    for file in filter(Path.is_file, headed):
+        if (found := _DECLARATION.search(_head(file))) and int(found[2]) != 22:
+            raise bad_file(file, f"says that there are {int(found[2])} autosomes, and {_REMEDY}")
+
+
+def _head(path: Path) -> bytes:
+    with contextlib.suppress(OSError, EOFError, zlib.error, zstandard.ZstdError), path.open("rb") as file:
+        stream: IO[bytes] | gzip.GzipFile = file
+        if path.suffix == ".zst":
+            stream = zstandard.ZstdDecompressor().stream_reader(file, read_across_frames=True)
+        elif file.peek(2).startswith(b"\x1f\x8b"):
+            stream = gzip.GzipFile(fileobj=file)
+        return stream.read(_HEAD_BYTES)
+    return b""  # the file's reader says what is wrong with it

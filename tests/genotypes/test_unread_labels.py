@@ -1,0 +1,100 @@
+"""Labels that an input has, and that were once ignored: alleles, chromosomes and the species."""
+
+import gzip
+from dataclasses import replace
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+import zstandard
+
+from kinmul.client.upload import labels_of
+from kinmul.coordinator import labels
+from kinmul.errors import Refused
+from kinmul.genotypes.sources import open_source
+from tests.genotypes.opening import open_inputs
+from tests.genotypes.writers import codes, study, write
+
+DATA = study(4, 10)
+
+
+def array(names=("a0", "a1"), swapped=()):
+    pairs = [(each.counted, each.other)[:: -1 if n in swapped else 1] for n, each in enumerate(DATA.markers)]
+    along = dict(zip(names, map(list, zip(*pairs, strict=True)), strict=True))
+    along["snp"] = [marker.name for marker in DATA.markers]
+    return xr.DataArray(
+        DATA.calls, {name: ("variant", each) for name, each in along.items()}, ("sample", "variant")
+    )
+
+
+def stored_differences(*inputs):
+    sources = map(open_source, inputs)
+    return labels.differences(*(labels.pack(labels_of(each), each.samples, each.markers) for each in sources))
+
+
+@pytest.mark.parametrize("names", [("a0", "a1"), ("allele_1", "allele_2"), ("ALT", "REF"), ("REF", "ALT")])
+@pytest.mark.parametrize("against_a_file", [False, True])
+def test_a_marker_whose_alleles_a_data_array_has_swapped_is_not_multiplied(tmp_path, names, against_a_file):
+    a = write(DATA, tmp_path / "a.bed") if against_a_file else array(names)
+    assert open_inputs(a, array(names))[1].markers == 10
+    assert stored_differences(a, array(names)) is None
+    with pytest.raises(Refused, match=r"differ at 1 of their markers.*rs3"):
+        open_inputs(a, array(names, [3]))
+    assert "differ at 1 of" in stored_differences(a, array(names, [3]))
+    for side in open_inputs(a, array(names, [3]), align=True):
+        assert np.array_equal(codes(side), np.delete(DATA.calls, 3, 1))
+
+
+def test_a_data_arrays_swapped_copy_of_a_marker_is_still_a_copy():
+    with pytest.raises(Refused, match="duplicate markers"):
+        open_inputs(xr.concat([array(), array(swapped=[3])[:, 3:4]], "variant"))
+
+
+@pytest.mark.parametrize("turned", [False, True])
+def test_a_data_frames_chromosomes_tell_the_autosomes(turned):
+    index = pd.MultiIndex.from_arrays([["1"] * 7 + ["X"] * 3, range(1, 11)], names=["CHROM", "POS"])
+    frame = pd.DataFrame(DATA.calls, DATA.samples, index)
+    assert open_source(frame.T if turned else frame, autosomes_if_known=True).markers == 7
+
+
+def test_calls_that_are_true_or_false_are_refused(tmp_path):
+    group = zarr.open_group(path := write(DATA, tmp_path / "a.vcz"))
+    calls = group["call_genotype"][:] > 0
+    group.create_array("call_genotype", data=calls, overwrite=True, config={"write_empty_chunks": True})
+    with pytest.raises(Refused, match="holds bool"):
+        open_source(path)
+
+
+def on(*chromosomes):
+    moved = zip(DATA.markers, chromosomes, strict=True)
+    return replace(DATA, markers=[marker._replace(chromosome=str(each)) for marker, each in moved])
+
+
+@pytest.mark.parametrize(("last", "matched"), [("X", 9), ("29", 9), ("22", 10)])
+def test_chromosome_23_is_x_only_if_nothing_says_otherwise(tmp_path, last, matched):
+    a, b = (write(on(*[1] * 8, each, last), tmp_path / f"{each}.bed") for each in (23, "X"))
+    assert open_inputs(a, b, align=True)[0].markers == matched
+
+
+def test_autosomes_are_not_chosen_from_more_chromosomes_than_people_have(tmp_path):
+    path = write(on(*range(21, 31)), tmp_path / "herd.bed")
+    assert open_source(path).markers == 10
+    with pytest.raises(Refused, match="has a chromosome 29"):
+        open_source(path, autosomes_if_known=True)
+
+
+@pytest.mark.parametrize("ending", [".pvar", ".pvar.zst", ".vcf", ".vcf.gz"])
+def test_nor_from_a_file_that_declares_another_species(tmp_path, ending):
+    plain = (path := write(DATA, tmp_path / ("a.pgen" if "pvar" in ending else "a.vcf"))).with_suffix(
+        ending[:5].rstrip(".")
+    )
+    text = plain.read_bytes().replace(b"#CHROM", b"##chrSet=<autosomePairCt=19>\n#CHROM")
+    plain.unlink()
+    pack = {"zst": zstandard.compress, "gz": gzip.compress}.get(ending.rpartition(".")[2], bytes)
+    (file := tmp_path / f"a{ending}").write_bytes(pack(text))
+    path = path if "pvar" in ending else file
+    assert open_source(path).markers == 10
+    with pytest.raises(Refused, match="19 autosomes"):
+        open_source(path, autosomes_if_known=True)
