@@ -16,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 156
+## Settled: 161
 
 | | bug | found by |
 | --- | --- | --- |
@@ -137,6 +137,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N174 | [Calls that are true or false turn 1/1 into 0/1](N174-boolean-calls-in-vcf-zarr.md) | a tester |
 | N175 | [A refused `kinmul share` has shared the cohort](N175-a-refused-share-has-shared.md) | a tester |
 | N176 | [Chromosome 23 is X in every species](N176-chromosome-23-of-other-species.md) | a tester |
+| N177 | [People who are indexed by their site too are taken for markers](N177-people-by-site-are-taken-for-markers.md) | a tester |
+| N178 | [A result's cutoff is taken on the service's word](N178-a-cutoff-on-the-services-word.md) | a tester |
+| N179 | [`table.above` is held against no hash](N179-above-has-no-hash.md) | a tester |
+| N180 | [Four raw errors, and a guessed scale of dosages](N180-four-raw-errors-and-a-guessed-scale.md) | a tester |
+| N181 | [A tile whose three copies have rotted stops every backup](N181-a-rotten-tile-stops-backups.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

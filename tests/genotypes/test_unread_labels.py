@@ -15,7 +15,7 @@ from kinmul.coordinator import labels
 from kinmul.errors import Refused
 from kinmul.genotypes.sources import open_source
 from tests.genotypes.opening import open_inputs
-from tests.genotypes.writers import codes, study, write
+from tests.genotypes.writers import codes, study, vcf_text, write
 
 DATA = study(4, 10)
 
@@ -98,3 +98,29 @@ def test_nor_from_a_file_that_declares_another_species(tmp_path, ending):
     assert open_source(path).markers == 10
     with pytest.raises(Refused, match="19 autosomes"):
         open_source(path, autosomes_if_known=True)
+
+
+def test_people_who_are_indexed_by_their_site_too_are_no_markers():
+    index = pd.MultiIndex.from_arrays([DATA.samples, list("aabb")], names=["eid", "site"])
+    frame = pd.DataFrame(DATA.calls, index, [f"AX-{number}" for number in range(10)])
+    assert np.array_equal(codes(open_source(frame, allow_duplicate_ids=True)), DATA.calls)
+
+
+def test_ids_that_are_all_dots_do_not_hide_the_markers_names():
+    along = {"variant": [f"m{number}" for number in range(10)], "variant_id": ("variant", ["."] * 10)}
+    a = xr.DataArray(DATA.calls, along, ("sample", "variant"))
+    assert np.array_equal(codes(open_inputs(a, a[:, ::-1])[1]), DATA.calls)
+
+
+def test_a_data_arrays_ids_may_be_spelt_as_plink_spells_them():
+    ids = {"IID": ("sample", DATA.samples), "FID": ("sample", list("wxyz"))}
+    found = open_source(xr.DataArray(DATA.calls, ids, ("sample", "variant"))).labels
+    assert (found.samples, found.families) == (DATA.samples, list("wxyz"))
+
+
+def test_a_dosage_on_x_without_a_call_is_not_guessed_at(tmp_path):
+    records = [(marker, "DS", list("0121")) for marker in on(*[1] * 9, "X").markers]
+    (path := tmp_path / "a.vcf").write_text(vcf_text(DATA.samples, records))
+    assert open_source(path, autosomes_if_known=True).markers == 9
+    with pytest.raises(Refused, match=r"rs9.* has DS without GT"):
+        open_source(path)

@@ -8,6 +8,8 @@ import pytest
 
 from kinmul.errors import Unavailable
 from kinmul.ops import configure
+from kinmul.ops.backup.archive import Archive
+from kinmul.ops.backup.transfer import _Fetcher
 from kinmul.store.client import Store
 from tests.cluster import wait_until
 from tests.store.rig import Stores, fill, unreadable
@@ -46,3 +48,16 @@ async def test_an_unfound_object_does_not_stop_the_erasure(stores: Stores) -> No
         os.utime(stores.root / name / "erased", (0, 0))
     wait_until(lambda: not any(stores.holdings(n, deleted) for n in stores.names), "the erasure", 180)
     assert await unreadable(store, kept) == []
+
+
+async def test_a_tile_whose_copies_have_all_rotted_does_not_stop_a_backup(
+    stores: Stores, tmp_path: Path
+) -> None:
+    store = Store(stores.config)
+    kept, [(key, data)] = await fill(store, "kept", 5), (await fill(store, "rotten", 1)).items()
+    assert all(stores.rot(name, data) for name in stores.names)
+    with (archive := Archive(tmp_path / "backup")).locked(writing=True):
+        await _Fetcher(store, archive, verify=False)._fetch(min(kept))
+        fetcher = _Fetcher(Store(stores.config, deadline_s=3), archive, verify=False)
+        await fetcher._fetch(key)
+        assert not fetcher.held and archive.has(min(kept))

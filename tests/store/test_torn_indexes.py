@@ -22,9 +22,8 @@ def stores(tmp_path: Path) -> Iterator[Stores]:
 
 
 def tear(index: Path) -> None:
-    """What is left of an entry that reached the end of a block, when there was no next block."""
-    with index.open("ab") as file:
-        file.write(bytes(9))
+    """It ends with its block, within an entry. A late write lands before that, and mends nothing."""
+    os.truncate(index, 4096)
 
 
 def take_all_room(stores: Stores) -> Path:
@@ -70,5 +69,5 @@ async def test_a_torn_index_is_rebuilt_before_the_gateway_answers(stores: Stores
     taken.unlink()
     wait_until(lambda: volume_servers(stores) - before, "the volume server to be started again")
     assert await unreadable(store, objects) == []
-    assert not list(data_of(stores).glob("volumes/*.rebuilt"))
+    assert not list(data_of(stores).glob("volumes/*.rebuilt")) and "was rebuilt" in stores.output(NAME)
     assert await unreadable(store, await fill(store, "later", 30, 1000)) == []

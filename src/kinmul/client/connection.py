@@ -311,6 +311,7 @@ class Client:
             self._service.call(
                 models.JobInfo, "POST", "/jobs", submission, work_s=self._planning_s(submission)
             ),
+            submission,
         )
 
     def dry_run_request(self, submission: models.Submission) -> models.DryRun:

@@ -81,6 +81,8 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
             format: "gemma" writes PREFIX.grm.txt instead: the whole square as text, for `gemma -k`.
             progress: Is called with the number of tiles read, and their total.
         """
+        if sparse is not None and not np.isfinite(sparse := float(sparse)):
+            raise Refused("bad-input", f"sparse must be a finite number, and not {sparse}")
         with _drafts(self, files(Path(prefix), sparse=sparse is not None, format=format), sparse) as drafts:
             if format == "gemma":
                 self._write_square(drafts[0], progress)

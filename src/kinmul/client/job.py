@@ -16,7 +16,7 @@ from kinmul.client.service import ServiceConnection, path_of
 from kinmul.client.sparse import SparseTable
 from kinmul.client.stored import StoredResult, fetch_manifest
 from kinmul.client.table import Table
-from kinmul.errors import JobFailed, KinmulError, Unavailable
+from kinmul.errors import Corrupt, JobFailed, KinmulError, Unavailable
 from kinmul.protocol import models
 from kinmul.reducers.interface import Kind
 
@@ -43,8 +43,10 @@ ResultT = TypeVar(
 class Job(Generic[ResultT]):
     """A job that the service has accepted. `client.job(id)` finds it again from any process."""
 
-    def __init__(self, service: ServiceConnection, info: models.JobInfo) -> None:
-        self._service = service
+    def __init__(
+        self, service: ServiceConnection, info: models.JobInfo, asked: models.Submission | None = None
+    ) -> None:
+        self._service, self._asked = service, asked
         self.info = info  # the service's latest answer
 
     def __repr__(self) -> str:
@@ -149,6 +151,11 @@ class Job(Generic[ResultT]):
         """
         self.wait(timeout, archived=archived, watch=watch)
         manifest = fetch_manifest(self._service, self.id)
+        if (asked := self._asked) and (asked.reducer, asked.minimum) != (manifest.reducer, manifest.minimum):
+            raise Corrupt(
+                f"job {self.id} was asked for {asked.reducer!r} with the minimum {asked.minimum}, and has "
+                f"{manifest.reducer!r} with {manifest.minimum}; submit it again, and tell the operator"
+            )
         return cast(ResultT, _READERS[manifest.reducer](self._service, manifest))
 
     def _poll(self, wait_s: float, deadline: float, archived: bool) -> models.JobInfo:

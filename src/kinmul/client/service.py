@@ -80,7 +80,7 @@ class Connections:
     """What the threads of one process share."""
 
     def __init__(self, trust: ssl.SSLContext) -> None:
-        self.pid = os.getpid()
+        self.pid: int | None = os.getpid()  # None once they are closed
         self.http = _http(trust)
         # Calls are small, and many are long polls. So they get larger buckets, and hardly ever queue.
         self.calls = Policy(
@@ -98,6 +98,7 @@ class Connections:
         return self._by_authority[authority]
 
     def close(self) -> None:
+        self.pid = None  # a table that outlives its client makes new ones
         for http in self._by_authority.values():
             http.close()
 
@@ -160,7 +161,8 @@ class ServiceConnection:
             except ValidationError as error:
                 if missing := [each["loc"][-1] for each in error.errors() if each["type"] == "missing"]:
                     raise earlier_version(str(missing[0])) from None
-                raise
+                message = f"{address(url)} does not answer as kinmul does; is KINMUL_URL right?"
+                raise Refused("bad-input", message) from error
 
         timeout_s = min(timeout_s, self.timeout_s + 4 * work_s)
         return self.connections.calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s)

@@ -14,6 +14,7 @@ from kinmul.client.sparse import as_asked
 from kinmul.client.tiled import TiledMatrix
 from kinmul.client.transfer import Progress
 from kinmul.protocol import models
+from kinmul.protocol.receipts import without_receipt
 from kinmul.reducers.above import ENTRY, AboveReducer, least_above
 from kinmul.reducers.interface import ExactTile
 from kinmul.reducers.storage import expand_records, expand_tile
@@ -55,10 +56,16 @@ class Table(TiledMatrix[np.int32]):
         minimum, numbers = least_above(threshold), sorted(self.manifest.chunks)
         found: dict[int, NDArray[np.void]] = {}
         for start in range(0, len(numbers), models.MAX_BUNDLE):
-            asked = models.AboveRequest(chunks=numbers[start : start + models.MAX_BUNDLE], minimum=minimum)
+            asked = models.AboveRequest(
+                chunks=numbers[start : start + models.MAX_BUNDLE], minimum=minimum, receipts=True
+            )
             if not (bundled := self._bundled("above", asked)):
                 break  # the workers would only read the next tiles in vain too
-            found |= {number: expand_records(data, ENTRY) for number, data in bundled.items()}
+            for number in bundled.keys() & asked.chunks:
+                rows, columns = self._samples_of(number)
+                digest, place = self.manifest.chunks[number], (rows.start, columns.start)
+                if entries := without_receipt(digest, minimum, place, bundled[number]):
+                    found[number] = expand_records(entries, ENTRY)
             if progress:
                 progress(len(found), len(numbers))
         others = self.each_tile(
@@ -95,11 +102,14 @@ class Table(TiledMatrix[np.int32]):
 
         return open_xarray(self, chunks)
 
-    def _select(self, minimum: int, number: int, data: bytes) -> NDArray[np.void]:
+    def _samples_of(self, number: int) -> tuple[range, range]:
         manifest = self.manifest
         places = zip(divmod(number, manifest.grid[1]), manifest.chunk_shape, manifest.shape, strict=True)
         rows, columns = (range(band * side, min((band + 1) * side, size)) for band, side, size in places)
-        tile = ExactTile([expand_tile(data, manifest.chunk_shape)], rows, columns, manifest.markers)
+        return rows, columns
+
+    def _select(self, minimum: int, number: int, data: bytes) -> NDArray[np.void]:
+        tile = ExactTile([self._expand(data)], *self._samples_of(number), self.manifest.markers)
         return AboveReducer(minimum).reduce(tile)
 
     def _expand(self, data: bytes) -> Entries:

@@ -1,6 +1,7 @@
 """Uploads a cohort: packs, compresses and sends a few chunks at a time, and resumes after an interruption."""
 
 import os
+import re
 import threading
 import time
 import uuid
@@ -206,7 +207,8 @@ def _key(source: Source, completion: models.Completion) -> Iterator[str]:
             path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
             stack.enter_context(filelock.FileLock(lock, blocking=False))
             path.touch()
-            key = path.read_text() or key
+            if re.fullmatch(b"[0-9a-f]{32}", earlier := path.read_bytes()):  # a power cut can leave zeros
+                key = earlier.decode()
             path.write_text(key)
             noted = True
         except OSError:  # no writable home, or the same source is being uploaded this moment

@@ -36,14 +36,16 @@ class Selector:
         self._policy = Policy("worker", min_delay_s=LATE_S, burst=8, in_flight=64)
         self._turns = count()
 
-    async def select(self, plan: Plan, tiles: Sequence[StoredTile], minimum: int) -> dict[int, bytes | None]:
+    async def select(
+        self, plan: Plan, tiles: Sequence[StoredTile], minimum: int, *, receipts: bool = False
+    ) -> dict[int, bytes | None]:
         """By tile, the stored form of its entries of at least `minimum`, or None."""
         by_holders = defaultdict(list)
         for tile in tiles:
             by_holders[tile.unarchived.holders if tile.unarchived else ()].append(tile)
         found = await asyncio.gather(
             *(
-                self._agreed(plan, some[start : start + TILES_PER_CALL], holders, minimum)
+                self._agreed(plan, some[start : start + TILES_PER_CALL], holders, minimum, receipts)
                 for holders, some in by_holders.items()
                 for start in range(0, len(some), TILES_PER_CALL)
             )
@@ -51,13 +53,13 @@ class Selector:
         return {tile: data for answers in found for tile, data in answers.items()}
 
     async def _agreed(
-        self, plan: Plan, tiles: list[StoredTile], holders: Sequence[str], minimum: int
+        self, plan: Plan, tiles: list[StoredTile], holders: Sequence[str], minimum: int, receipts: bool
     ) -> dict[int, bytes | None]:
         places = []
         for tile in tiles:
             rows, columns = plan.samples_of(tile.tile)
             places.append(TileAt(tile.digest, (rows.start, rows.stop), (columns.start, columns.stop)))
-        request = Select(tiles[0].table_id, plan.tile_shape, plan.markers, minimum, tuple(places))
+        request = Select(tiles[0].table_id, plan.tile_shape, plan.markers, minimum, tuple(places), receipts)
         sides = self._two_sides(holders)
         answers = await asyncio.gather(*(self._ask(side if all(sides) else [], request) for side in sides))
         agreed = {}

@@ -32,6 +32,7 @@ _FLAWS: dict[Flaw, str] = {
     "multi_allelic": "is multi-allelic; split it with `bcftools norm -m-`",
     "fractional": "has fractional dosages, which are never rounded; pass --hard-calls to use the file's "
     "own calls (GT) if it has any",
+    "unscaled": "has DS without GT on X, Y or MT, where 1 may be one copy or all; give its GT too",
     "polyploid": "has calls of more than two alleles; correct them",
 }
 _NO_FAMILY = "0"  # as PLINK writes it

@@ -315,6 +315,9 @@ class BundleRequest(RequestBody):
 
 class AboveRequest(BundleRequest):
     minimum: int = Field(ge=0, le=2**31)
+    # Each answer then ends in a hash by which the caller can check it. It is off so that earlier clients can
+    # read the answers, and the Python client always asks. See journal/bugs/N179-above-has-no-hash.md.
+    receipts: bool = False
 
 
 class Bundle(ResponseBody):

@@ -77,3 +77,4 @@ class Select(msgspec.Struct, frozen=True, array_like=True):
     markers: int
     minimum: int
     tiles: tuple[TileAt, ...]
+    receipts: bool = False  # see protocol/receipts.py

@@ -267,7 +267,7 @@ class Store:
                 fresh = Store(
                     self._config, deadline_s=LAST_TRY_SHARE * self._deadline_s, endpoints=self._endpoints
                 )
-                if not await fresh._serves_others():
+                if not await fresh.serves_others():
                     raise
             if (data := await fresh._last_try(key, digest, size)) is not None:
                 return data
@@ -296,11 +296,11 @@ class Store:
         try:
             return await self._call(self._reads, key, read)
         except Unavailable:
-            if (broken or _is_input(key)) and await self._serves_others():
+            if (broken or _is_input(key)) and await self.serves_others():
                 return None
             raise
 
-    async def _serves_others(self) -> bool:
+    async def serves_others(self) -> bool:
         async def look_up(keys: Iterator[str]) -> None:
             for key in keys:
                 with contextlib.suppress(Missing):

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 
 from kinmul.errors import Corrupt
+from kinmul.protocol.receipts import with_receipt
 from kinmul.protocol.tiles import Select, TileAt
 from kinmul.reducers import storage
 from kinmul.reducers.above import AboveReducer
@@ -48,4 +49,5 @@ def _large_entries(equipment: Equipment, request: Select, tile: TileAt, data: by
     if np.count_nonzero(exact.unpadded[0] >= request.minimum) > MOST_ENTRIES:
         return None
     reduced = storage.lay_out(AboveReducer(request.minimum).reduce(exact))
-    return storage.compress(equipment.drill.reduced(reduced))
+    entries, place = storage.compress(equipment.drill.reduced(reduced)), (tile.rows[0], tile.columns[0])
+    return with_receipt(tile.digest, request.minimum, place, entries) if request.receipts else entries

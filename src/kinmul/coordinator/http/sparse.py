@@ -61,7 +61,9 @@ async def large_entries(
     if not job.plan.reducer.stores_product:
         raise Refused("bad-input", f"job {job_id} has the reducer {job.plan.reducer.kind!r}, and no table")
     return await _bundle(
-        service, await service.runner.selector.select(job.plan, placed, asked.minimum), request
+        service,
+        await service.runner.selector.select(job.plan, placed, asked.minimum, receipts=asked.receipts),
+        request,
     )
 
 

@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     import xarray
 
 _SAMPLE_AXIS = re.compile(r"(sample|individual|ind|subject|person|people|iid)s?([_ ]?(id|name)s?)?", re.I)
+_SAMPLE_ID = re.compile(r"#?iid|sample[_ ]?id", re.I)
 _FAMILY_LEVEL = re.compile(r"(fid|fam|family|families|pedigree)([_ ]?(id|name)s?)?", re.I)
 _MARKER_AXIS = re.compile(r"(marker|variant|snp|site|locus|loci|rsid|sid)s?([_ ]?(id|name)s?)?", re.I)
 # Beside other levels, "site" and "SID" can be said of people.
@@ -100,6 +101,8 @@ def _axis_name(levels: Sequence[Hashable]) -> str:
     """That of the level which holds the samples, or else the markers, and otherwise of the last."""
     names = [str(level).removeprefix("#") for level in levels]
     last = "marker" if _has_places(levels) else names[-1]
+    if names[1:] and last.lower().startswith(("site", "sid")):  # these can be said of people
+        last = ""
     return [*filter(_SAMPLE_AXIS.fullmatch, names), *filter(_MARKER_LEVEL.fullmatch, names), last][0]
 
 
@@ -126,8 +129,10 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     if transposed := _is_transposed(name, axes, *indexes):
         array = array.transpose()
     rows, columns = array.dims
-    samples = _texts(_coordinate(array, rows, "sample_id", "iid", rows) or ())
-    families = _coordinate(array, rows, "fid") if samples else None
+    samples = _texts(
+        _coordinate(array, rows, "sample_id", "iid", *_spelt_like(_SAMPLE_ID, array.coords), rows) or ()
+    )
+    families = _coordinate(array, rows, "fid", "FID", "#FID") if samples else None
     markers = _markers(
         array.shape[1],
         _marker_names(array, columns),
@@ -145,7 +150,8 @@ def _data_array(array: "xarray.DataArray") -> Frame:
 
 def _marker_names(array: "xarray.DataArray", dimension: Hashable) -> list[str] | None:
     """The coordinate that is surest to name the markers. Numbers in the index may be left by a selection."""
-    if names := _texts(_coordinate(array, dimension, "variant_id", "snp", "sid") or ()):
+    known = [_texts(_coordinate(array, dimension, name) or ()) for name in ("variant_id", "snp", "sid")]
+    if names := next(filter(_are_names, known), None):
         return names
     index = _coordinate(array, dimension, dimension) or []
     if all(isinstance(label, int) for label in index):
@@ -156,9 +162,14 @@ def _marker_names(array: "xarray.DataArray", dimension: Hashable) -> list[str] |
             *filter(_like_markers, along.values()),
             *filter(_like_ids, along.values()),
         ):
-            if names := _texts(labels):
+            if _are_names(names := _texts(labels)):
                 return names
     return _texts(index)
+
+
+def _are_names(names: list[str] | None) -> bool:
+    """A VCF without IDs has only dots."""
+    return any(name != UNNAMED for name in names or ())
 
 
 def _alleles(labels: dict[Hashable, list[object]]) -> list[str] | None:

@@ -17,7 +17,7 @@ SLAB_BYTES = 8 << 20
 # in PLINK, a negative position excludes a marker.
 NO_MARKERS = "has no markers, as a failed step may leave it; make it again, or leave it out"
 
-Flaw = Literal["multi_allelic", "fractional", "polyploid", "negative_position"]
+Flaw = Literal["multi_allelic", "fractional", "polyploid", "unscaled", "negative_position"]
 
 
 @dataclass(frozen=True)

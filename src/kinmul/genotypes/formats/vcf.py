@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from kinmul.genotypes.formats.calls import NO_COPY, from_alleles, from_dosages
 from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file
-from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker
+from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker, is_autosome
 from kinmul.genotypes.packing import pack
 
 _STEP_CALLS = 1 << 18
@@ -125,7 +125,7 @@ def _calls(record: cyvcf2.Variant, hard_calls: bool) -> NDArray[np.uint8] | Flaw
         if fractional[0]:
             return "fractional"
         if "GT" not in fields:
-            return np.asarray(codes[0])
+            return np.asarray(codes[0]) if is_autosome(record.CHROM) else "unscaled"
     if "GT" not in fields:
         raise ValueError("has neither GT nor DS")
     if "HDS" in fields and not hard_calls and _has_fractions(record.format("HDS")):

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from kinmul import __version__
 from kinmul.config import Config
 from kinmul.coordinator import marks
-from kinmul.errors import Corrupt, Refused
+from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes.chunks import read_index
 from kinmul.ledger import Ledger, dump, schema
 from kinmul.ops import agreement
@@ -114,6 +114,10 @@ class _Fetcher:
             data = await self._store.get_checked(key, key.rpartition("/")[2])
         except Corrupt:
             return None
+        except Unavailable:  # Ceph is silent on an object whose copies have all rotted
+            if await self._store.serves_others():
+                return None
+            raise
         await asyncio.to_thread(self._archive.write, key, data)
         self.report.count(data)
         return data

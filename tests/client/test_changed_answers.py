@@ -1,0 +1,87 @@
+"""The client takes neither a selection nor a cutoff on one coordinator's word, and has no raw errors."""
+
+import base64
+import json
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import kinmul
+from kinmul.client.table import Table
+from tests import matrices
+from tests.client.relay import relay
+from tests.client.test_failures import TALL, interrupt
+
+SMALL = matrices.cohort(30, 200, seed=1)
+EXACT = matrices.product(SMALL, SMALL)
+THRESHOLD = int(np.median(EXACT))
+
+
+@pytest.mark.parametrize("change", ["none", "minimum", "bit"])
+def test_large_entries_that_a_coordinator_changed_are_found_again(cluster, monkeypatch, change):
+    job, downloads, select = cluster.connect().submit(cluster.connect().upload(SMALL)), [], Table._select
+    job.wait(120, archived=True)
+    monkeypatch.setattr(Table, "_select", lambda *words: downloads.append(1) or select(*words))
+    answers = []
+
+    def meddle(method, path, answer):
+        if not path.endswith("/above"):
+            return answer
+        answers.append(answer)
+        if change == "bit":
+            chunks = {
+                n: bytearray(base64.b64decode(text)) for n, text in json.loads(answer)["chunks"].items()
+            }
+            for data in chunks.values():
+                data[len(data) // 2] ^= 1
+            return json.dumps(
+                {"chunks": {n: base64.b64encode(d).decode() for n, d in chunks.items()}}
+            ).encode()
+        return answers[0] if change == "minimum" else answer
+
+    with relay(cluster.url, meddle) as url:
+        table = kinmul.connect(url, cluster.token).job(job.id).result()
+        table.above(THRESHOLD + 5)
+        found = table.above(THRESHOLD)
+    assert found.tolist() == [(i, j, EXACT[i, j]) for i, j in np.argwhere(EXACT > THRESHOLD)]
+    assert bool(downloads) == (change != "none")
+
+
+def test_a_result_with_another_cutoff_than_was_asked_for_is_refused(cluster, monkeypatch):
+    client = cluster.connect()
+    call = client._service.call
+
+    def flipping(answer, method, path, body=None, **options):
+        changed = body.model_copy(update={"minimum": 0.45}) if (method, path) == ("POST", "/jobs") else body
+        return call(answer, method, path, changed, **options)
+
+    monkeypatch.setattr(client._service, "call", flipping)
+    with pytest.raises(kinmul.Corrupt, match=r"0\.05.*0\.45"):
+        kinmul.grm(SMALL, sparse=0.05, client=client)
+
+
+def test_a_table_outlives_its_client(cluster):
+    with cluster.connect() as client:
+        table = kinmul.multiply(SMALL, client=client)
+    assert np.array_equal(table[:], EXACT)
+
+
+def test_a_cutoff_may_be_numpys_but_must_be_a_number(cluster, tmp_path):
+    matrix = kinmul.grm(SMALL, client=cluster.connect())
+    matrix.save(tmp_path / "a", sparse=np.float32(0.05))
+    with pytest.raises(kinmul.Refused, match="finite"):
+        matrix.save(tmp_path / "b", sparse=float("nan"))
+
+
+def test_a_page_in_place_of_an_answer_is_refused(cluster):
+    with relay(cluster.url, lambda *_: b"<html>") as url, pytest.raises(kinmul.Refused, match="KINMUL_URL"):
+        kinmul.connect(url, cluster.token).me()
+
+
+def test_an_upload_starts_afresh_if_a_power_cut_has_spoilt_its_key(cluster):
+    interrupt(client := cluster.connect(), TALL)
+    [key] = [path for path in Path(os.environ["XDG_CACHE_HOME"]).glob("kinmul/uploads/*") if not path.suffix]
+    key.write_bytes(bytes(32))
+    assert client.upload(TALL).info.samples == len(TALL)
