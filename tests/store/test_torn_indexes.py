@@ -6,6 +6,7 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
 import pytest
 
 from kinmul.config import MIB
@@ -71,3 +72,20 @@ async def test_a_torn_index_is_rebuilt_before_the_gateway_answers(stores: Stores
     assert await unreadable(store, objects) == []
     assert not list(data_of(stores).glob("volumes/*.rebuilt")) and "was rebuilt" in stores.output(NAME)
     assert await unreadable(store, await fill(store, "later", 30, 1000)) == []
+
+
+async def test_a_volume_whose_sorted_index_was_cut_short_is_loaded_again(stores: Stores) -> None:
+    """A volume that ends in part of a record is read-only, and SeaweedFS reads it by a sorted index."""
+    store, objects = Store(stores.config, deadline_s=60), {}
+    while (index := max(data_of(stores).glob("volumes/*.idx"), key=os.path.getsize)).stat().st_size < 4400:
+        objects |= await fill(store, "kept", 100, 100)
+    taken, node = take_all_room(stores), psutil.Process(stores.processes[NAME].pid)
+    node.rlimit(psutil.RLIMIT_FSIZE, (4096, psutil.RLIM_INFINITY))  # which the next volume server inherits
+    with stores.paused(NAME):
+        taken.unlink()
+        with index.with_suffix(".dat").open("ab") as volume:
+            volume.write(bytes(range(1, 25)))
+    wait_until(index.with_suffix(".sdx").exists, "the volume to be loaded")
+    node.rlimit(psutil.RLIMIT_FSIZE, (psutil.RLIM_INFINITY, psutil.RLIM_INFINITY))
+    some = dict(list(objects.items())[-100:])
+    assert await unreadable(store, some) == []

@@ -220,10 +220,13 @@ class Supervisor:
         """Without a volume, the gateway would call intact objects lost. So it waits for room to load it."""
         if not (report := self.survey.report.value):
             return False
-        held = {
-            number for number, path in volumes.of(self._disk.volumes).items() if volumes.holds_records(path)
+        found, loaded = volumes.of(self._disk.volumes), {volume.id for volume in report.volumes}
+        if cut_short := {number for number, path in found.items() if volumes.is_half_sorted(path)}:
+            self._unmended |= cut_short
+            self._lacked_room = True
+        absent = self._unmended | {
+            each for each in found.keys() - loaded if volumes.holds_records(found[each])
         }
-        absent = self._unmended | held - {volume.id for volume in report.volumes}
         has_room = volumes.room_for_indexes(self._disk.volumes)
         if not absent or (has_room and not self._lacked_room):
             self._complained = False

@@ -48,6 +48,12 @@ def is_torn(volume: Path) -> bool:
     return _index_bytes(volume) % _ENTRY.size > 0
 
 
+def is_half_sorted(volume: Path) -> bool:
+    """Whether a full disk cut short the sorted index of a read-only volume. SeaweedFS loads it anyway."""
+    copy = volume.with_suffix(".sdx")
+    return copy.exists() and _bytes(copy) // _ENTRY.size < len(indexed(volume))
+
+
 def holds_records(volume: Path) -> bool:
     return _bytes(volume) > _SUPERBLOCK_BYTES
 
