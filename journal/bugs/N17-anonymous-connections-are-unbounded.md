@@ -1,17 +1,20 @@
 # N17: Callers without a key can take the store machine's memory
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** 150 connections to the single store each sent a made-up signature for the service `iam`, 9 MiB of a body, and then nothing. The
-gateway grew by 1,502 MiB, and still held that 8 s later. With the service `s3` it grew by 3 MiB. Nor does kinmul bound anonymous connections at
-Ceph's gateways, at a Ceph node's port for reports, at Ray's ports or at PostgreSQL's; those were not tried.
+gateway grew by 1,502 MiB, and still held that 8 s later. With the service `s3` it grew by 3 MiB. By the code, a Ceph node also started a thread for
+every connection to its port for reports.
 
-**Cause.** It seems that for other services than `s3`, SeaweedFS reads up to 10 MiB of a body to hash it before it looks up the key. The bound of
-[S11](S11-half-sent-requests.md) covers only coordinators, workers and drivers.
+**Cause.** It seems that for other services than `s3`, SeaweedFS reads up to 10 MiB of a body to hash it before it looks up the key. None of its
+settings bounds that, or its connections. The bound of [S11](S11-half-sent-requests.md) covered only coordinators, workers and drivers.
 
-**Fix.** None has been tried. It needs a proxy in front of each such port, which checks the key and bounds the connections that have shown none. A
-limit on the gateway's memory would only turn the attack into a crash.
+**Fix.** A small process now holds the single store's S3 port (`ops/seaweed/front.py`), and reaches the gateway through a private socket. It checks the
+signature of every request before it passes on a byte of the body, which it does not change. An unsigned request without a body gets the gateway's own
+answer, and then loses its connection. The gateway's own port demands a certificate. That process and the port for reports bound anonymous connections as
+a coordinator does. The other programs' ports are [N162](N162-other-programs-ports-are-unbounded.md).
 
-**Test.** `tests/cases/anonymous_connections_fill_the_gateway.py`, which is expected to fail.
+**Cost.** Every byte to or from a single store passes through one more process, which also does its TLS. A store node has a ninth port, within the block that it had.
+A request may have 16 kB of headers, and one with a body needs a signature of version 4 over the `Host` that arrives.
 
-**For users.** Anybody who can reach the store's port can make its machine run out of memory, and connections to Ray and PostgreSQL are not bounded either. Let only the cluster and its users reach those ports, and limit connections in a firewall.
+**Test.** `tests/store/test_front.py`, and `test_strangers_at_the_port_for_reports_get_no_threads` in `tests/store/test_access.py`.

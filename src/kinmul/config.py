@@ -15,7 +15,7 @@ MIB = 1 << 20
 GIB = 1 << 30
 
 # A node owns this many consecutive ports, starting at its `port`, and more for the workers that it hosts.
-PORTS: dict[Role, int] = {"worker": 16, "coordinator": 2, "head": 20, "ledger": 2, "store": 8, "etcd": 3}
+PORTS: dict[Role, int] = {"worker": 16, "coordinator": 2, "head": 20, "ledger": 2, "store": 9, "etcd": 3}
 
 # A worker or driver serves on one port, and Ray needs three: it cannot reuse a killed process's for a minute.
 _PORTS_PER_PROCESS = 4

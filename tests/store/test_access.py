@@ -23,9 +23,10 @@ from kinmul.config import PORTS
 from kinmul.errors import Unavailable
 from kinmul.net import certificates
 from kinmul.ops import credentials
+from kinmul.ops.ceph import reports
 from kinmul.store import keys
 from kinmul.store.client import Store
-from tests.cluster import command_line, of_those_left
+from tests.cluster import command_line, of_those_left, wait_until
 from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
@@ -71,7 +72,7 @@ def listening(stores: Stores) -> list[tuple[str, int]]:
 
 def test_only_its_own_ports_are_open_and_only_on_loopback(stores: Stores) -> None:
     node = stores.node(NAME)
-    used = PORTS["store"] - stores.config.runs_ceph  # an OSD keeps one for when it has been given up
+    used = 7 if stores.config.runs_ceph else PORTS["store"]  # an OSD has spares for when it has been given up
     own = {(node.host, port) for port in node.ports}
     assert set(listening(stores)) <= own and len(listening(stores)) == used
 
@@ -168,7 +169,7 @@ async def test_cephs_gateway_and_the_nodes_report_give_a_stranger_nothing(
     assert "kinmul" not in http.get(stores.url(NAME)).text
     assert await Store(stores.config).keys("tables/") == [KEY]
 
-    def reports(scheme: str, pem: str | None) -> bool:
+    def reported(scheme: str, pem: str | None) -> bool:
         with (
             contextlib.suppress(httpx.TransportError),
             httpx.Client(verify=inner_context(stores, pem)) as inner,
@@ -176,8 +177,18 @@ async def test_cephs_gateway_and_the_nodes_report_give_a_stranger_nothing(
             return "groups" in inner.get(f"{scheme}://127.0.0.1:{stores.node(NAME).port + 1}").text
         return False
 
-    assert reports("https", own_certificate(stores))
-    assert [reports("http", None), reports("https", None), reports("https", stranger)] == [False] * 3
+    assert reported("https", own_certificate(stores))
+    assert [reported("http", None), reported("https", None), reported("https", stranger)] == [False] * 3
+
+
+@on_ceph
+def test_strangers_at_the_port_for_reports_get_no_threads(stores: Stores) -> None:
+    node, supervisor = stores.node(NAME), psutil.Process(stores.processes[NAME].pid)
+    with contextlib.ExitStack() as held:
+        for _ in range(200):
+            held.enter_context(socket.create_connection((node.host, node.port + 1), 60))
+        wait_until(lambda: node in reports.of_all(stores.config), "a report for a later caller")
+        assert supervisor.num_threads() < 150
 
 
 @on_ceph

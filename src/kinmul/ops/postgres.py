@@ -24,6 +24,8 @@ DRAFT = "draft"  # begins the name of a data folder that is still being written,
 
 _SETTINGS = {
     "max_connections": str(MAX_CONNECTIONS),
+    # Until then a caller without the password holds a process. kinmul's own give up after 2 s.
+    "authentication_timeout": "10s",
     "unix_socket_directories": "",
     "dynamic_shared_memory_type": "mmap",  # in the data folder, so a kill leaves nothing in /dev/shm
     "fsync": "on",

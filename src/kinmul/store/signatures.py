@@ -1,23 +1,31 @@
-"""Signed URLs (AWS signature version 4) that fix the size of an upload, which obstore's cannot."""
+"""Signed URLs (AWS signature version 4) that fix the size of an upload, which obstore's cannot.
 
+It also checks signatures, for the single store's public port.
+"""
+
+import calendar
 import hmac
+import re
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from hashlib import sha256
-from urllib.parse import quote, urlencode
+from urllib.parse import parse_qsl, quote, urlencode
 
 import httpx
 
 from kinmul.config import Config
+
+_SCOPE = re.compile(r"\d{8}/[^/]*/s3/aws4_request")
+_AUTHORIZATION = re.compile(r"AWS4-HMAC-SHA256 Credential=([^,]+), ?SignedHeaders=([^,]+), ?Signature=(\w+)")
+_HEADER_LIFETIME_S = "900"  # as S3 has it
+_MOST_FIELDS = 64  # of a query, and of the signed headers, so that a check takes little time
 
 
 def upload_urls(config: Config, endpoint: str, sizes: Iterable[tuple[str, int]], seconds: float) -> list[str]:
     """For each key, a URL that takes a body of exactly its size. The keys must need no quoting."""
     bucket, date = httpx.URL(f"{endpoint}/{config.bucket}"), time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
     scope = f"{date[:8]}/{config.external.store_region}/s3/aws4_request"
-    secret = f"AWS4{config.secrets.store_secret_key}".encode()
-    for part in scope.split("/"):
-        secret = hmac.digest(secret, part.encode(), "sha256")
+    secret = _signing_key(config.secrets.store_secret_key, scope)
     arguments = {  # in the order that the signature demands
         "X-Amz-Algorithm": "AWS4-HMAC-SHA256",
         "X-Amz-Credential": f"{config.secrets.store_access_key}/{scope}",
@@ -31,7 +39,47 @@ def upload_urls(config: Config, endpoint: str, sizes: Iterable[tuple[str, int]],
     def signature(key: str, size: int) -> str:
         headers = f"content-length:{size}\nhost:{host}\n\ncontent-length;host"
         request = f"PUT\n{path}/{key}\n{query}\n{headers}\nUNSIGNED-PAYLOAD"  # readers check the BLAKE3
-        statement = f"AWS4-HMAC-SHA256\n{date}\n{scope}\n{sha256(request.encode()).hexdigest()}"
-        return hmac.digest(secret, statement.encode(), "sha256").hex()
+        return _signature(secret, date, scope, request)
 
     return [f"{bucket}/{key}?{query}&X-Amz-Signature={signature(key, size)}" for key, size in sizes]
+
+
+def signed_until(secret_key: str, method: str, target: str, headers: Mapping[str, str]) -> float:
+    """When the request's signature expires, or 0 if it is not this key's. Header names are in lower case."""
+    path, _, query = target.partition("?")
+    try:
+        fields = parse_qsl(query, keep_blank_values=True, max_num_fields=_MOST_FIELDS)
+        payload = headers.get("x-amz-content-sha256", "UNSIGNED-PAYLOAD")
+        if "authorization" in headers:
+            if not (found := _AUTHORIZATION.fullmatch(headers["authorization"])):
+                return 0
+            (credential, names, given), date = found.groups(), headers["x-amz-date"]
+            seconds = _HEADER_LIFETIME_S
+        else:
+            credential, names, given, date, seconds = (
+                dict(fields)[f"X-Amz-{name}"]
+                for name in ("Credential", "SignedHeaders", "Signature", "Date", "Expires")
+            )
+            fields = [field for field in fields if field[0] != "X-Amz-Signature"]
+        until = calendar.timegm(time.strptime(date, "%Y%m%dT%H%M%SZ")) + int(seconds)
+        signed = [f"{name}:{' '.join(headers[name].split())}\n" for name in names.split(";", _MOST_FIELDS)]
+    except (KeyError, ValueError):
+        return 0
+    if not _SCOPE.fullmatch(scope := credential.partition("/")[2]):
+        return 0
+    ordered = sorted((quote(name, safe=""), quote(value, safe="")) for name, value in fields)
+    request = "\n".join([method, path, "&".join(map("=".join, ordered)), "".join(signed), names, payload])
+    expected = _signature(_signing_key(secret_key, scope), date, scope, request)
+    return until if hmac.compare_digest(given.encode(), expected.encode()) else 0
+
+
+def _signing_key(secret_key: str, scope: str) -> bytes:
+    secret = f"AWS4{secret_key}".encode()
+    for part in scope.split("/"):
+        secret = hmac.digest(secret, part.encode(), "sha256")
+    return secret
+
+
+def _signature(signing_key: bytes, date: str, scope: str, request: str) -> str:
+    statement = f"AWS4-HMAC-SHA256\n{date}\n{scope}\n{sha256(request.encode()).hexdigest()}"
+    return hmac.digest(signing_key, statement.encode(), "sha256").hex()

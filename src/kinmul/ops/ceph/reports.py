@@ -4,8 +4,8 @@ Ceph's manager would gather most of this, but its figures are seconds old, and i
 node must also be able to ask when there is none.
 """
 
+import asyncio
 import contextlib
-import http.server
 import json
 import socket
 import tempfile
@@ -17,12 +17,16 @@ from typing import Any
 
 import httpx
 import msgspec
+import uvloop
 
 from kinmul.config import Config, Node
+from kinmul.net.listener import Listener
 from kinmul.ops.ceph.programs import OFFSETS, RUN
 from kinmul.ops.credentials import Credentials, issue
 
 ANSWER_S = 2
+PATIENCE_S = 10  # with one caller, who by then has stopped waiting
+REPORTING = 64  # at once
 
 
 class Group(msgspec.Struct, frozen=True):
@@ -102,29 +106,27 @@ def _ask(part: str, command: str, **arguments: str) -> Any:
 
 
 def serve(node: Node, credentials: Credentials, report: Callable[[], Report]) -> None:
-    """In threads of its own, for as long as the process lives."""
+    """In threads of its own, for as long as the process lives. A caller without a certificate gets none."""
+    listener, loop = Listener(), uvloop.new_event_loop()
+    threads = ThreadPoolExecutor(REPORTING)
 
-    class Handler(http.server.BaseHTTPRequestHandler):
-        timeout = 10
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        listener.vouch_for(writer.get_extra_info("peername"))  # the handshake has ended
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, asyncio.LimitOverrunError):
+            async with asyncio.timeout(PATIENCE_S):
+                await reader.readuntil(b"\r\n\r\n")
+                body = msgspec.json.encode(await loop.run_in_executor(threads, report))
+            if not writer.is_closing():
+                writer.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
 
-        def handle(self) -> None:
-            with contextlib.suppress(OSError):  # a stranger, or somebody who has stopped waiting
-                super().handle()
+    async def start() -> None:
+        port, tls = node.port + OFFSETS["report"], credentials.context(server=True)
+        listener.start(
+            node.host, port, lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), answer), tls
+        )
 
-        def do_GET(self) -> None:
-            body = msgspec.json.encode(report())
-            self.send_response_only(200)
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-        def log_message(self, *_: object) -> None:
-            pass
-
-    server = http.server.ThreadingHTTPServer((node.host, node.port + OFFSETS["report"]), Handler)
-    tls = credentials.context(server=True)
-    server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    asyncio.run_coroutine_threadsafe(start(), loop).result()
 
 
 def of_all(config: Config) -> dict[Node, Report]:

@@ -1,7 +1,8 @@
 """One node's SeaweedFS: its configuration files, its four processes and its shell.
 
 They are four because `weed server` waits three seconds at start and joins its parts by sockets in /tmp.
-Every port but S3's wants a client certificate, from an authority derived from the ledger's password.
+Each of their ports wants a client certificate, from an authority derived from the ledger's password. Callers
+of S3 reach the gateway through `front`, which starts and stops with it.
 """
 
 import contextlib
@@ -10,18 +11,22 @@ import os
 import shutil
 import signal
 import sqlite3
+import sys
 import sysconfig
 from pathlib import Path
 
+import msgspec
 import tomli_w
 
 from kinmul.config import MIB, Config, Node
 from kinmul.ops import credentials, ports
 from kinmul.ops.children import Child, Children
+from kinmul.ops.seaweed import front
 from kinmul.ops.seaweed.disk import Disk
 
 WEED = Path(sysconfig.get_path("scripts"), "weed")
 OFFSETS = {"s3": 0, "master": 2, "volume": 4, "filer": 6}  # HTTP; gRPC is on the next port
+_GATEWAY_OFFSET = 8  # of its own HTTP port, which it must open and which nobody uses
 WRITABLE_VOLUMES = 6  # a volume takes one synchronous write at a time
 _MEMORY = {"GOMEMLIMIT": "1GiB"}  # a soft limit; without it a process grew to 5 GB under 160 workers
 # The gateway copies a posted form to a temporary file, whatever its size, before it looks for a signature.
@@ -71,7 +76,7 @@ class Seaweed:
             *self._weed(part),
             f"-ip={host}",
             f"-ip.bind={host}",
-            f"-port={port}",
+            f"-port={port + _GATEWAY_OFFSET * (part == 's3')}",
             f"-port.grpc={port + 1}",
         ]
         self.running[part] = self._children.start(
@@ -82,11 +87,20 @@ class Seaweed:
             stop_signal=signal.SIGKILL,
             pass_fds=[self._identities],
         )
+        if part == "s3":
+            argv = [sys.executable, "-Pm", front.__name__, "front.json"]
+            self.running["front"] = self._children.start(
+                "front", argv, cwd=self._run, stop_signal=signal.SIGKILL
+            )
 
     def listens(self, part: str) -> bool:
-        return part in self.running and ports.listens(self._node.host, self._node.port + OFFSETS[part] + 1)
+        offsets = (1, 0) if part == "s3" else (OFFSETS[part] + 1,)
+        return part in self.running and all(
+            ports.listens(self._node.host, self._node.port + n) for n in offsets
+        )
 
     def stop(self, *parts: str) -> None:
+        parts = ("front", *parts) if "s3" in parts else parts
         self._children.stop(*(self.running.pop(part) for part in parts if part in self.running))
 
     def shell(self, *commands: str) -> Child:
@@ -122,16 +136,20 @@ class Seaweed:
                 "-localSocket=filer.sock",
             ],
             "s3": [
-                *(f"-filer={address(self._node, 'filer')}", place, "-localSocket=s3.sock"),
+                *(f"-filer={address(self._node, 'filer')}", place, f"-localSocket={front.SOCKET}"),
                 f"-config=/proc/self/fd/{self._identities}",
                 *("-iam=false", "-port.iceberg=0", "-port.lance=0", "-readerCacheSizeMB=512"),
-                *(["-cert.file=public.pem", "-key.file=public.pem"] if self._config.tls else []),
+                *(f"-cert.file={self.credentials.certificate}", f"-key.file={self.credentials.key}"),
+                *(f"-cacert.file={self.credentials.authority}", "-tlsVerifyClientCert"),
             ],
         }[part]
 
     def _write_security(self) -> None:
         if tls := self._config.tls:
             (self._run / "public.pem").write_text(tls.certificate + tls.key)
+        secret_key, pem = self._config.secrets.store_secret_key, "public.pem" if tls else ""
+        public = front.Settings(self._node.host, self._node.port, secret_key, pem)
+        (self._run / "front.json").write_bytes(msgspec.json.encode(public))
         trust = {"ca": self.credentials.authority}
         pair = {"cert": self.credentials.certificate, "key": self.credentials.key}
         security = {
