@@ -109,6 +109,11 @@ def on_machines(
         config = replace(config, tls=certificates.new_authority(config.cluster_id, [*hosts, *names]))
     config = configure.with_settings(config, settings)
     _require_valid(config)
+    if config.external.ray_address and not config.nodes_of("head") and not all(map(_is_loopback, hosts)):
+        raise NodeFailed(
+            "pass --head with one of your Ray's nodes, for the driver to run on. A coordinator would "
+            "otherwise have to be one of them, and all of Ray's users could read its secrets"
+        )
     return config
 
 
