@@ -23,9 +23,10 @@ from aiohttp import web
 
 from benchmarks import nodes, options, workload
 from benchmarks.on_kinmul import Kinmul, open_kinmul
-from kinmul.config import GIB, load
+from kinmul.config import GIB, Config, load
 from kinmul.engine.messages import Answer, Call, Roster, encode
 from kinmul.genotypes.chunks import chunk_count
+from kinmul.net import tls
 from kinmul.planning import costs
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import VNNI, WorkerView
@@ -233,11 +234,12 @@ def _meter(service: Kinmul, driver: StandInDriver) -> Callable[[str, int], None]
     return show
 
 
-async def measure(service: Kinmul, port: int, asked: argparse.Namespace) -> None:
+async def measure(service: Kinmul, config: Config, asked: argparse.Namespace) -> None:
     driver, application = StandInDriver(asked.stand_ins), web.Application()
     application.router.add_get("/calls", driver.serve)
     await (runner := web.AppRunner(application, shutdown_timeout=0.1)).setup()
-    await web.TCPSite(runner, "127.0.0.1", port).start()
+    port = config.nodes_of("head")[0].driver_ports[0]
+    await web.TCPSite(runner, "127.0.0.1", port, ssl_context=tls.driver_context(config, server=True)).start()
     small = _small_jobs(round(20 * asked.seconds), asked.seconds)
     jobs = round(asked.jobs_an_hour * asked.stand_ins * asked.seconds / 3600)
     mix = workload.requests(workload.Traffic(1, jobs, asked.seconds))
@@ -277,9 +279,9 @@ def main(argv: Sequence[str] | None = None) -> None:
     with open_kinmul(asked) as service:
         head = next(node for node in service.nodes if node.role == "head")
         argv = head.root.cmdline()
-        port = load(Path(argv[argv.index("--config") + 1])).nodes_of("head")[0].port + 1
+        config = load(Path(argv[argv.index("--config") + 1]))
         nodes.stop([head])
-        uvloop.run(measure(service, port, asked))
+        uvloop.run(measure(service, config, asked))
 
 
 if __name__ == "__main__":

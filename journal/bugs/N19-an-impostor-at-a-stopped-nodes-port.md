@@ -1,14 +1,21 @@
 # N19: Without TLS, whoever takes a stopped node's port hears secrets
 
-Status: open. Found while S2 was fixed.
+Status: fixed. Found while S2 was fixed.
 
-**How it showed.** A cluster was stopped, and another program listened at its coordinator's port. A user's next command sent it their token. By the
-code, the ports of a stopped head, worker or store node likewise get Ray's token, the pool's key or signed requests; those were not tried.
+**How it showed.** A cluster was stopped, and another program listened at its coordinator's port. A user's next command sent it their token. At the
+ports of a dead head, Ray's nodes and the coordinators spoke in the clear, and so gave Ray's token and the pool's key.
 
-**Cause.** Without TLS a caller cannot tell who listens. The challenge of [S2](S2-another-account-on-the-machine.md) covers only `up` and `doctor`.
+**Cause.** Without TLS a caller cannot tell who listens. The challenge of [S2](S2-another-account-on-the-machine.md) covered only `up` and `doctor`.
 
-**Fix.** None has been tried. Users' clients and workers could challenge as `up` does, but Ray and S3 have no such step. TLS by default would cover all.
+**Fix.** The client, and so every command, now begins each connection with a challenge whose answer takes the token's hash (`net/proof.py`). The
+answer names both ends as the coordinator sees them. If they are not the caller's, something stands between. That is refused at a coordinator's own
+address, and on the caller's machine if the kernel says that a stranger's account holds it (`net/owners.py`). Anything else is taken for the user's proxy.
+The bundled Ray and the drivers always use mutual TLS, with an authority derived from the pool's key if the cluster has no other. The ledger's password
+was already safe, by SCRAM. `up` also keeps other accounts off the ports of the workers and of a single store. What remains is [N161](N161-an-impostor-hears-signed-requests.md).
 
-**Test.** `tests/cases/impostor_at_a_stopped_nodes_port.py`, which is expected to fail.
+**Cost.** One more round trip for each new connection without TLS, and one more call to the ledger when a coordinator first meets a token. Such a client
+cannot use an earlier coordinator, and nodes of the two versions cannot reach each other's drivers; the protocol is 13. A plain proxy on the caller's
+machine must meet [some conditions](../../docs/http.md#without-tls). A supervisor loads `cryptography`, about 10 MB. What TLS costs Ray's calls was not measured.
 
-**For users.** Another account on the machine can get a user's token, Ray's token or the pool's key while a node is down. Use `--tls` on any machine that strangers share.
+**Test.** `tests/ops/test_impostors.py`, and `test_a_dead_nodes_port_is_kept_from_others` in `tests/ops/test_strangers.py`. Tests that call Ray or a
+driver themselves now show the pool's certificate, and the stand-in for a coordinator in `tests/net/fake_s3.py` answers the challenge.

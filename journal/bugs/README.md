@@ -3,20 +3,21 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 8
+## Open: 9
 
 | | bug | found by |
 | --- | --- | --- |
-| N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
-| N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | the review |
 | N99 | [A ledger primary whose syncs take nearly 2 s stops writes, and stays](N99-a-primary-with-slow-syncs-stays.md) | a tester |
+| N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
+| N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
+| N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | the review |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 161
+## Settled: 163
 
 | | bug | found by |
 | --- | --- | --- |
@@ -69,7 +70,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N14 | [A ledger on its copy's bucket confirms cohorts and tables there](N14-stray-ledger-confirms-data.md) | a tester |
 | N15 | [After a restore, a surviving coordinator calls a table archived from memory](N15-archiver-vouches-from-memory.md) | a tester |
 | N16 | [One flipped bit in a volume makes the node replace a sound index](N16-a-rotted-header-costs-other-objects.md) | a tester |
+| N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
 | N18 | [One user's idle connections take all of a coordinator's descriptors](N18-one-users-connections-take-all-descriptors.md) | a tester |
+| N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
 | N20 | [A site without ALT is paired with a deletion on the other strand](N20-a-deletion-on-the-other-strand.md) | a tester |
 | N21 | [An ID with a space is cut for the other cohort](N21-a-spaced-id-is-cut-for-the-other-cohort.md) | a tester |
 | N22 | [`verify` passes a cut list, and a matrix without its IDs](N22-verify-passes-a-cut-list.md) | a tester |

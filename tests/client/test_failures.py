@@ -163,8 +163,7 @@ def test_expired_urls_are_signed_again(cluster):
 
     def meddle(method, path, answer):
         """The first URLs of the upload and of the table are real ones whose second has passed."""
-        kind = path.split("/")[2]
-        if not path.endswith("/urls") or kind in expired:
+        if not path.endswith("/urls") or (kind := path.split("/")[2]) in expired:
             return answer
         if kind == "uploads":
             verb, sizes = "PUT", [(keys.staged("none", 0), size)]

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from kinmul.config import MIB, Node
 from kinmul.engine import client, driver, messages
 from kinmul.errors import Unavailable
+from kinmul.net import tls
 from tests.engine.fake_ray import CONFIG, MEMBER, FakeRay
 
 
@@ -57,7 +58,10 @@ async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> No
 
 @contextlib.asynccontextmanager
 async def connected(running: driver.Driver) -> AsyncIterator[tuple[client.Engine, Cable]]:
-    async with TestServer(running.application()) as server:
+    async with contextlib.AsyncExitStack() as stack:
+        server = TestServer(running.application())
+        await server.start_server(ssl=tls.driver_context(CONFIG, server=True))
+        stack.push_async_callback(server.close)
         cable = Cable(server.port)
         async with await asyncio.start_server(cable.connect, "127.0.0.1") as listener:
             port = listener.sockets[0].getsockname()[1] - 1  # a driver is on its node's second port

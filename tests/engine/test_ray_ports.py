@@ -10,6 +10,7 @@ import psutil
 import pytest
 import ray.core.generated
 
+from kinmul.net import tls
 from tests.cluster import running
 
 SHUT = {grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.UNIMPLEMENTED}
@@ -61,16 +62,24 @@ def ray_channels(cluster) -> list[grpc.Channel]:
     )
     ports.sort(key=lambda port: port != cluster.role("head")[0].ports[0])
     assert len(ports) == 8  # the control store, Ray Client, the driver, the actor, and two for each raylet
-    return [grpc.insecure_channel(f"127.0.0.1:{port}", [("grpc.enable_http_proxy", 0)]) for port in ports]
+    own = tls.for_ray(cluster.config)
+    shown = grpc.ssl_channel_credentials(
+        *(each.encode() for each in (own.authority, own.key, own.certificate))
+    )
+    return [
+        grpc.secure_channel(f"127.0.0.1:{port}", shown, [("grpc.enable_http_proxy", 0)]) for port in ports
+    ]
 
 
 def test_the_ports_that_speak_http_do_nothing_without_a_key(cluster):
     ports = http_ports(cluster)
     assert len(ports["agents"]) == 2
+    trust = tls.driver_context(cluster.config)
     for port in ports["kinmul"] + ports["agents"]:
+        url = f"{'https' if port == cluster.role('head')[0].ports[1] else 'http'}://127.0.0.1:{port}"
         for path in "calls", "nodes/any", "get_or_create_runtime_env":
             for headers in {}, {"Authorization": f"Bearer {cluster.token}"}:
-                answer = httpx.post(f"http://127.0.0.1:{port}/{path}", headers=headers, trust_env=False)
+                answer = httpx.post(f"{url}/{path}", headers=headers, verify=trust, trust_env=False)
                 assert answer.status_code in (401, 403), (port, path)
 
 

@@ -9,7 +9,10 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import Future
 
+import msgspec
 from aiohttp import web
+
+from kinmul.net import proof
 
 PART = 1 << 14
 HEADERS = {"ETag": '"0"', "Last-Modified": "Thu, 01 Jan 2026 00:00:00 GMT"}
@@ -58,6 +61,12 @@ class FakeS3:
         ]
         return web.json_response({"urls": urls, **self.signed})
 
+    async def prove(self, request: web.Request) -> web.Response:
+        """As a coordinator that knows the token "token"."""
+        asked = msgspec.convert(dict(request.query), proof.Challenge, strict=False)
+        ends = request.get_extra_info("peername"), request.get_extra_info("sockname")
+        return web.Response(body=proof.answer(proof.token_hash("token"), asked, *ends))
+
     async def _put(self, request: web.Request, key: str) -> web.Response:
         body = await request.read()
         self.received += len(body)
@@ -105,7 +114,7 @@ def fake_s3(endpoints: int, bytes_s: float = 1e9, tls: ssl.SSLContext | None = N
     async def serve() -> None:
         app = web.Application(client_max_size=1 << 30)
         app.add_routes([web.post("/v1/urls", s3.sign), web.route("*", "/kinmul/{key:.*}", s3.handle)])
-        app.add_routes([web.get("/kinmul", s3.listing)])
+        app.add_routes([web.get("/kinmul", s3.listing), web.get("/healthz", s3.prove)])
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.01)
         await runner.setup()
         for _ in range(endpoints):

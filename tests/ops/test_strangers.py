@@ -18,6 +18,7 @@ import pytest
 import kinmul
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
+from kinmul.net import tls
 from kinmul.ops import layout, ports
 from kinmul.ops.admin import admin_client
 from tests import health, logs
@@ -25,6 +26,7 @@ from tests.cluster import KINMUL, Cluster, local_configuration, wait_until
 from tests.ops.products import multiplies
 
 FILES = 400
+HALF_A_HELLO = b"\x16\x03\x01\x02\x00\x01"  # the start of a TLS handshake
 
 
 @pytest.fixture(scope="module")
@@ -114,12 +116,13 @@ def test_a_listener_of_another_account_is_not_taken_for_ones_own(monkeypatch):
         assert not ports.is_own(*server.getsockname())
 
 
-def test_a_dead_coordinators_port_is_kept_from_others(cluster):
-    [coordinator] = cluster.role("coordinator")
-    coordinator.kill()
+@pytest.mark.parametrize("role", ["coordinator", "store", "worker"])
+def test_a_dead_nodes_port_is_kept_from_others(cluster, role):
+    node = cluster.role(role)[0]
+    node.kill()
     try:
         with pytest.raises(OSError, match="in use"):
-            socket.create_server(("127.0.0.1", coordinator.ports[0])).close()
+            socket.create_server(("127.0.0.1", node.ports[0])).close()
     finally:
         cluster.revive()
 
@@ -140,18 +143,21 @@ def listener_of(cluster: Cluster, port: int) -> psutil.Process:
 def test_half_sent_requests_leave_descriptors_for_jobs_and_users(cluster, role):
     node = cluster.config.nodes_of(role)[0]
     port = node.driver_ports[0] if role == "head" else node.port
-    server = listener_of(cluster, port)
+    url = f"{'https' if role == 'head' else 'http'}://{node.host}:{port}/v1/jobs"
+    server, trust = listener_of(cluster, port), tls.driver_context(cluster.config)
     limits = server.rlimit(resource.RLIMIT_NOFILE)
     with contextlib.ExitStack() as held:
         held.callback(server.rlimit, resource.RLIMIT_NOFILE, limits)
         server.rlimit(resource.RLIMIT_NOFILE, (FILES, limits[1]))
         for _ in range(FILES):
             connection = held.enter_context(socket.create_connection((node.host, port), timeout=60))
-            connection.sendall(b"GET /healthz HTTP/1.1\r\nHost: kinmul\r\n")
+            connection.sendall(
+                HALF_A_HELLO if role == "head" else b"GET /healthz HTTP/1.1\r\nHost: kinmul\r\n"
+            )
 
         def answers() -> bool:
             with contextlib.suppress(httpx.TransportError):
-                return httpx.get(f"http://{node.host}:{port}/v1/jobs", timeout=30).status_code == 401
+                return httpx.get(url, verify=trust, timeout=30).status_code == 401
             return False
 
         wait_until(answers, "an answer to a later caller", 60)

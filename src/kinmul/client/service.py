@@ -16,6 +16,7 @@ from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from kinmul.errors import Refused
 from kinmul.net.policy import Attempt, Busy, Policy, TryAgain, Unreachable
+from kinmul.net.proof import ChallengingClient
 from kinmul.protocol import models
 
 T = TypeVar("T")
@@ -232,7 +233,7 @@ def _coordinators(url: str) -> list[str]:
 
 def _http(trust: ssl.SSLContext) -> httpx.Client:
     limits = httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=4)
-    return httpx.Client(verify=trust, timeout=SILENCE_S, limits=limits)
+    return ChallengingClient(allow_proxy=True, verify=trust, timeout=SILENCE_S, limits=limits)
 
 
 def _trust(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:

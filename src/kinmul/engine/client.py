@@ -46,7 +46,7 @@ class Engine:
         self.members: dict[str, Member] = {}  # the running workers, by name
         self._config = config
         heads = config.nodes_of("head") or [coordinator]
-        self._urls = [url for head in heads for url in messages.driver_urls(config, head)]
+        self._urls = [url for head in heads for url in messages.driver_urls(head)]
         self._untried = set(self._urls)
         self._connections: dict[str, _Connection] = {}
         self._routes: dict[str, _Connection] = {}  # by actor
@@ -73,7 +73,7 @@ class Engine:
         return [each for each in members if {each.actor, each.node_start} & left]
 
     async def run(self) -> None:
-        connector = aiohttp.TCPConnector(ssl=tls.client_context(self._config) or False)
+        connector = aiohttp.TCPConnector(ssl=tls.driver_context(self._config))
         async with aiohttp.ClientSession(
             connector=connector, headers=messages.authorization(self._config)
         ) as http:

@@ -275,10 +275,10 @@ def _in_background(work: Awaitable[None], unfinished: set[asyncio.Future[None]])
 
 async def _keeps_running(config: Config, node: Node, index: int) -> bool:
     """Whether this node's driver for the same workers answers, and has not been told to stop."""
-    url = f"{messages.driver_urls(config, node)[index % node.drivers]}/nodes/none"
+    url = f"{messages.driver_urls(node)[index % node.drivers]}/nodes/none"
     with contextlib.suppress(TimeoutError, ClientError, msgspec.DecodeError):
         async with asyncio.timeout(PEER_S), ClientSession(headers=messages.authorization(config)) as http:
-            answer = await http.get(url, ssl=tls.client_context(config) or False)
+            answer = await http.get(url, ssl=tls.driver_context(config))
             return not msgspec.json.decode(await answer.read(), type=Status).leaving
     return False
 
@@ -318,7 +318,7 @@ async def run(config: Config, node: Node, index: int, start_worker: StartWorker)
     await runner.setup()
     port = node.driver_ports[index]
     assert runner.server
-    driver.listener.start(node.host, port, runner.server, tls.server_context(config))
+    driver.listener.start(node.host, port, runner.server, tls.driver_context(config, server=True))
     with contextlib.suppress(asyncio.CancelledError):
         await following
     if config.external.ray_address:

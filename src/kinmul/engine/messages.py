@@ -63,9 +63,9 @@ def driver_nodes(config: Config) -> tuple[Node, ...]:
     return config.nodes_of("head") or config.nodes_of("coordinator")
 
 
-def driver_urls(config: Config, node: Node) -> list[str]:
+def driver_urls(node: Node) -> list[str]:
     """Of the drivers that a head runs, or a coordinator in a cluster that has no head of its own."""
-    return [f"{'https' if config.tls else 'http'}://{node.host}:{port}" for port in node.driver_ports]
+    return [f"https://{node.host}:{port}" for port in node.driver_ports]
 
 
 def driver_for(start: str, drivers: int) -> int:

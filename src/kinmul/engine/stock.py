@@ -8,6 +8,7 @@ from pathlib import Path
 
 from kinmul.config import Config, Node
 from kinmul.engine.placement import resource
+from kinmul.net.tls import for_ray
 
 LOCALHOST = "127.0.0.1"
 SESSION = Path("ray-session")  # Ray's logs and sockets, in the node's folder
@@ -61,7 +62,7 @@ def head_address(head: Node) -> str:
 
 
 def environment(config: Config, node: Node, folder: Path) -> dict[str, str]:
-    """For all of a node's processes that speak Ray. With TLS on, it writes the certificates to `folder`."""
+    """For all of a node's processes that speak Ray. It writes the certificates to `folder`."""
     if config.external.ray_address:
         return {}  # the operator's own variables hold the token and the certificates
     variables = {**_SETTINGS, "RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": config.secrets.ray_token}
@@ -69,15 +70,15 @@ def environment(config: Config, node: Node, folder: Path) -> dict[str, str]:
         variables |= WORKER_VARIABLES
     if node.role == "head" and socket.gethostbyname(node.host) == LOCALHOST:
         variables["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"  # despite its name, this keeps it on loopback
-    variables["RAY_USE_TLS"] = "1" if config.pool_tls else "0"
-    if tls := config.pool_tls:
-        for name, text in {
-            "CA_CERT": tls.authority,
-            "SERVER_CERT": tls.certificate,
-            "SERVER_KEY": tls.key,
-        }.items():
-            (folder / name).write_text(text)
-            variables[f"RAY_TLS_{name}"] = str(folder.absolute() / name)
+    variables["RAY_USE_TLS"] = "1"
+    tls = for_ray(config, socket.gethostbyname(node.host))
+    for name, text in {
+        "CA_CERT": tls.authority,
+        "SERVER_CERT": tls.certificate,
+        "SERVER_KEY": tls.key,
+    }.items():
+        (folder / name).write_text(text)
+        variables[f"RAY_TLS_{name}"] = str(folder.absolute() / name)
     return variables
 
 

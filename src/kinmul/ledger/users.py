@@ -110,6 +110,13 @@ class Users:
             )
         return User(rows[0]["name"], rows[0]["admin"]) if rows else None
 
+    async def hash_beginning(self, digits: str) -> str | None:
+        """That of a token which is or may become a user's. It serves a challenge, and grants nothing."""
+        sql = """
+            SELECT token_hash FROM users WHERE starts_with(token_hash, %(digits)s)
+            UNION ALL SELECT token_hash FROM renewals WHERE starts_with(token_hash, %(digits)s)"""
+        return next((row["token_hash"] for row in await self._database.run(sql, {"digits": digits})), None)
+
     async def add(
         self,
         user: User,

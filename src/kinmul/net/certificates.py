@@ -41,7 +41,12 @@ def for_pool(tls: Tls, host: str) -> Tls:
 
     So a node of the pool cannot pose as the API, the ledger or the store, whatever address it is issued.
     """
-    seed = hashlib.sha256(f"pool authority {tls.authority_key}".encode()).digest()
+    return from_secret(tls.authority_key, host)
+
+
+def from_secret(secret: str, host: str) -> Tls:
+    """A certificate that is trusted by all who make theirs from the same secret."""
+    seed = hashlib.sha256(f"pool authority {secret}".encode()).digest()
     hosts = [host, "0.0.0.0"] if host == "127.0.0.1" else [host]  # by which Ray calls a head on loopback
     return msgspec.structs.replace(new_authority("pool", hosts, seed=seed), authority_key="")
 

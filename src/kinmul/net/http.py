@@ -63,7 +63,7 @@ class HttpServer:
         """Returns the port, which the system chooses if it is given as 0."""
         await self._runner.setup()
         assert self._runner.server
-        return self._listener.start(host, port, self._runner.server, self._tls)
+        return self._listener.start(host, port, self._runner.server, self._tls, reserved=bool(port))
 
     async def close(self) -> None:
         await self._listener.close()

@@ -16,6 +16,22 @@ def client_context(config: Config) -> ssl.SSLContext | None:
     return _mutual(ssl.PROTOCOL_TLS_CLIENT, config.pool_tls) if config.pool_tls else None
 
 
+def for_ray(config: Config, host: str = "127.0.0.1") -> Tls:
+    """For Ray and the drivers, which always use TLS: their callers would tell any listener their secret.
+
+    In a cluster without TLS, each node issues its own certificate from the pool's key.
+    """
+    if config.pool_tls:
+        return config.pool_tls
+    from kinmul.net.certificates import from_secret  # 10 MB that a worker does not need
+
+    return from_secret(config.secrets.pool_key, host)
+
+
+def driver_context(config: Config, *, server: bool = False) -> ssl.SSLContext:
+    return _mutual(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT, for_ray(config))
+
+
 def api_context(config: Config) -> ssl.SSLContext | None:
     """For the API, whose callers show a token instead of a certificate."""
     if config.tls is None:

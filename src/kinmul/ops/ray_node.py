@@ -46,15 +46,14 @@ class Drivers:
     """A node's requests to the drivers."""
 
     def __init__(self, config: Config) -> None:
-        self._config = config
-        trust, headers = tls.client_context(config) or False, messages.authorization(config)
+        trust, headers = tls.driver_context(config), messages.authorization(config)
         self._http = httpx.Client(verify=trust, headers=headers, trust_env=False, timeout=3)
 
     def status(self, head: Node, start: str = "none") -> Status | None:
         return self._ask(self._url(head, start))
 
     def all_answer(self, head: Node) -> bool:
-        return all(self._ask(f"{url}/nodes/none") for url in messages.driver_urls(self._config, head))
+        return all(self._ask(f"{url}/nodes/none") for url in messages.driver_urls(head))
 
     def drain(self, head: Node, start: str, node_start: str) -> None:
         url = self._url(head, start)
@@ -63,7 +62,7 @@ class Drivers:
                 self._http.delete(url, params={"node_start": node_start}, timeout=messages.LEAVE_S + 1)
 
     def _url(self, head: Node, start: str) -> str:
-        driver = messages.driver_urls(self._config, head)[messages.driver_for(start, head.drivers)]
+        driver = messages.driver_urls(head)[messages.driver_for(start, head.drivers)]
         return f"{driver}/nodes/{start}"
 
     def _ask(self, url: str) -> Status | None:

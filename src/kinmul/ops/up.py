@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import resource
 import shlex
 import signal
 import socket
@@ -115,8 +116,13 @@ class _Cluster:
         self.refusal = ""  # the nodes stay up, since `kinmul doctor` and `accept-loss` need them
 
     def start(self) -> None:
-        for node in self._config.nodes_of("coordinator"):
-            self._reserve(node)
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)  # each worker's port takes one
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        for node in self._config.nodes:
+            if node.role == "coordinator" or (node.role == "store" and not self._config.runs_ceph):
+                self._reserve(node, node.port)
+            for port in node.ports[: len(node.worker_names)]:
+                self._reserve(node, port)
         with_data = [node for node in self._config.nodes if node.role in ("ledger", "store")]
         for node in with_data:
             self._ready_file(node).unlink(missing_ok=True)
@@ -164,12 +170,12 @@ class _Cluster:
         for holder in self._reserved:
             holder.close()
 
-    def _reserve(self, node: Node) -> None:
-        """Users send their tokens to whatever listens there, also while the coordinator is down."""
+    def _reserve(self, node: Node, port: int) -> None:
+        """While a node is down, whatever listens there would get browsers' tokens and signed requests."""
         deadline = time.monotonic() + _PORT_TAKEN_S
-        while not (holder := ports.reserve(node.host, node.port)):
+        while not (holder := ports.reserve(node.host, port)):
             if time.monotonic() > deadline:
-                raise NodeFailed(f"another program has taken {node.name}'s port {node.port}; start again")
+                raise NodeFailed(f"another program has taken {node.name}'s port {port}; start again")
             self._children.pause(0.1)
         self._reserved.append(holder)
 

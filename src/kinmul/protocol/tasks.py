@@ -11,7 +11,7 @@ import msgspec
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
-PROTOCOL = 12  # raised whenever nodes of two versions could misunderstand each other
+PROTOCOL = 13  # raised whenever nodes of two versions could misunderstand each other
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 

@@ -4,21 +4,23 @@ It runs before FastAPI, which would read and parse a stranger's body before aski
 """
 
 import asyncio
-import hashlib
 import hmac
 import json
 import re
 import secrets
+import socket
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from functools import cache
 
+import msgspec
 from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from kinmul.config import MIB
+from kinmul.config import MIB, Node
 from kinmul.coordinator import marks
 from kinmul.coordinator.deriving import REQUESTS_PER_USER as CHOICES_PER_USER
 from kinmul.coordinator.service import Service
@@ -27,6 +29,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.fairness import on_behalf_of
 from kinmul.ledger.users import ADMIN, User
 from kinmul.net import proof
+from kinmul.net.proof import token_hash
 from kinmul.protocol import models
 
 BODY_BYTES = MIB // 16
@@ -38,6 +41,8 @@ SERVING = "serving"  # in a request's state: `Listener.serving`, which charges a
 
 _STRANGERS = "(strangers)"  # all tokens that are not known yet share one user's turns at the ledger
 _REMEMBERED_TOKENS = 10_000
+_TOKEN_ID = re.compile(f"[0-9a-f]{{{proof.ID_DIGITS}}}")
+_UNKNOWN = "the token is unknown or was revoked; ask an administrator for one"
 _OPEN = ("/", "/healthz", "/openapi.json", "/pool/certificate")  # the last checks the pool's key itself
 _COMPLETION = re.compile("POST /v1/uploads/[^/]+/complete")
 _CHOICE = re.compile("POST /v1/(uploads/[^/]+/derive|cohorts/[^/]+/counts)")
@@ -55,11 +60,6 @@ _UNMARKED = re.compile(
 
 def new_token() -> str:
     return f"km_{secrets.token_urlsafe(32)}"
-
-
-def token_hash(token: str) -> str:
-    """Tokens are 256 random bits, so there is nothing for a slow or salted hash to protect."""
-    return hashlib.sha256(token.encode()).hexdigest()
 
 
 def problem(reason: str, message: str, status: int | None = None) -> Response:
@@ -99,6 +99,7 @@ class RequestGate:
         # A choice of a few kilobytes expands to over a hundred megabytes, so it waits as it was sent.
         self._choices: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(CHOICES_PER_USER))
         self._last_holders: dict[str, str] = {}  # by a token's hash; it grants nothing but a place in a queue
+        self._hashes: dict[str, str] = {}  # by their first digits, for challenges
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         began, status = time.monotonic(), 0
@@ -124,10 +125,8 @@ class RequestGate:
         self._service.metrics.requests.labels(route, status).observe(time.monotonic() - began)
 
     async def _pass(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["path"] == "/healthz" and (challenge := Request(scope).headers.get(proof.CHALLENGE)):
-            token = self._service.config.secrets.admin_token
-            headers = {proof.PROOF: proof.answer(token, challenge, scope["client"], scope["server"])}
-            await Response(status_code=204, headers=headers)(scope, receive, send)
+        if scope["path"] == "/healthz" and "challenge" in Request(scope).query_params:
+            await (await self._prove(Request(scope)))(scope, receive, send)
             return
         if scope["path"] in _OPEN or scope["path"].startswith("/web/"):
             await self._app(scope, receive, send)
@@ -155,12 +154,43 @@ class RequestGate:
                 request.state.turn = turn
                 await self._app(scope, replay, confirm)
 
+    async def _prove(self, request: Request) -> Response:
+        try:
+            asked = msgspec.convert(dict(request.query_params), proof.Challenge, strict=False)
+        except msgspec.ValidationError as error:
+            raise Refused("bad-input", f"the challenge is malformed: {error}") from None
+        client, server = request.scope["client"], request.scope["server"]
+        if (asked.host, asked.port) != tuple(server[:2]):
+            for node in self._service.config.nodes_of("coordinator"):
+                if node.name != self._service.name and await _is_at(node, asked.host, asked.port):
+                    raise Unavailable(f"another program has taken {node.name}'s port, and got no token")
+        hashed = await self._hash_of(asked.token_id)
+        return Response(proof.answer(hashed, asked, client, server), headers={"Cache-Control": "no-store"})
+
+    async def _hash_of(self, token_id: str) -> str:
+        if token_id == self._admin_hash[: proof.ID_DIGITS]:
+            return self._admin_hash
+        if not (hashed := self._hashes.pop(token_id, None)) and _TOKEN_ID.fullmatch(token_id):
+            self._require_started()
+            await self._service.ledger.marks.admit(None)
+            with on_behalf_of(_STRANGERS):
+                hashed = await self._service.ledger.users.hash_beginning(token_id)
+        if not hashed:
+            raise Refused("unauthorized", _UNKNOWN)
+        self._hashes[token_id] = hashed
+        if len(self._hashes) > _REMEMBERED_TOKENS:
+            del self._hashes[next(iter(self._hashes))]
+        return hashed
+
+    def _require_started(self) -> None:
+        if not self._service.migrated.is_set():
+            raise Unavailable(f"{self._service.name} is starting, and has not yet reached the ledger")
+
     async def _user_of(self, request: Request) -> User:
         scheme, _, token = request.headers.get("authorization", "").partition(" ")
         if scheme.lower() != "bearer" or not token.strip():
             raise Refused("unauthorized", "no token was sent; set KINMUL_TOKEN to the one you were given")
-        if not self._service.migrated.is_set():
-            raise Unavailable(f"{self._service.name} is starting, and has not yet reached the ledger")
+        self._require_started()
         request.state.token_hash = hashed = token_hash(token.strip())
         await self._service.ledger.marks.admit(None)
         if hmac.compare_digest(hashed, self._admin_hash):
@@ -173,7 +203,7 @@ class RequestGate:
             if len(self._last_holders) > _REMEMBERED_TOKENS:
                 del self._last_holders[next(iter(self._last_holders))]
             return user
-        raise Refused("unauthorized", "the token is unknown or was revoked; ask an administrator for one")
+        raise Refused("unauthorized", _UNKNOWN)
 
     async def _body_of(self, request: Request, user: User, held: ExitStack) -> bytes:
         limit = _body_limit(_request_line(request.scope))
@@ -188,6 +218,17 @@ class RequestGate:
         except TimeoutError:
             raise Unavailable(f"the request's body did not arrive within {BODY_DEADLINE_S} s") from None
         return bytes(body)
+
+
+async def _is_at(node: Node, host: str, port: int) -> bool:
+    return port == node.port and host in await asyncio.to_thread(_addresses, node.host)
+
+
+@cache
+def _addresses(host: str) -> set[str]:
+    with suppress(OSError):
+        return {host, *(str(found[4][0]) for found in socket.getaddrinfo(host, None))}
+    return {host}
 
 
 def _body_limit(request_line: str) -> int:

@@ -10,11 +10,11 @@ from fastapi import APIRouter, Header, Response
 from prometheus_client import CONTENT_TYPE_LATEST
 
 import kinmul
-from kinmul.coordinator.http.gate import token_hash
 from kinmul.coordinator.service import Caller, Reference, Served, not_found, require_admin
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.users import User
 from kinmul.net import certificates
+from kinmul.net.proof import token_hash
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol import models
 from kinmul.protocol.members import Member

@@ -5,11 +5,12 @@ import logging
 import msgspec
 from fastapi import APIRouter, Request
 
-from kinmul.coordinator.http.gate import new_token, token_hash
+from kinmul.coordinator.http.gate import new_token
 from kinmul.coordinator.http.jobs import Limit
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found, require_admin
 from kinmul.errors import Refused
 from kinmul.ledger.users import ADMIN, User
+from kinmul.net.proof import token_hash
 from kinmul.protocol import models
 
 router = APIRouter(prefix="/v1", tags=["users"])
