@@ -325,6 +325,26 @@ POLICIES = {
         "pass",
         f"{HALF_ALIVE} large_code",
     ),
+    "a job that stands still probes": ("probing.py", "self._begin()", "pass", f"{HALF_ALIVE} soon_found"),
+    "probes are repeated": (
+        "probing.py",
+        "wanted = self.left_out or",
+        "wanted = not self.left_out and",
+        f"{HALF_ALIVE} probe_found",
+    ),
+    "failures count in every stripe": (
+        "state.py",
+        "and (worker.stuck or worker.failing)",
+        "and False",
+        f"{HALF_ALIVE} every_stripe",
+    ),
+    "attempts double after hangs": ("state.py", "] += hung", "] += 0", f"{HALF_ALIVE} four_by_four"),
+    "a finished piece is not coming": (
+        "judging.py",
+        "if source.task.id in coming and",
+        "if False and",
+        f"{HALF_ALIVE} keep_their_pieces",
+    ),
     "machines take turns": (
         "state.py",
         "if count >= STRIKES",

@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** A fetch counted against its source only after a silence. A task that was given up as hung was held against its own worker alone, and the next began the same fetch again.
 
-**Fix.** Once a piece has begun to come, it may take ten of the task's timeouts, up to 90 s, and a second for each megabyte. Then its source counts as silent. A piece that is gone is a strike against its maker. Holding a hung task against its sources was tried too. In the simulator it blamed sound links, and kept jobs with many hung checkers from ending. So a source that says for ever that a finished piece is coming is still not passed over.
+**Fix.** Once a piece has begun to come, it may take ten of the task's timeouts, up to 90 s, and a second for each megabyte. Then its source counts as silent. A piece that is gone is a strike against its maker. Holding a hung task against its sources was tried too. In the simulator it blamed sound links, and kept jobs with many hung checkers from ending. A source that says for ever that a finished piece is coming became [N123](N123-a-source-that-says-coming-for-ever.md).
 
 **Cost.** A job may lose 30 s or more to each round of such fetches.
 

@@ -29,3 +29,13 @@ def test_every_job_ends_while_a_coordinator_and_workers_stay_cut_off_and_a_store
         run = subprocess.run(argv, capture_output=True, text=True)
     assert run.returncode == 0, run.stderr
     assert json.loads(run.stdout)["large_owner"] == "coordinator-0"
+
+
+@pytest.mark.skipif(
+    not (has_namespaces() and shutil.which("nft")),
+    reason="a firewall needs root and `apt-get install iproute2 nftables`",
+)
+def test_jobs_end_while_a_machine_is_cut_off_from_its_peers_and_while_its_disk_hangs():
+    argv = ["unshare", "--net", sys.executable, "-m", "tests.coordinator.half_alive"]
+    run = subprocess.run(argv, capture_output=True, text=True)
+    assert run.returncode == 0, run.stderr

@@ -10,15 +10,29 @@ import multiprocessing
 import sys
 from collections import Counter
 
-from kinmul.protocol.tasks import Audit, Fault, Multiply
+from msgspec.structs import replace
+
+from kinmul.protocol.tasks import COMING_S, PROBE_S, Audit, Fault, Multiply, Probe
 from kinmul.worker.peers import LONGEST_PIECE_S, TRICKLE_TIMEOUTS
-from tests.scheduling.simulator import TICK_S, Broken, Result, World
+from tests.scheduling.simulator import TICK_S, Broken, Result, World, any_plan, random_plan
 
 CUTS = "cut off", "cannot fetch", "cannot be fetched from", "partly cut off", "on an island"
 DISKS = "disk hangs", "all tasks hang", "disk full"
-AILMENTS = (*CUTS, *DISKS)
-# Only one machine has one of these. Errors on more may be the job's own, and blame assumes a single culprit.
+LIES = "says gone", "says coming"  # of every piece that another worker asks it for
+AILMENTS = (*CUTS, *DISKS, *LIES)
+# Errors on more workers than the code spares may be the job's own. Blame for damage assumes a single culprit.
 RAISES, FLAKY = "tasks raise", "damages some replies"
+
+
+def with_many_spares(draw):
+    """A textbook code that tolerates the loss of nearly all its workers. The grid code has at most four."""
+    while (plan := random_plan(draw)).systematic:
+        pass
+    return replace(plan, workers=plan.needed + draw.randint(4, 24), groups=1)
+
+
+def lasting_plan(draw):
+    return with_many_spares(draw) if draw.random() < 0.1 else any_plan(draw)
 
 
 class Lasting(World):
@@ -27,11 +41,10 @@ class Lasting(World):
 
     timeouts = 1  # after which a fetch over a cut fails
 
-    def __init__(self, *arguments, **options):
+    def __init__(self, seed, verbose=False, choose_plan=lasting_plan):
         self.cuts, self.sick, self.began = set(), {}, {}
         self.doomed, self.flaky = [], []
-        super().__init__(*arguments, **options)
-        self.store_back_at *= self.draw.random() < 0.25  # such schedules take by far the longest
+        super().__init__(seed, verbose, choose_plan)
         if len({self.domains[each] for each in self.domains if not (each.vice or each in self.doomed)}) < 2:
             for worker in self.workers.values():  # or its quarantine would leave a single machine
                 worker.vice = ""
@@ -39,19 +52,19 @@ class Lasting(World):
             worker.vice = FLAKY * (worker in self.flaky)
 
     def doom(self, draw, workers, machines):
-        """Whole machines or single workers, up to three in four, whatever the code tolerates.
-
-        Two machines keep a sound worker.
-        """
+        """Whole machines or single workers, even more than the code tolerates. Two machines keep one."""
         parts = [[worker] for worker in workers]
         if machines > 1 and draw.random() < 0.6:
             parts = [workers[first::machines] for first in range(machines)]
         draw.shuffle(parts)
         doomed, common = [], draw.choice([None, draw.choice(self.ailments)])
-        count = draw.choice([1, 1, 2, draw.randint(1, 3 * len(parts) // 4)])
+        count = draw.choice([1, 1, 2, draw.randint(1, len(parts))])
         if draw.random() < 0.16:
             common, count = draw.choice([RAISES, FLAKY]), 1
-        if count == 1 and len(workers) % 2:  # its cuts let a trickle through
+            spares = draw.choice([0, self.plan.workers - self.plan.needed]) * (common == RAISES)
+            while count < len(parts) and sum(map(len, parts[: count + 1])) <= spares:
+                count += 1
+        if len(workers) % 2:  # its cuts let a trickle through
             self.timeouts = TRICKLE_TIMEOUTS
         for part in parts[:count]:
             if len({self.domains[each] for each in workers if each not in doomed + part}) > 1:
@@ -83,6 +96,8 @@ class Lasting(World):
         ailment = self.sick.get(worker)
         self.age_s = self.now - self.began.setdefault((worker, worker.epoch, task.id), self.now)
         self.timeout_s = getattr(task, "timeout_s", 0)
+        if isinstance(task, Probe):  # which needs neither a disk nor a thread, and so shows only cuts
+            return None if self.age_s < PROBE_S else self.probe(worker, task, roster)
         syncs = not isinstance(task, Audit) and (
             not isinstance(task, Multiply) or (self.plan.systematic and task.point < self.plan.needed)
         )
@@ -93,6 +108,9 @@ class Lasting(World):
         if ailment == "disk full" and syncs:
             return {"status": "unavailable", "detail": "no space left on device"}
         return super().attempt(worker, task, roster)
+
+    def reaches(self, worker, other):
+        return (worker, other) not in self.cuts and super().reaches(worker, other)
 
     def tick_s(self):
         """Long waits are played in coarser steps."""
@@ -109,6 +127,11 @@ class Lasting(World):
                 else None
             )
         fetched, holder = super().fetch(worker, source, roster), self.workers[roster[source.slot]]
+        ailment = self.sick.get(holder) if holder is not worker else None
+        if ailment == "says gone":
+            return Fault(source.task, "gone")
+        if ailment == "says coming" or (fetched is None and holder is not worker):
+            return Fault(source.task, "coming") if self.age_s >= COMING_S else None
         if holder.vice == FLAKY and holder is not worker and isinstance(fetched, Result):
             damaged = Fault(source.task, "spoiled", "sent a reply that fails its checksum")
             return damaged if self.draw.random() < 0.3 else fetched

@@ -23,7 +23,7 @@ from kinmul.planning import planner
 from kinmul.planning.plan import Plan, Product, Request
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.replies import Tag, flaw, seal
-from kinmul.protocol.tasks import Fault, Multiply, Outcome
+from kinmul.protocol.tasks import Fault, Multiply, Outcome, Probe
 from kinmul.reducers.kinship import KinshipReducer
 from kinmul.reducers.table import TableReducer
 from kinmul.scheduling.events import Outranked, PoolSeen, TaskEnded, TimePassed, WorkerDown, WorkerUp
@@ -418,6 +418,8 @@ class World:
         self.send(self.hear, worker, worker.outcomes[task.id])
 
     def attempt(self, worker, task, roster):
+        if isinstance(task, Probe):
+            return self.probe(worker, task, roster)
         outage = self.now < self.store_back_at and not isinstance(task, Multiply)
         if outage or (self.is_stormy() and self.draw.random() < 0.02):
             return {"status": "unavailable", "detail": "the store"}
@@ -425,6 +427,13 @@ class World:
 
     def poll_s(self):
         return 0.1
+
+    def probe(self, worker, task, roster):
+        used = tuple(slot for slot in task.slots if self.reaches(worker, self.workers[roster[slot]]))
+        return {"status": "done", "used": used}
+
+    def reaches(self, worker, other):
+        return worker.state == other.state == "up"
 
     def fetch(self, worker, source, roster):
         """The source's result, a fault, or None while it is coming."""

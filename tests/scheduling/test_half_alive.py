@@ -14,8 +14,8 @@ from kinmul.scheduling.job import JobScheduler
 from kinmul.scheduling.lateness import HUNG_S
 from kinmul.worker.peers import TRICKLE_TIMEOUTS
 from tests.scheduling.examples import cohort, pool
-from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, FLAKY, RAISES, Lasting, simulate
-from tests.scheduling.simulator import MISREAD, Broken, Worker
+from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, FLAKY, LIES, RAISES, Lasting, simulate
+from tests.scheduling.simulator import MISREAD, Broken, Worker, any_plan
 
 BASES = pytest.mark.parametrize("basis", ["lagrange", "grid"])
 
@@ -97,9 +97,83 @@ def test_a_large_code_spares_as_many_cut_off_workers_as_it_tolerates(ailment):
     assert ends(Calm(0, ailment, machines=24, each=1, sick=8, p=4, q=4, basis="lagrange"))
 
 
+def nearly_all(seed, ailment, basis="lagrange"):
+    return Calm(seed, ailment, machines=25, each=1, sick=23, p=1, q=2, basis=basis)
+
+
+@BASES
+@pytest.mark.parametrize("timeouts", [1, TRICKLE_TIMEOUTS])
+def test_the_only_two_workers_that_reach_each_other_are_soon_found(timeouts, basis):
+    for seed in 0, 5, 15:
+        world = nearly_all(seed, "cut off", basis)
+        world.timeouts, world.limit_s = timeouts, 300
+        assert ends(world)
+
+
+def test_workers_that_a_probe_found_cut_off_are_used_again_when_their_links_are_mended():
+    world = Calm(0, "cut off", machines=25, each=1, sick=23, p=1, q=2, basis="grid", stripes=300)
+    world.limit_s = 3600
+    for each in world.workers.values():
+        each.slowness = 20
+
+    def mend():
+        if world.owners[-1].job._probing.left_out:
+            world.cuts.clear()
+        else:
+            world.at(1, mend)
+
+    world.at(1, mend)
+    assert ends(world) and not world.cuts
+    assert not any(slot.cut_off for slot in world.owners[-1].job.state.slots)
+
+
+@pytest.mark.parametrize("ailment", ["disk hangs", "all tasks hang"])
+def test_hung_workers_are_not_tried_a_few_at_a_time_after_an_outage_of_the_store(ailment):
+    """The outage makes the sound workers the last to have failed."""
+    for seed in range(3):
+        world = nearly_all(seed, ailment)
+        world.store_back_at, world.limit_s = 40, 4 * HUNG_S
+        assert ends(world)
+
+
+def test_a_single_tile_does_not_wait_for_hung_disks_four_by_four():
+    for seed in range(3):
+        world = Calm(seed, "disk hangs", machines=60, each=1, sick=58, p=1, q=2, basis="lagrange", stripes=1)
+        world.limit_s = 6 * HUNG_S
+        assert ends(world)
+
+
+def test_workers_whose_tasks_raise_are_passed_over_in_every_stripe():
+    assert all(ends(nearly_all(seed, RAISES)) for seed in range(6))
+
+
+@BASES
+@pytest.mark.parametrize("ailment", LIES)
+def test_a_job_ends_though_most_sources_keep_their_pieces(ailment, basis):
+    for seed in range(3):
+        world = Calm(seed, ailment, machines=8, each=1, sick=6, p=1, q=2, basis=basis)
+        world.limit_s = 900
+        assert ends(world)
+
+
+def test_a_product_that_is_rightly_long_in_coming_counts_against_nobody():
+    class Slow(Calm):
+        def multiply(self, *arguments):
+            return super().multiply(*arguments) if self.now > 100 else None
+
+    world, strikes = Slow(0, None, machines=4, each=1, sick=0, p=1, q=2, basis="grid", stripes=1), []
+    world.at(99, lambda: strikes.append(len(world.owners[-1].job.state.stripes[0].strikes)))
+    assert ends(world) and strikes == [0]
+
+
 def test_the_machine_that_a_dispute_needs_is_not_left_out_for_ever():
     """One that misreads shares an island with a worker of the second machine, and the third is outside."""
-    world = Lasting(75900)
+
+    class AsFirstDrawn(Lasting):
+        ailments = *CUTS, *DISKS
+
+    world = AsFirstDrawn(75900, choose_plan=any_plan)
+    world.draw.random()
     assert ends(world)
     assert {each.vice for each in world.sick} == {"", MISREAD}, "the seed's world has changed"
 

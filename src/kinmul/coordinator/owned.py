@@ -160,7 +160,7 @@ class OwnedJob:
         slot, tasks = job.state.by_name[name], job.tasks_of(name)
         known = self._spec_versions.get(name)
         # A later version differs only in its roster, which a worker needs only to fetch replies and tiles.
-        needed = known is None or (known < version and bool(slot.tile_tasks))
+        needed = known is None or (known < version and bool(slot.tile_tasks or slot.probe))
         assignment = JobAssignment(
             claim.job_id,
             claim.epoch,

@@ -14,6 +14,8 @@ from kinmul.protocol.tiles import Holding, Release
 PROTOCOL = 13  # raised whenever nodes of two versions could misunderstand each other
 
 DECODED = -1  # in place of a point, for a tile that was decoded
+COMING_S = 40.0  # after which a task stops waiting for a piece that its source says is coming
+PROBE_S, PROBES_AT_ONCE = 5.0, 64  # for each worker that a `Probe` lists
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True):
@@ -68,6 +70,13 @@ class Audit(Message, frozen=True, tag=True):
     source: Source
 
 
+class Probe(Message, frozen=True, tag=True):
+    """Fetch some bytes from the worker in each of these slots, and say which have sent them."""
+
+    id: int
+    slots: tuple[int, ...]
+
+
 Task = Multiply | Decode | Check | Audit
 
 Status = Literal[
@@ -77,7 +86,7 @@ Status = Literal[
     "unavailable",  # the store or a disk did not answer, which can only cost time
     "error",
 ]
-FaultKind = Literal["silent", "gone", "spoiled", "wrong"]  # only an audit finds a reply wrong
+FaultKind = Literal["silent", "coming", "gone", "spoiled", "wrong"]  # only an audit finds a reply wrong
 
 
 class Fault(Message, frozen=True):
@@ -97,7 +106,7 @@ class Outcome(Message, frozen=True):
     digest: str = ""  # of the stored bytes
     entries_hash: str = ""
     size: int = 0
-    used: tuple[int, ...] = ()  # the tasks whose replies were decoded
+    used: tuple[int, ...] = ()  # the tasks whose replies were decoded, or the slots that a probe reached
     faults: tuple[Fault, ...] = ()
     detail: str = ""
     voucher: str = ""  # that came with a checked tile
@@ -121,7 +130,7 @@ class JobAssignment(Message, frozen=True):
     epoch: int
     rank: float  # lower goes first
     remaining_s: float
-    tasks: tuple[Task, ...]
+    tasks: tuple[Task | Probe, ...]
     keep: tuple[int, ...]  # finished tasks whose results may still be asked for
     report_delay_s: float = 0  # for which it may gather outcomes before it reports them
     spec: bytes | None = None

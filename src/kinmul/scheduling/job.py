@@ -12,7 +12,7 @@ from kinmul.planning import costs
 from kinmul.planning.memory import replies_held
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
-from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome, Task
+from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome, Probe, Task
 from kinmul.scheduling.events import (
     Event,
     Instructions,
@@ -28,6 +28,7 @@ from kinmul.scheduling.groups import Groups
 from kinmul.scheduling.judging import Judging
 from kinmul.scheduling.lateness import Lateness
 from kinmul.scheduling.links import Links
+from kinmul.scheduling.probing import Probing
 from kinmul.scheduling.products import Products
 from kinmul.scheduling.state import (
     DEEPEST_QUEUE,
@@ -92,6 +93,7 @@ class JobScheduler:
         self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s)
         self._tiles = Tiles(state)
         self._links = Links(state)
+        self._probing = Probing(state)
         self._judging = Judging(state, self._tiles, self._links, {} if misheard is None else misheard)
         self._groups.form(pool)
         self._see(pool, machines)
@@ -128,9 +130,10 @@ class JobScheduler:
             slot.sent_up_to = slot.newest
         return instructions
 
-    def tasks_of(self, name: str) -> tuple[Task, ...]:
+    def tasks_of(self, name: str) -> tuple[Task | Probe, ...]:
         slot = self.state.by_name[name]
-        return tuple(run.task for runs in (slot.products, slot.tile_tasks) for run in runs.values())
+        tasks = tuple(run.task for runs in (slot.products, slot.tile_tasks) for run in runs.values())
+        return (*tasks, slot.probe) if slot.probe else tasks
 
     def report_delay_s(self, name: str | None = None) -> float:
         """How long a worker may collect outcomes before it reports them.
@@ -210,7 +213,8 @@ class JobScheduler:
         """Workers that are cut off from others, in either direction, count as down. Returns their names."""
         state = self.state
         outside = [worker for worker in self._outside if worker.name not in state.by_name]
-        avoided = self._links.cut_off([*(slot for slot in state.slots if slot.answers), *outside])
+        answering = (slot for slot in state.slots if slot.answers)
+        avoided = self._links.cut_off([*answering, *outside], self._probing.left_out)
         state.reserve = [worker for worker in outside if worker.name not in avoided]
         for slot in state.slots:
             if slot.cut_off != (slot.name in avoided):
@@ -226,6 +230,7 @@ class JobScheduler:
         # Workers still go by the delay of their last assignment, when the job had longer to go.
         self._lateness.mark_late_runs(self.report_delay_s() * (1 + 2 * REPORT_SHARE) + lag_s)
         self._links.expire()
+        self._links.changed |= self._probing.look(self._links.failing)
         self._groups.share()
         self._tiles.relieve_checkers(RELIEF_AFTER * self._check_s + self.report_delay_s() + lag_s)
         state.unsettled.update(self._stalled)
@@ -266,11 +271,16 @@ class JobScheduler:
 
     def _task_ended(self, slot: Slot, outcome: Outcome) -> None:
         run = slot.products.get(outcome.task) or slot.tile_tasks.get(outcome.task)
-        if run is None or (outcome.job, outcome.epoch) != (self.id, self.epoch):
+        if (outcome.job, outcome.epoch) != (self.id, self.epoch):
+            return
+        if slot.probe and slot.probe.id == outcome.task:
+            self._probing.ended(slot, outcome)
+        if run is None:
             return  # a repeated report, or a task that was cancelled
         self._count(run, outcome.cpu_s)
         if outcome.status in ("unavailable", "error"):
             self._note_trouble(slot, outcome)
+            self.state.fail(run)
         elif outcome.status == "done":
             self._lateness.observe(run)
         if isinstance(run.task, Multiply):

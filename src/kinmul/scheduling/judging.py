@@ -2,7 +2,9 @@
 
 from collections import defaultdict
 
-from kinmul.protocol.tasks import Audit, Check, Decode, Outcome
+from msgspec.structs import replace
+
+from kinmul.protocol.tasks import COMING_S, Audit, Check, Decode, Fault, Outcome
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.scheduling.links import Links
 from kinmul.scheduling.state import (
@@ -40,6 +42,11 @@ class Judging:
     def judge(self, run: Run, task: Decode | Check | Audit, outcome: Outcome) -> None:
         state, tile = self._state, run.stripe.tiles[task.tile]
         candidate = next(each for each in tile.candidates if run is each.maker or run in each.reviews)
+        if any(fault.kind == "coming" for fault in outcome.faults):
+            outcome = self._without_waits(run, outcome)
+            if outcome.status == "short" and not outcome.faults:
+                state.drop(run)
+                return
         if isinstance(task, Decode) and outcome.status == "done":
             state.finish(run)
         elif outcome.status in ("done", "wrong"):
@@ -62,6 +69,16 @@ class Judging:
             self._checked(run.stripe, tile, candidate, run.slot, outcome)
         else:
             self._audited(tile, candidate, run.slot, outcome)
+
+    def _without_waits(self, run: Run, outcome: Outcome) -> Outcome:
+        """A piece may rightly be long in coming. But one that was made long ago is as good as gone."""
+        state, faults = self._state, [fault for fault in outcome.faults if fault.kind != "coming"]
+        coming = {fault.task for fault in outcome.faults if fault.kind == "coming"}
+        for source in (*run.needs, *(reply for each in run.needs for reply in each.needs)):
+            if source.task.id in coming and source.finished_at < state.now - COMING_S / 2:
+                faults.append(Fault(source.task.id, "gone"))
+                state.fail(source, hung=True)
+        return replace(outcome, faults=tuple(faults))
 
     def _weigh_faults(self, tile: Tile, candidate: Candidate, run: Run, outcome: Outcome) -> None:
         sources = {each.task.id: each for each in (candidate.maker, *candidate.maker.needs)}

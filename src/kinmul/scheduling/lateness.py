@@ -13,6 +13,7 @@ QUANTILE, FACTOR, SLACK_S = 0.8, 1.5, 0.03
 # store, and repeating their work would add to it. The rest must then be this many times later.
 LATE_SHARE, COMMON_CAUSE_FACTOR = 0.15, 8
 HUNG_S = 120.0  # a worker can go on answering while its disk hangs
+STUCK_S = 15.0  # after which a late task puts its worker last in line for what others have failed at
 
 
 class Pace:
@@ -71,14 +72,18 @@ class Lateness:
         runs = [run for slot in state.slots for run in (*slot.products.values(), *slot.tile_tasks.values())]
         late = {run.slot for run in runs if run.state is RunState.LATE and run.slot.up}
         waits = self._waits_for_outranked()
+        for slot in state.slots:
+            slot.stuck = False
         for run in runs:
             if waits and run.slot.outranked:
                 continue
             age_s = 0 if run.since is None else state.now - max(run.since, run.excused_until)
+            run.slot.stuck |= age_s > STUCK_S and run.state is RunState.LATE
             if run.state is RunState.LATE and age_s > HUNG_S and age_s > 10 * self._limit_s(run):
                 state.drop(run, "lost")
                 state.strike(run)
                 if run.slot.up:
+                    state.fail(run, hung=True)
                     self.hung.add(run.slot)
                     state.obstacle = (
                         f"{run.slot.name}, whose task took over {HUNG_S:.0f} s; a disk or link may hang"

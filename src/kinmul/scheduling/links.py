@@ -32,6 +32,10 @@ class Links:
         self._wanted: set[Slot] = set()  # were left out while a dispute could not be settled
         self.changed = False  # since `cut_off` was last asked
 
+    @property
+    def failing(self) -> int:
+        return len(self._failures)
+
     def failed(self, fetch: Run, source: Slot) -> None:
         """It says nothing about the link if either worker has been away meanwhile."""
         link, began = (fetch.slot, source), self._state.now if fetch.since is None else fetch.since
@@ -68,15 +72,21 @@ class Links:
                 self._forget(list(self._failures))
                 self._memory_s = min(2 * self._memory_s, LONGEST_MEMORY_S)
 
-    def cut_off(self, workers: Sequence[Worker]) -> set[str]:
-        """The names of those to do without. It takes two machines to check a tile, so two always remain."""
+    def cut_off(self, workers: Sequence[Worker], left_out: set[str]) -> set[str]:
+        """The names of those to do without, beginning with the `left_out` of `probing`.
+
+        It takes two machines to check a tile, so two always remain.
+        """
         self.changed = False
-        avoided = self._ends(kept=())
+        if not (left_out and self._on_two_machines(workers, left_out)):
+            left_out = set()
+        workers = [worker for worker in workers if worker.name not in left_out]
+        avoided = self._ends(left_out, kept=())
         if avoided and not self._on_two_machines(workers, avoided):
             if not (pair := self._sound_pair(workers)):
-                return set()
-            avoided = self._ends(kept=pair)
-        return self._with_neighbours(workers, avoided) if avoided else avoided
+                return left_out
+            avoided = self._ends(left_out, kept=pair)
+        return left_out | (self._with_neighbours(workers, avoided) if avoided else avoided)
 
     def _remember(self) -> None:
         self._forget_at = self._state.now + self._memory_s
@@ -86,9 +96,10 @@ class Links:
         for link in links:
             self.changed |= bool(self._failures.pop(link, 0))
 
-    def _ends(self, kept: Sequence[str]) -> set[str]:
+    def _ends(self, left_out: set[str], kept: Sequence[str]) -> set[str]:
         """An end of each link that keeps failing, beginning with the workers that explain the most."""
-        domain, left, ends = self._state.domain, dict(self._failures), set[str]()
+        domain, ends = self._state.domain, set[str]()
+        left = {link: n for link, n in self._failures.items() if not {s.name for s in link} & left_out}
         while True:
             own, of_machine = Counter[Slot](), Counter[str]()
             far_ends: dict[str, set[str]] = defaultdict(set)

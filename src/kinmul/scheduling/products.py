@@ -71,10 +71,18 @@ class Products:
 
         Returns False if no worker can be found for one of them.
         """
+        more = stripe.hangs[Multiply]
         lost = [
-            point for point in self._points_missed(stripe) if self._attempts(stripe, point) < MOST_ATTEMPTS
+            point
+            for point in self._points_missed(stripe)
+            if self._attempts(stripe, point) < MOST_ATTEMPTS + more
         ]
-        for point in lost:
+        further = [
+            point
+            for point in dict.fromkeys(lost)
+            for _ in range(min(more, MOST_ATTEMPTS + more - self._attempts(stripe, point) - 1))
+        ]
+        for point in lost + further:
             if (slot := self._substitute(stripe, point)) is None:
                 return False
             for tile in stripe.tiles.values():

@@ -10,7 +10,7 @@ from enum import Enum, auto
 
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
-from kinmul.protocol.tasks import DECODED, Multiply, Source, Task
+from kinmul.protocol.tasks import DECODED, Multiply, Probe, Source, Task
 from kinmul.scheduling.events import Instructions
 from kinmul.scheduling.fairness import NOTICEABLE_S
 from kinmul.scheduling.verdicts import Verdicts
@@ -78,6 +78,14 @@ class Slot:
     products: dict[int, "Run"] = field(default_factory=dict)  # unfinished, by task ID
     tile_tasks: dict[int, "Run"] = field(default_factory=dict)  # decoding, checking and auditing
     held: dict[int, "Run"] = field(default_factory=dict)  # finished, and still needed
+    probe: Probe | None = None
+    failures: int = 0  # of its own, in any stripe, since it last synced a tile. A hung task counts double
+    failed_at: float = 0
+    stuck: bool = False  # one of its tasks has long been late
+
+    @property
+    def failing(self) -> bool:
+        return self.failures >= STRIKES
 
     @property
     def answers(self) -> bool:
@@ -109,6 +117,7 @@ class Run:
     needs: tuple["Run", ...] = ()  # whose results it fetches
     state: RunState = RunState.WAITING
     since: float | None = None  # when nothing was left for it to wait for
+    finished_at: float = math.inf
     excused_until: float = 0  # its worker was doing more urgent jobs
     cold: bool = False  # it has inputs to fetch first
     copy_counts: bool = False  # its worker is, or may yet be, a holder of the tile that it has synced
@@ -166,6 +175,8 @@ class Stripe:
     answers: int = 0  # products that have ever finished
     replies: dict[int, list[Run]] = field(default_factory=dict)  # by point, once that has been dealt
     strikes: dict[StrikeKey, tuple[int, float]] = field(default_factory=dict)  # how many, and the last's time
+    # Tasks that were given up as hung. Each earns one more attempt at once, so these double round by round.
+    hangs: Counter[type[Task]] = field(default_factory=Counter)
 
     def best_reply(self, point: int) -> Run | None:
         runs = [run for run in self.replies.get(point, ()) if run.dependable]
@@ -229,6 +240,12 @@ class JobState:
         """This run has failed, or has hung, or its result was of no use to the worker that came for it."""
         self.strike_at(run.stripe, type(run.task), run.slot)
 
+    def fail(self, run: Run, *, hung: bool = False) -> None:
+        """Its own worker could not do it, which says something about that worker's other tasks too."""
+        run.slot.failures += STRIKES if hung else 1
+        run.slot.failed_at = self.now
+        run.stripe.hangs[type(run.task)] += hung
+
     def strike_at(self, stripe: Stripe, kind: type[Task], slot: Slot) -> None:
         for key in self._strike_keys(kind, slot):
             stripe.strikes[key] = stripe.strikes.get(key, (0, 0))[0] + 1, self.now
@@ -240,6 +257,7 @@ class JobState:
 
         A machine that keeps failing is asked only if all others do, and then the one that failed longest ago.
         The same holds among its workers. So each has its turn, whatever else speaks for a sick one.
+        A worker that is stuck or keeps failing in other stripes counts as having failed at this one too.
         On two machines nobody can be blamed for a spoiled tile. But once the other makes it, the two have
         changed roles, and whichever is at fault no longer does what it fails at.
         """
@@ -254,7 +272,11 @@ class JobState:
             return (math.inf if key in late else when) if count >= STRIKES else -math.inf
 
         def place(worker: Slot | WorkerView) -> tuple[float, ...]:
-            return tuple(map(failed_at, self._strike_keys(kind, worker)))
+            machine, own = map(failed_at, self._strike_keys(kind, worker))
+            if isinstance(worker, Slot) and (worker.stuck or worker.failing):
+                anywhere = math.inf if worker.stuck else worker.failed_at
+                return max(machine, anywhere), max(own, anywhere)
+            return machine, own
 
         places, sound = map(place, able), (-math.inf, -math.inf)
         first: tuple[float, ...] = math.inf, math.inf
@@ -283,7 +305,8 @@ class JobState:
         also have a decode, and a check of one. A textbook code's tile tasks are spread over all its workers.
         """
         makers = max(2, self.plan.needed) if self.plan.systematic else 2
-        return len(slot.tile_tasks) < makers * (DEEPEST_QUEUE + 2 * LAST_WAVE) * slot.threads
+        most = makers * (DEEPEST_QUEUE + 2 * LAST_WAVE) * slot.threads
+        return len(slot.tile_tasks) < most - bool(slot.probe)
 
     def spares(self, group: Group | None) -> list[Slot]:
         """The members that hold every block of the group. With a single block, that is all of them."""
@@ -332,7 +355,9 @@ class JobState:
     def finish(self, run: Run) -> None:
         self._leave(run, "done")
         self._move(run, RunState.FINISHED)
-        run.slot.held[run.task.id], run.slot.warm = run, True
+        run.slot.held[run.task.id], run.slot.warm, run.finished_at = run, True, self.now
+        if not isinstance(run.task, Multiply) or (self.plan.systematic and run.point < self.plan.needed):
+            run.slot.failures = 0
         run.stripe.answers += isinstance(run.task, Multiply)
         self._unsettle(run)
 

@@ -120,13 +120,15 @@ class Tiles:
     def _add_decoders(self, stripe: Stripe, tile: Tile, answered: list[Run]) -> bool:
         makers = [candidate.maker for candidate in tile.candidates]
         decoders = [run for run in makers if isinstance(run.task, Decode)]
-        if any(run.available for run in makers) or sum(run.slot.up for run in decoders) >= MOST_AT_ONCE:
+        more = stripe.hangs[Decode] * (not self._plan.systematic)
+        places = MOST_AT_ONCE + more - sum(run.slot.up for run in decoders)
+        if any(run.available for run in makers) or places <= 0:
             return True
         if self._plan.systematic:
             if stripe.last_wave and not any(run.dependable for run in decoders):
                 self._decode_from_parity(stripe, tile, answered, decoders)
             return True
-        wanted = (2 if stripe.last_wave else 1) - sum(run.dependable for run in decoders)
+        wanted = (2 if stripe.last_wave else 1) + more - sum(run.dependable for run in decoders)
         for _ in range(wanted if answered else 0):
             if (slot := self._decoder(stripe, tile, answered, decoders)) is None:
                 return any(run.dependable for run in decoders)
@@ -203,7 +205,8 @@ class Tiles:
             return True
         # A decode that may never be needed is not worth sending anybody for blocks.
         near_only = isinstance(maker.task, Decode) and not maker.available
-        while sum(run.slot.up for run in candidate.reviews) < MOST_AT_ONCE:
+        more = stripe.hangs[Audit if candidate.failed_by else Check] * maker.available
+        while sum(run.slot.up for run in candidate.reviews) < MOST_AT_ONCE + more:
             on_time = [run.slot for run in candidate.reviews if run.dependable]
             if not verdicts.could_be_settled_by(on_time):
                 slot = self._near(stripe, tile, candidate) or (
@@ -211,6 +214,9 @@ class Tiles:
                 )
                 if slot is None:
                     return near_only
+            elif len(on_time) <= more and more:
+                if (slot := self._far(stripe, tile, candidate)) is None:
+                    return True
             elif stripe.last_wave and len(on_time) == 1 and not candidate.failed_by:
                 if (
                     slot := self._near(stripe, tile, candidate) or self._second(stripe, tile, candidate)

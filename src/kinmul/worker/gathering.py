@@ -19,6 +19,7 @@ from kinmul.protocol.replies import Piece, Tag
 from kinmul.protocol.tasks import DECODED, Audit, Check, Decode, Fault, Source
 from kinmul.reducers import storage
 from kinmul.worker.context import Equipment, JobContext
+from kinmul.worker.peers import StillComing
 from kinmul.worker.room import Claim
 
 FEW = 8
@@ -192,6 +193,8 @@ async def _fetch(
             answer = await (
                 own_answer(equipment, tag) if own else equipment.peers.piece(peer, tag, timeout_s, claim)
             )
+    except StillComing:
+        return Fault(source.task, "coming")
     except Unavailable:
         return Fault(source.task, "silent")
     except msgspec.DecodeError:

@@ -1,13 +1,14 @@
 """One job's tasks on this worker, kept in step with its coordinator's assignment."""
 
 import asyncio
+import itertools
 import logging
 import math
 import time
 from collections.abc import Callable
 
 from kinmul.errors import KinmulError, Unavailable
-from kinmul.protocol.tasks import Audit, Check, JobAssignment, Multiply, Outcome, Task
+from kinmul.protocol.tasks import Audit, Check, JobAssignment, Multiply, Outcome, Probe, Task
 from kinmul.worker import auditing, multiplying, tile_tasks
 from kinmul.worker.context import JobContext
 from kinmul.worker.tile_tasks import Ending
@@ -61,7 +62,7 @@ class JobTasks:
     def drop(self) -> None:
         self.apply(JobAssignment(self.context.job, self.context.epoch, 0, 0, (), ()))
 
-    async def _run(self, task: Task, effort: Effort) -> None:
+    async def _run(self, task: Task | Probe, effort: Effort) -> None:
         job = self.context.job
         try:
             result = await self._perform(task, effort)
@@ -80,7 +81,11 @@ class JobTasks:
             self._ended_at[task.id] = time.monotonic()
             self._finished()
 
-    async def _perform(self, task: Task, effort: Effort) -> Ending:
+    async def _perform(self, task: Task | Probe, effort: Effort) -> Ending:
+        if isinstance(task, Probe):
+            peers = [self.context.roster[slot] for slot in task.slots]
+            reached = await self.context.equipment.peers.reach(peers)
+            return Ending(status="done", used=tuple(itertools.compress(task.slots, reached)))
         await self.context.equipment.drill.wait_while_held(task)
         if isinstance(task, Multiply):
             await multiplying.multiply(self.context, task, effort)
@@ -92,6 +97,6 @@ class JobTasks:
         return await tile_tasks.decode(self.context, task, effort)
 
 
-def _rank(assignment: JobAssignment, task: Task) -> float:
+def _rank(assignment: JobAssignment, task: Task | Probe) -> float:
     """Ranks are times. A millisecond orders a job's own tasks, and hardly ever those of two jobs."""
     return assignment.rank + (task.priority if isinstance(task, Multiply) else 2) / 1000

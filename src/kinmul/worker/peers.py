@@ -10,12 +10,16 @@ GET /pieces/JOB/PLAN/EPOCH/STRIPE/TILE/POINT/TASK
     the reply is gone.
 GET /alive
     204.
+GET /sample/SIZE
+    200 with so many bytes, to test a link.
 GET /store-traffic
     The bytes that this worker has sent to the store, and those that the store has confirmed.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import contextlib
+import time
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from http import HTTPStatus
 
@@ -25,6 +29,7 @@ from aiohttp import web
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.net import http
 from kinmul.net.policy import Attempt, Declined, Policy, Unreachable
+from kinmul.protocol import tasks
 from kinmul.protocol.replies import WHOLE, Piece, Tag
 from kinmul.protocol.tasks import Address
 from kinmul.store.client import Store
@@ -38,10 +43,16 @@ PROBE_S = 5.0  # after which a probe is sent anew, since a broken link may have 
 # A piece that has begun to come may take this many timeouts, and the time of its bytes at this rate.
 TRICKLE_TIMEOUTS, SLOWEST_BYTES_S = 10, 1e6
 LONGEST_PIECE_S = 90.0  # of those timeouts, so that its sender is named before the task is given up as hung
+# Of one sample, and of all that a worker fetches for a probe. A link that only trickles does not carry one.
+SAMPLE_BYTES, ALL_SAMPLES_BYTES = 1 << 20, 16 << 20
 MAX_PIECES = 4096  # asked for at once; the tasks that a worker has in hand bound them
 _PIECES = "Kinmul-Pieces"  # the tag, checksum and size of each piece in the body. A sound worker sends one
 
 _decode_pieces = msgspec.json.Decoder(list[tuple[Tag, int, int, str, float, str]]).decode
+
+
+class StillComing(KinmulError):
+    """Only the job's owner knows whether that piece should exist by now."""
 
 
 def endpoint(peer: Address) -> str:
@@ -102,6 +113,20 @@ class Peers:
             return False
         return True
 
+    async def reach(self, peers: Sequence[Address]) -> list[bool]:
+        """Whether each of them sends a sample in time."""
+        size = min(SAMPLE_BYTES, ALL_SAMPLES_BYTES // max(1, len(peers)))
+        turns = asyncio.Semaphore(tasks.PROBES_AT_ONCE)
+
+        async def sends(peer: Address) -> bool:
+            with contextlib.suppress(Unreachable, TimeoutError):
+                async with turns, asyncio.timeout(tasks.PROBE_S):
+                    reply = await self._waiting.request(Attempt(endpoint(peer)), "GET", f"/sample/{size}")
+                    return reply.status == HTTPStatus.OK
+            return False
+
+        return await asyncio.gather(*map(sends, peers))
+
     async def offer(self, home: Address, cohort: str, digest: str) -> bool:
         """Tells a home of a new chunk to fetch it. False if it may not have heard."""
         send = partial(self._client.request, method="POST", target=f"/chunks/{cohort}/{digest}")
@@ -114,7 +139,7 @@ class Peers:
     async def piece(
         self, peer: Address, tag: Tag, timeout_s: float, claim: Claim | None = None
     ) -> list[Piece]:
-        """Waits for as long as the peer says that it is coming. Empty if it is gone.
+        """Empty if it is gone. Raises `StillComing` if the peer keeps saying that it is coming.
 
         A `claim` takes room only once the piece exists. If there is none, the piece stays with its maker, and
         is asked for again when there is.
@@ -126,13 +151,15 @@ class Peers:
         if claim and reply.status == HTTPStatus.INSUFFICIENT_STORAGE:
             await claim.settled.wait()
             reply = await self._ask_for_piece(peer, tag, timeout_s, has_room)
+        if reply.status == HTTPStatus.ACCEPTED:
+            raise StillComing(peer.name)
         return _unpack(reply) if reply.status == HTTPStatus.OK else []
 
     async def _ask_for_piece(
         self, peer: Address, tag: Tag, timeout_s: float, has_room: Callable[[int], bool]
     ) -> http.Reply:
         target = "/".join(["/pieces", *map(str, msgspec.structs.astuple(tag))])
-        limit = asyncio.timeout(None)
+        limit, waits_until = asyncio.timeout(None), time.monotonic() + tasks.COMING_S
 
         def begins(size: int) -> bool:
             if (room := has_room(size)) and limit.when() is None:
@@ -145,6 +172,8 @@ class Peers:
                 reply := await self._waiting.request(attempt, "GET", target, has_room=begins)
             ).status == HTTPStatus.ACCEPTED:
                 attempt.progress(postpone_backup=True)
+                if time.monotonic() > waits_until:
+                    return reply
             if reply.status not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND, HTTPStatus.INSUFFICIENT_STORAGE):
                 raise Unreachable(f"HTTP {reply.status}")
             return reply
@@ -189,6 +218,9 @@ def routes(
     async def get_alive(_: web.Request) -> http.Reply:
         return http.Reply(HTTPStatus.NO_CONTENT)
 
+    async def get_sample(request: web.Request) -> http.Reply:
+        return http.Reply(HTTPStatus.OK, bytes(min(SAMPLE_BYTES, int(request.match_info["size"]))))
+
     async def get_traffic(_: web.Request) -> http.Reply:
         counts = {"bytes_sent": store.bytes_sent, "bytes_confirmed": store.bytes_confirmed}
         return http.Reply(HTTPStatus.OK, msgspec.json.encode(counts), {"Content-Type": "application/json"})
@@ -197,6 +229,7 @@ def routes(
         ("GET", "/pieces/" + "/".join(f"{{{name}}}" for name in Tag.__struct_fields__)): get_piece,
         ("GET", "/chunks/{cohort}/{digest:[0-9a-f]{64}}"): get_chunk,
         ("GET", "/alive"): get_alive,
+        ("GET", "/sample/{size:[0-9]{1,9}}"): get_sample,
         ("GET", "/store-traffic"): get_traffic,
         ("POST", "/chunks/{cohort}/{digest:[0-9a-f]{64}}"): post_chunk,
     }
