@@ -15,6 +15,6 @@ reducer and `verify` each compute the kinship by one division of exact integers.
 The six digits of a `.kin0` file still come from plink2's arithmetic.
 
 **Cost.** Each slice of a `.npy` is copied once more, which was not timed. A kinship may differ from before in its last bit. A list of pairs that was
-stored before this change is not recomputed, and `verify` finds a tie that it lacks; `--no-reuse` makes it anew.
+stored before this change is not recomputed, and `verify` finds a tie that it lacks; submitting it again makes it anew ([N124](N124-a-list-of-pairs-from-before-w8.md)).
 
 **Test.** `tests/genotypes/test_rare_inputs.py`.

@@ -165,7 +165,7 @@ _KEY_TAKEN = "EXISTS (SELECT FROM jobs WHERE user_name = %(user)s AND key = %(ke
 _REUSABLE = """
     FROM jobs j JOIN jobs t ON t.id = j.table_id
     WHERE j.user_name = %(user)s AND j.state = 'done' AND NOT j.deleted
-        AND NOT t.repairing AND t.error IS NULL
+        AND NOT t.repairing AND t.error IS NULL AND NOT t.rounded_twice
 """
 
 # A popular table has thousands of jobs, so only the newest few with each content are looked at.

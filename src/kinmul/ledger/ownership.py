@@ -109,7 +109,10 @@ SELECT id AS job_id, user_name AS user, epoch, rank, forecast_s, owner,
     CASE epoch WHEN 1 THEN 0 ELSE greatest(0, extract(epoch FROM clock_timestamp() - started_at))::float8 END
         AS running_s,
     jsonb_set(jsonb_set(plan::jsonb, '{a,id}', coalesce(to_jsonb(repair_a), plan::jsonb #> '{a,id}')),
-        '{b,id}', coalesce(to_jsonb(repair_b), plan::jsonb #> '{b,id}')) AS plan,
+        '{b,id}', coalesce(to_jsonb(repair_b), plan::jsonb #> '{b,id}'))
+        || CASE WHEN rounded_twice
+            THEN jsonb_build_object('reducer', (plan::jsonb -> 'reducer') || '{"rounded_twice": true}')
+            ELSE '{}' END AS plan,
     (SELECT coalesce(json_object_agg(tile, digest), '{}') FROM tiles WHERE job_id = id AND good) AS done
 FROM jobs JOIN unnest(%(ids)s::text[], %(epochs)s::int[]) AS held (id, epoch) USING (id, epoch)
 WHERE active AND owner = %(owner)s ORDER BY rank

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from typing import Self
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from numpy.typing import NDArray
 
 from kinmul.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, GenotypeCoding
@@ -32,6 +33,10 @@ _STEP = 1 << 15  # entries at a time, so that the temporaries stay in the cache
 
 
 class KinshipReducer(Reducer, frozen=True, tag="kinship"):
+    # It lets a list of commit fe26d86 be repaired. It is off because it can lose a pair at the minimum, and
+    # only the ledger's claims turn it on. See journal/bugs/N124-a-list-of-pairs-from-before-w8.md.
+    rounded_twice: bool | UnsetType = UNSET
+
     needs_counts = True
     needs_autosomes = True
     quantity = "KING-robust kinship coefficients (Manichaikul et al. 2010)"
@@ -79,6 +84,8 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
         nsnp, het1, het2, distance = _terms(band.products, band.counts[0], band.counts[1], band.markers)
         if self.minimum is None:
             wanted = np.ones(distance.shape, bool)
+        elif self.rounded_twice is True:
+            wanted = ~(_rounded_twice(distance, np.minimum(het1, het2)) < self.minimum)
         else:
             wanted = ~(_coefficient(distance, np.minimum(het1, het2)) < self.minimum)
         if self.within and band.rows.stop > band.columns.start:
@@ -105,9 +112,8 @@ def coefficients(pairs: NDArray[np.void]) -> NDArray[np.float64]:
 
 def six_digits(pairs: NDArray[np.void]) -> NDArray[np.float64]:
     """The kinship as plink2 prints it: within 5e-9 of a tie in the last digit, it takes the even one."""
-    distance, fewer_het = 4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"])
+    value = _rounded_twice(4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"]))
     with np.errstate(divide="ignore", invalid="ignore"):
-        value = 0.5 - distance / (4 * fewer_het)  # rounded twice as in plink2, since that can decide a tie
         scale = 10.0 ** (5 - np.floor(np.log10(np.abs(value))))
         rounded = np.rint(np.round(value * scale, 8)) / scale
     return np.asarray(np.where(np.isfinite(rounded), rounded, value), np.float64)
@@ -148,6 +154,12 @@ def _coefficient(distance: NDArray[np.integer], fewer_het: NDArray[np.integer]) 
     """One division of exact integers, so that a kinship of exactly 0.1 is the float that `0.1` is."""
     with np.errstate(divide="ignore", invalid="ignore"):
         return np.asarray((2 * fewer_het - distance) / (4 * fewer_het), np.float64)
+
+
+def _rounded_twice(distance: NDArray[np.integer], fewer_het: NDArray[np.integer]) -> NDArray[np.float64]:
+    """As in plink2, where that can decide a tie."""
+    with np.errstate(divide="ignore", invalid="ignore"):
+        return np.asarray(0.5 - distance / (4 * fewer_het), np.float64)
 
 
 def _terms(
