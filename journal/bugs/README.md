@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 163
+## Settled: 168
 
 | | bug | found by |
 | --- | --- | --- |
@@ -131,6 +131,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N97 | [A paused collector deletes restored cohorts if its former ledger still runs](N97-a-paused-collector-with-its-former-ledger.md) | a tester |
 | N98 | [A restore loads rows that changed after they were tested](N98-a-restore-loads-changed-rows.md) | a tester |
 | N120 | [The owner of a lost claim can release the winner's tiles](N120-a-lost-claim-releases-the-winners-tiles.md) | a tester |
+| N121 | [A job with most of its workers cut off takes over an hour](N121-most-workers-cut-off-take-over-an-hour.md) | a tester |
+| N122 | [Hung workers are tried again by every stripe, a few at a time](N122-hung-workers-are-tried-again-by-every-stripe.md) | a tester |
+| N123 | [A source that says for ever that a piece is coming stalls a job](N123-a-source-that-says-coming-for-ever.md) | a tester |
+| N124 | [A list of pairs from before W8 is reused, and cannot be repaired](N124-a-list-of-pairs-from-before-w8.md) | a tester |
+| N125 | [On one machine, one worker's errors can fail a sound job](N125-one-workers-errors-fail-a-job-on-one-machine.md) | the review |
 | N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a tester |
 | N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
 | N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a tester |

@@ -227,6 +227,12 @@ def test_errors_of_recruits_from_two_sick_machines_do_not_fail_a_job_that_two_ot
     assert job.failure is None
 
 
+def test_one_workers_errors_fail_no_job_on_one_machine_while_the_others_wait_for_the_store():
+    world = Lasting(13546)
+    assert ends(world)
+    assert world.store_back_at and [*world.sick.values()] == [RAISES], "the seed's world has changed"
+
+
 def test_a_worker_with_a_full_disk_gets_few_tasks():
     world = Calm(0, "disk full", machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=300)
     assert ends(world)

@@ -383,7 +383,9 @@ class JobScheduler:
         state, plan, erring = self.state, self.plan, self._errors
         spared = min(plan.workers - plan.needed, len(state.slots) - 1)
         several = len(erring) >= min(3, plan.workers - 1) and len(erring) > spared
-        if not several or (len(set(map(state.domain, erring))) < 2 and not state.on_one_machine):
+        usable = len(state.reserve) + sum(slot.state is not SlotState.QUARANTINED for slot in state.slots)
+        only_checker = state.on_one_machine and usable <= 2  # then no second worker can meet a check's error
+        if not several or (len(set(map(state.domain, erring))) < 2 and not only_checker):
             return False
         others = [s for s in state.slots if s.up and s not in erring and s not in self._lateness.hung]
         sick = set(map(state.domain, erring))
