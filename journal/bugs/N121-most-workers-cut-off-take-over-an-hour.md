@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** A job learned of failed links only from its own fetches, and left out one end of each. Towards the end it tried one pair of workers at a time, at up to 24 s each, and 25 workers make 300 pairs.
 
-**Fix.** A job that has met three failed links, and has verified no tile for 30 s, has every worker fetch a sample from all the others at once (`scheduling/probing.py`). It goes on with a clique of those that reach each other. The rounds are repeated for as long as anybody is left out, at pauses that double up to eight minutes, and a clique that made no tile gives way to another. Who may pass a tile has not changed. The same worlds now take about a minute, and at most 137 s in 12 seeds each.
+**Fix.** A job that has met three failed links, and has verified no tile for 30 s, has every worker fetch a sample from all the others at once (`scheduling/probing.py`). It goes on with a clique of those that reach each other. The rounds are repeated for as long as anybody is left out, at pauses that double up to eight minutes, and a clique that made no tile gives way to another. Who may pass a tile has not changed. The same worlds now take about a minute, and at most 137 s in 12 seeds each. On a real cluster with 10 of 12 workers cut off by a firewall, two jobs ended in 26 s, before any round. With the first pause cut to 4 s, a round found exactly the two sound workers.
 
 The generator again strikes all but two machines. It also has what it never had: codes with up to 24 spares, trickles on many machines, errors on as many workers as the code spares, and the sources of [N123](N123-a-source-that-says-coming-for-ever.md). Outages of the store are as frequent again as without lasting faults.
 
