@@ -102,8 +102,8 @@ class _Supervisor:
             elif status and (joined or (probes := probes + 1) * pause_s > START_S):
                 return "Ray has dropped this node"
             if not joined and _raylet_has_ended(ray):
-                reason = "the raylet has ended before it was seen to join"
-                return self._failed(reason) if status else reason
+                # Not a failed start: a fault of this machine would end `ray start` too.
+                return "the raylet has ended before it was seen to join"
             # Coordinators that return from an outage reach one head a moment before the other.
             served = status is not None and status.coordinators > 0
             useless = useless + 1 if not served and self._another_serves(head) else 0
