@@ -1,12 +1,13 @@
 """Whether a job changes hands: real runners on a real ledger, with a pool that the test makes up."""
 
 import asyncio
-from unittest.mock import AsyncMock, MagicMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import pytest
 
 from kinmul.config import PolicySettings
 from kinmul.coordinator import runner
+from kinmul.errors import Unavailable
 from tests.ledger.conftest import desk, long_deadline, server  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("long_deadline")
@@ -84,6 +85,25 @@ async def test_an_owner_that_alone_has_no_workers_loses_its_job(rig):
     rig.owner._pool.live_count = 0
     await rig.run(15, rig.owner, rig.other)
     assert await rig.held_by() == ("other", 2)
+
+
+async def test_an_owner_that_alone_reaches_only_one_machine_loses_its_job(rig):
+    rig.owner._pool.lacks_second_machine = True
+    await rig.run(15, rig.owner, rig.other)
+    assert await rig.held_by() == ("other", 2)
+
+
+async def test_a_job_that_was_overdue_before_an_outage_of_the_ledger_is_not_taken_after_it(rig):
+    for _ in range(8):
+        rig.outage(1)
+        await rig.other._watch_leases()
+    await rig.owner._renew()
+    with patch.object(rig.other._ledger.ownership, "lapsed", side_effect=Unavailable("it is away")):
+        rig.outage(60)
+        with pytest.raises(Unavailable):
+            await rig.other._watch_leases()
+    await rig.other._claim()
+    assert await rig.held_by() == ("owner", 1)
 
 
 @pytest.mark.parametrize("live", [0, 5])

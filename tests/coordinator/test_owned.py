@@ -4,6 +4,7 @@ import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
+import pytest
 
 from kinmul.coordinator.owned import OwnedJob
 from kinmul.coordinator.pool import Pool
@@ -24,6 +25,17 @@ async def test_committed_stripes_still_count_while_a_new_owner_has_no_worker():
     ledger.ownership.commit.side_effect = Fenced
     await OwnedJob(Claim("job", "ada", 2, PLAN, 0, done), Pool("one", Mock(), 1e8), ledger, Watchdog()).run()
     assert ledger.ownership.commit.call_args.args[3].stripes_done == 2
+
+
+@pytest.mark.parametrize("unfit", [{"quarantined": "it miscomputed"}, {"draining": True}, {"protocol": 0}])
+def test_a_worker_that_takes_no_tasks_is_no_loss_that_the_pool_can_bear(unfit):
+    blank = {field.name: field.type() for field in msgspec.structs.fields(Member) if field.required}
+    members = [Member(**blank | {"name": name, "machine": name, "protocol": PROTOCOL}) for name in "abc"]
+    workers = Pool("one", Mock(), 1e8)
+    workers.set_members(members)
+    assert workers.bearable_losses == 1
+    workers.set_members([msgspec.structs.replace(members[0], **unfit), *members[1:]])
+    assert workers.bearable_losses == 0
 
 
 async def test_workers_are_missed_when_calls_to_them_neither_fail_nor_return():

@@ -132,7 +132,8 @@ class Pool:
     @property
     def bearable_losses(self) -> int:
         """How many workers may be lost, whichever they are, and leave two that may check each other."""
-        sizes = Counter(each.member.machine for each in self.sessions.values())
+        members = (each.member for each in self.sessions.values() if each.member.protocol == PROTOCOL)
+        sizes = Counter(each.machine for each in members if each.quarantined is None and not each.draining)
         alike = max(sizes.values(), default=0) if len(self.machines) > 1 else 1
         return max(0, sizes.total() - alike - 1)
 

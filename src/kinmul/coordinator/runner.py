@@ -174,7 +174,7 @@ class Runner:
 
     @property
     def _has_workers(self) -> bool:
-        return self._pool.live_count >= 2
+        return self._pool.live_count >= 2 and not self.lacks_second_machine
 
     async def _renew(self) -> None:
         """This coordinator may be the one that is cut off. It keeps its jobs until another takes them."""
@@ -188,7 +188,11 @@ class Runner:
 
     async def _watch_leases(self) -> None:
         before, self._lapsed_since = self._lapsed_since, {}  # the count starts again if the ledger fails
-        owners = await self._ledger.ownership.lapsed(lease_s=LEASE_S, has_workers=self._has_workers)
+        try:
+            owners = await self._ledger.ownership.lapsed(lease_s=LEASE_S, has_workers=self._has_workers)
+        except Unavailable:
+            self._overdue = set()
+            raise
         now = time.monotonic()
         self._lapsed_since = since = {job_id: before.get(job_id, now) for job_id in owners}
         self._overdue = {job for job in owners if owners[job] == self._name or now - since[job] >= NOTICE_S}
