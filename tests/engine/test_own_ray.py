@@ -113,6 +113,25 @@ def test_workers_that_ray_has_dropped_are_waited_for_and_keep_their_names_and_ca
             assert len(caches) == 4
 
 
+def test_fewer_workers_on_a_node_that_has_restarted_run_jobs_and_erase_what_the_others_left(tmp_path):
+    with own_ray() as ray:
+        options = ["--ray", ray.address, "--set", f"external.ray_directory={tmp_path}"]
+        options += ["--set", "policy.erase_within_s=10"]
+        with running(workers=4, options=options, env=ray.env) as cluster:
+            cluster.kill()
+            for node in ray.nodes[1:]:
+                kill_tree(node)
+            for tiles in tmp_path.glob("*/*/tiles"):
+                (tiles / f"deleted.{'ab' * 32}").write_bytes(b"entries")
+            wait_until(
+                lambda: ray.run("sum(n['Alive'] for n in ray.nodes())").strip() == "1", "Ray's verdict"
+            )
+            ray.add()
+            cluster.start(*options, "--workers", "2", env=ray.env)
+            assert multiplies(cluster)
+            wait_until(lambda: not list(tmp_path.glob("*/*/tiles/deleted.*")), "the tiles to go")
+
+
 def test_workers_follow_rays_nodes_and_leave_with_kinmul(ray):
     with running(workers=6, coordinators=2, options=["--ray", ray.address], env=ray.env) as cluster:
         assert {node.role for node in cluster.nodes} == {"coordinator", "ledger", "store"}

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from kinmul.coordinator import maintenance
+from kinmul.coordinator import maintenance, reports
 from kinmul.coordinator.examiner import Examiner
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
@@ -34,6 +34,19 @@ async def test_a_strangers_private_cohort_is_not_used_but_a_later_upload_is(desk
     assert await report(ledger, job_id, 0) is None
     [claim] = await desk.claim()
     assert claim.plan.a == claim.plan.b == again
+
+
+async def test_a_repair_says_what_it_waits_for(desk: Desk, ledger: Ledger):
+    job_id = await desk.finished()
+    await report(ledger, job_id, 0)
+    [claim] = await desk.claim()
+    for tiles, reason in ([], "a worker on another machine"), (TILES, None):
+        progress = JobProgress(waiting_for=reason)
+        await ledger.ownership.commit(job_id, claim.epoch, tiles, progress, finished=bool(tiles))
+        assert (
+            reports.report(Mock(config=desk.server.config), await ledger.jobs.get("ann", job_id)).waiting_for
+            == reason
+        )
 
 
 async def test_a_repair_keeps_its_cohort_until_it_ends(desk: Desk, ledger: Ledger):

@@ -96,11 +96,15 @@ def _tile_counts(job: JobRecord) -> models.TileCounts:
 def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> str | None:
     if job.state in ("running", "done") and job.no_room:
         return "room in the store, to archive its table"
+    if job.state == "done" and job.repairing:
+        return job.repair_waits_for
     if job.state == "running":
         if job.computed:
             return f"the archive: {job.tiles_unarchived:,} of its tiles are not in the store yet"
         if job.lapsed and live is not None and live < 2:  # for which its owner has let the lease go
             return f"workers: it needs at least 2 and {live} are live"
+        if job.lapsed and alone:  # likewise
+            return f"a worker on another machine, to check its tiles: the {live} live workers share one"
         if job.lapsed:
             return f"a coordinator to take over from {job.owner}"
         return job.progress.waiting_for if job.progress else None

@@ -118,6 +118,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     )  # how many more the store must have free, if the job is queued for want of them
     held_back: bool  # the room that it would take is kept for an earlier job
     repairing: bool
+    repair_waits_for: str | None = None
     error: str | None
     table_bytes: int
     accepted_at: datetime
@@ -140,7 +141,7 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     j.a_name, j.b_name, {shared_with("j.id")},
     j.a, j.b, j.state, j.plan, j.transposed,
     j.id <> t.id AS reused, j.stripes, j.needs, j.owner, j.epoch, j.progress, j.forecast_s,
-    t.repairing, t.error, t.bearable_losses,
+    t.repairing, t.repair_waits_for, t.error, t.bearable_losses,
     t.table_bytes, j.accepted_at, j.started_at, j.ended_at, j.expires_at,
     CASE WHEN t.triangle THEN t.grid_rows::bigint * (t.grid_rows + 1) / 2
         ELSE t.grid_rows::bigint * t.grid_columns END AS tiles_total,

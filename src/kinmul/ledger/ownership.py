@@ -212,7 +212,8 @@ ON CONFLICT (job_id, epoch, first_row) DO UPDATE SET row_count = excluded.row_co
 
 # The first statement locks the job's row, so the fence cannot move under the others.
 _COMMIT = f"""
-UPDATE jobs SET progress = CASE WHEN repairing THEN progress ELSE %(progress)s::json END WHERE {_HELD};
+UPDATE jobs SET progress = CASE WHEN repairing THEN progress ELSE %(progress)s::json END,
+    repair_waits_for = CASE WHEN repairing THEN %(waiting_for)s::text END WHERE {_HELD};
 {_ADD_TIMELINE};
 {_ADD_TILES};
 {_GROW};
@@ -310,6 +311,7 @@ class Ownership:
             "numbers": [each.tile for each in tiles],
             "wait_for_archive": self._config.policy.wait_for_archive,
             "progress": as_json(msgspec.structs.replace(progress, timeline=None)),
+            "waiting_for": progress.waiting_for and _storable(progress.waiting_for),
             "timeline": as_json(timeline),
             "first_row": progress.timeline_from,
             "row_count": len(timeline),

@@ -10,6 +10,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from ipaddress import ip_address
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -67,6 +68,9 @@ async def start_worker(placement: Placement) -> "Worker":
     logs.configure(site.name, "worker")
     worker = Worker(config, site)
     await worker.start()
+    if placement.config:
+        looks = site.directory.parent, max(_SETTLE_S, config.policy.erase_within_s / 4), worker.look_after
+        threading.Thread(target=_empty_vacant_caches, args=looks, daemon=True).start()
     gc.freeze()  # the objects made so far live as long as the worker, so the collector can skip them
     return worker
 
@@ -97,8 +101,6 @@ def _on_foreign_node(placement: Placement, config: Config) -> tuple[Config, "Sit
         )
     mark = hashlib.sha256(placement.node.ip.encode()).hexdigest()[:6]
     directory = _vacant_folder(root / f"{placement.node.hostname.split('.')[0]}-{mark}")
-    every_s = max(_SETTLE_S, config.policy.erase_within_s / 4)
-    threading.Thread(target=_empty_vacant_caches, args=(directory.parent, every_s), daemon=True).start()
     cores = config.worker.cores or placement.cores
     return config, Site(directory.name, machine, placement.start, ip, 0, directory, cores, temporary=True)
 
@@ -116,15 +118,19 @@ def _vacant_folder(machine: Path) -> Path:
     return next(filter(_try_to_lock, folders))
 
 
-def _empty_vacant_caches(machine: Path, every_s: float) -> None:
-    """Those of workers that were killed, and that nobody has replaced."""
+def _empty_vacant_caches(machine: Path, every_s: float, look_after: Callable[[list[Path]], None]) -> None:
+    """Those of workers that were killed, and that nobody has replaced. Their tiles may still be needed."""
     while True:
         time.sleep(every_s)
+        vacant = []
         for folder in machine.glob(f"{machine.name}-*"):
             with contextlib.suppress(OSError):
                 if (lock := try_lock(folder / "worker.lock")) is not None:
                     os.close(lock)  # at once, or a worker that starts now would take another name
                     empty_cache(folder)
+                    vacant.append(folder)
+        with contextlib.suppress(OSError):
+            look_after(vacant)
 
 
 def _try_to_lock(folder: Path) -> bool:

@@ -142,6 +142,10 @@ class Worker:
             kernel=kernel.name(),
         )
 
+    def look_after(self, folders: list[Path]) -> None:
+        """In place of `Site.former`, where that changes while the worker runs. Any thread may call it."""
+        self._former = FormerTiles(folders)
+
     async def archive(self) -> bool:
         """Takes no more work, and copies its tiles to the store for a while. True if it should go on."""
         self._draining = True
