@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 168
+## Settled: 171
 
 | | bug | found by |
 | --- | --- | --- |
@@ -136,6 +136,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N123 | [A source that says for ever that a piece is coming stalls a job](N123-a-source-that-says-coming-for-ever.md) | a tester |
 | N124 | [A list of pairs from before W8 is reused, and cannot be repaired](N124-a-list-of-pairs-from-before-w8.md) | a tester |
 | N125 | [On one machine, one worker's errors can fail a sound job](N125-one-workers-errors-fail-a-job-on-one-machine.md) | the review |
+| N126 | [Nodes that were killed and then taken away are waited for](N126-nodes-that-were-killed-and-removed-are-waited-for.md) | a tester |
+| N127 | [Five clean exits of its raylet end a worker's node](N127-five-clean-exits-of-the-raylet-end-a-node.md) | a tester |
+| N128 | [An owner that reaches only one machine keeps its job](N128-an-owner-that-reaches-one-machine-keeps-its-job.md) | a tester |
 | N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a tester |
 | N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
 | N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a tester |
