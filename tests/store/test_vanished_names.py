@@ -4,6 +4,7 @@ import contextlib
 import os
 import sqlite3
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +13,7 @@ from kinmul.store import durability, keys
 from tests import matrices
 from tests.api.caller import in_store
 from tests.cluster import Cluster, running, wait_until
+from tests.ops.test_wrong_disks import copy_disk, swap_disk
 from tests.store.rig import chunk
 
 Needle = tuple[int, int]
@@ -82,3 +84,22 @@ def test_bytes_are_erased_only_if_the_ledger_misses_nothing(cluster: Cluster):
     assert node.erase() == "" and not node.holds(needle)
     with cluster.connect() as client:
         assert (client.job(job.id).result(120)[:] == matrices.product(calls, calls)).all()
+
+
+def test_no_bytes_are_erased_on_the_word_of_an_old_ledger(cluster: Cluster, tmp_path: Path):
+    node, [ledger] = Node(cluster), cluster.role("ledger")
+    disk = copy_disk(ledger, tmp_path / "disk")
+    with cluster.connect() as client:
+        cohort = client.upload(matrices.cohort(60, 500, 2))
+    key, _ = in_store(cluster, lambda store: store.keys(keys.chunks_of(cohort.id)))
+    node.restart()
+    swap_disk(ledger, disk)
+    ledger.restart()
+    wait_until(ledger.ready.exists, "the ledger")
+    needle, row = node.needle_of(key), node.lose_name(key)
+    said = node.erase()
+    swap_disk(ledger, disk)
+    ledger.restart()
+    node.sql("INSERT OR REPLACE INTO kinmul VALUES (?, ?, ?, ?)", *row)
+    cluster.await_healthy()
+    assert node.holds(needle) and "the ledger has gone back" in said

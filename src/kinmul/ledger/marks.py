@@ -8,7 +8,9 @@ from collections.abc import Callable, Collection
 import msgspec
 from psycopg.errors import UndefinedTable
 
+from kinmul.config import Config
 from kinmul.errors import Unavailable
+from kinmul.ledger.connect import short_connection
 from kinmul.ledger.database import Connection, Database
 from kinmul.ledger.schema import LEDGER_NAME, NoTables
 
@@ -173,6 +175,13 @@ class Marks:
         for row in await self._database.run(sql, values):
             return int(*row.values())
         raise Unavailable("the ledger has just started anew")
+
+
+def present_run(config: Config) -> str:
+    """As `Position.run`. While it stays the same, the ledger has not gone back."""
+    with short_connection(config) as connection:
+        [(run,)] = connection.execute(f"SELECT {_RUN}".encode())
+    return str(run)
 
 
 async def _is_compared(connection: Connection) -> bool:

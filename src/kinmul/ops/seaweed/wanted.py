@@ -8,9 +8,12 @@ import asyncio
 from collections.abc import Callable, Collection
 
 from kinmul.config import Config
-from kinmul.errors import Corrupt
+from kinmul.coordinator import marks
+from kinmul.errors import Corrupt, Unavailable
 from kinmul.genotypes.chunks import read_index
 from kinmul.ledger import dump
+from kinmul.ledger.marks import present_run
+from kinmul.ops import agreement
 from kinmul.store import keys
 from kinmul.store.client import Store
 
@@ -18,9 +21,13 @@ from kinmul.store.client import Store
 def lacking(config: Config, named: Callable[[], Collection[str]]) -> set[str]:
     """The keys that the ledger refers to and that have no name, and any cohort's index that has rotted.
 
-    A deletion that is under way may be among them. Raises `Unavailable` if the ledger cannot be asked.
+    A deletion that is under way may be among them. Raises `Unavailable` if the ledger cannot be asked, or
+    may be on an old or a new disk, which would not know all that is wanted.
     """
+    run = present_run(config)
     cohorts, tiles = dump.stored(config)
+    if asyncio.run(agreement.run(marks.compare, config))[0].run != run:
+        raise Unavailable("the ledger has just started anew")
     present = named()  # after the ledger, which learns of an object only once it has its name
     found = {key for tile in tiles if (key := keys.table_tile(*tile)) not in present}
 
