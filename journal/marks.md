@@ -13,7 +13,7 @@ the store takes the object; and the ledger records it as stored, provided that o
 | --- | --- |
 | the store has a mark beyond the last number that the ledger issued | the ledger went back, or it is a new one |
 | the store lacks the very mark that the ledger recorded | the store went back, or it is a new one or another's |
-| a running coordinator has seen a later number than the ledger now has | the ledger went back. The coordinator notes this in that copy, for all others to see |
+| a coordinator has seen a later number than the ledger now has, and may have kept it on its disk | the ledger went back. The coordinator notes this in that copy, for all others to see |
 
 **A mark is made** before the answer to every request that changes something, before a cohort is called ready or a tile archived, and at the end of a restore.
 Requests that wait together share one. A coordinator also makes one within a second if the audit log has grown.
@@ -23,11 +23,11 @@ by `doctor`, and by the only store node when it starts. A second would be long e
 server starts anew, another takes over, or its tables are loaded anew. So the ledger records in which run of its server it was last compared, and a coordinator
 uses a new connection only if that is the present run.
 
-If the store is away for 6 s, a coordinator that knew the ledger before its restart, and remembers no later number, lets it be used all the same. One that has restarted too does so after 20 s. At first the service waited for the store, which failed the history test.
+If the store is away for 6 s, a coordinator that knew the ledger before its restart, and remembers no later number, lets it be used all the same. One that has restarted too does so after 20 s, unless its file `last-marks` has a later number, of this ledger or of another. At first the service waited for the store, which failed the history test.
 The ledger keeps the number that it had then, and that is what the store's marks are held against later, so nothing that it does meanwhile hides a loss.
 
 While they disagree, a coordinator refuses every request and every call of its own to the ledger, so that no job runs, nothing is collected and the workers keep their tiles.
-The verdict is reached afresh each second, so it ends when the right disk is back. `kinmul accept-loss` ends it too, and from then on the other disk is the wrong one.
+One that finds the ledger behind the store notes that in the ledger, for those that cannot reach the store. The verdict is reached afresh each second, so it ends when the right disk is back. `kinmul accept-loss` ends it too, and from then on the other disk is the wrong one.
 
 ## Why these raise no alarm
 
@@ -40,6 +40,7 @@ The verdict is reached afresh each second, so it ends when the right disk is bac
 | a store that is away | a verdict needs an answer from it. A mark that is in no listing is also asked for by its key |
 | a full store | comparing writes nothing |
 | other coordinators' marks | the ledger is read again after the listing, and a verdict needs both readings to support it |
+| a coordinator's file that is old, damaged or lost | it only forgets. A number gets there after it is on a standby, and `accept-loss` issues a later one |
 | a restore | a snapshot has neither the marks nor the ledger's record of them |
 | the first start after fe26d86 | nothing is recorded and nothing is stored, which agrees |
 | an unrelated cluster's marks in the bucket, or a new `cluster.toml` | only marks of this ledger or of this `cluster_id` count |
@@ -49,17 +50,17 @@ The verdict is reached afresh each second, so it ends when the right disk is bac
 - **A count that grows by one.** Two copies of a ledger would issue the same numbers, and one that had counted on beside a full store would pass the other's marks. Numbers are microseconds, and grow by at least one if the clock goes back.
 - **"The store has at least the recorded mark."** A PUT is repeated until the store is back, and would then vouch for an old disk.
 - **A mark every few seconds.** The last revocation before a crash is just what matters.
+- **A count in the marker beside the ledger's folder.** It goes back with that machine, and an operator's PostgreSQL has none. The coordinators' folders serve for both.
 - **No confirmation without a mark.** Then nobody could delete from a full store, or revoke a token while the store is away.
 
 ## What no node can know
 
-1. **Both go back to the same mark, and no coordinator outlives that.** A copy of the whole cluster's folder is an example. Every byte that any node can read is then as it was at that time,
+1. **Both go back to the same mark, and neither a coordinator nor its folder outlives that.** A copy of the whole cluster's folder is an example. Every byte that any node can read is then as it was at that time,
    when answering was right, so no rule can tell the two situations apart. Only clients know better.
-2. **Changes to the ledger while the store can take no mark**, if the ledger then goes back to within that time or just before it, and every coordinator that saw a later number has ended as well.
+2. **Changes to the ledger while the store can take no mark**, if the ledger then goes back to within that time or just before it, and every coordinator that saw a later number has ended and lost its folder as well.
    The store has not changed, so again all that is left is as it was. The store takes no mark while it is full, or when a round of comparing and marking has taken 6 s. This ends with the first mark after its return, which the retries' pause can put off by 2 s.
-3. **An old or a new ledger while the store is away for longer than those 6 or 20 s**, unless the coordinator remembers a later number. The only witness is then out of reach, and the choice is between answering and stopping a sound service.
+3. **An old or a new ledger while the store is away for longer than those 6 or 20 s**, if no coordinator that has started by then remembers a later number or reaches the store. Every witness is then lost or out of reach, and the choice is between answering and stopping a sound service.
    Nothing is deleted from the store, archived or backed up meanwhile, and the alarm comes when the store returns. What was confirmed on the old disk in between is lost if the right one is put back.
-   A count in the marker beside the ledger's folder would narrow this where that marker does not go back too. It has not been built.
 4. **The time before the first mark.** A folder of fe26d86 must be on its right disks when this version first starts.
 
 ## What remains although a node could know
@@ -73,4 +74,4 @@ The verdict is reached afresh each second, so it ends when the right disk is bac
 ## Cost
 
 A request that changes something waits for two listings, one PUT and four calls to the ledger, and completing an upload does so twice. When the store goes away, such requests wait for up to 6 s, once.
-An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store. The ledger gains the table `marks`, and the bucket some twenty objects.
+An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store. The ledger gains the table `marks`, the bucket some twenty objects, and each coordinator a file that it syncs after every mark.

@@ -8,6 +8,6 @@ Status: fixed. Found by a tester.
 
 **Fix.** After 6 s of the store's silence, or 20 s for a coordinator that has not known the ledger before, it is used. It keeps the number that it had then, so that the comparison still finds a loss when the store returns.
 
-**Cost.** An old ledger can answer while the store is away. [The journal](../marks.md#what-no-node-can-know) has the window.
+**Cost.** An old ledger could answer while the store is away, until N102 narrowed that. [The journal](../marks.md#what-no-node-can-know) has the window.
 
 **Test.** That history test, unchanged, and `test_a_ledger_that_restarts_while_the_store_is_away_is_used_and_compared_later` in `tests/backup/test_marks.py`.

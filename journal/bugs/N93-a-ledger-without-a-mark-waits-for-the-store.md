@@ -8,6 +8,6 @@ Status: fixed. Found by a tester.
 
 **Fix.** It waits for 20 s, like any ledger that has restarted, and is compared when the store answers.
 
-**Cost.** A ledger on a new machine answers as an empty one for as long as the store is away too. An emptied folder is still refused by the marker beside it.
+**Cost.** A ledger on a new machine answers as an empty one for as long as the store is away too, unless a coordinator remembers the former one (N102). An emptied folder is still refused by the marker beside it.
 
 **Test.** `test_a_ledger_without_a_mark_is_used_while_the_store_is_away_and_compared_later` in `tests/backup/test_marks.py`.

@@ -6,14 +6,14 @@ Here a disk goes back when the test restores the marks that it had. `ops/test_wr
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from unittest.mock import Mock
 
 import msgspec
 import pytest
 
-from kinmul.coordinator import maintenance, marks
+from kinmul.coordinator import maintenance, marks, memory
 from kinmul.coordinator.archive import archiver
 from kinmul.coordinator.examiner import Examiner
 from kinmul.errors import Refused, Unavailable
@@ -177,6 +177,129 @@ async def test_a_ledger_without_a_mark_is_used_while_the_store_is_away_and_compa
     await ledger.marks.issue(at, agreed=False)
     assert "stranger" in await new.findings()
     new.desk.close()
+
+
+@contextlib.asynccontextmanager
+async def without_the_store(site: Site, folder: Path) -> AsyncIterator[tuple[Ledger, marks.Witness]]:
+    """A coordinator that has started with this folder, and has waited for the store for long enough."""
+    ledger, store, asked = site.desk.open(), site.store, asyncio.Event()
+
+    async def never(*_: object) -> None:
+        asked.set()
+        await hang()
+
+    store.keys = never
+    witness = marks.Witness(ledger.marks, store, memory.Memory(ledger.marks, folder))
+    ledger.guard()
+    ledger.marks.store_silent_s = witness._silent_s = lambda: 60
+    tasks = [asyncio.create_task(witness.round()), asyncio.create_task(asked.wait())]
+    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    try:
+        yield ledger, witness
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def is_used(ledger: Ledger) -> bool:
+    await ledger.marks._vouch()
+    return (await ledger.marks.position()).compared and not ledger.marks.refusal
+
+
+async def remember(site: Site, folder: Path) -> None:
+    kept = memory.Memory(ledger := site.desk.open().marks, folder)
+    await marks.mark(ledger, site.store)
+    await kept._saving
+
+
+@pytest.mark.parametrize("folder", ["its own", "old", "damaged", "gone"])
+async def test_what_a_coordinator_has_on_its_disk_raises_no_alarm_about_a_sound_ledger(
+    site: Site, tmp_path: Path, folder: str
+):
+    await remember(site, tmp_path)
+    if folder == "old":
+        await mark(site)
+    if folder == "damaged":
+        file = tmp_path / memory.FILE
+        file.write_bytes(file.read_bytes().replace(b'":', b'":9'))
+    await (await copy_of(site, "ledger"))()
+    async with without_the_store(site, tmp_path / "gone" if folder == "gone" else tmp_path) as (
+        ledger,
+        witness,
+    ):
+        assert await is_used(ledger)
+        await witness.witnessed()
+    assert not await site.findings()
+
+
+async def test_a_coordinator_remembers_neither_a_loss_that_was_accepted_nor_the_ledger_before_a_restore(
+    sites: list[Site],  # noqa: F811
+    tmp_path: Path,
+):
+    original, copy = sites
+    await original.upload()
+    old = await copy_of(original, "ledger")
+    await remember(original, tmp_path)
+    await old()
+    assert await marks.accept_loss(original.desk.ledger.marks, original.store)
+    await copy.restore(await original.back_up(tmp_path / "backup"))
+    for site in copy, original:
+        async with without_the_store(site, tmp_path) as (ledger, _):
+            assert await is_used(ledger)
+        await remember(site, tmp_path)
+        assert not await site.findings()
+        await mark(original)
+
+
+async def test_a_new_ledger_waits_for_the_store_if_a_coordinator_has_known_another(
+    sites: list[Site],  # noqa: F811
+    tmp_path: Path,
+):
+    """It may be a cluster that was rebuilt, so there is no alarm."""
+    await remember(sites[0], tmp_path)
+    async with without_the_store(sites[1], tmp_path) as (ledger, _):
+        assert not await is_used(ledger) and not ledger.marks.refusal
+        await marks.approve(sites[1].desk.ledger.marks, sites[1].store)
+        assert await is_used(ledger)
+
+
+async def test_a_coordinator_that_is_cut_off_from_the_store_heeds_one_that_is_not(site: Site, tmp_path: Path):
+    old = await copy_of(site, "ledger")
+    await mark(site)
+    right = await copy_of(site, "ledger")
+    await old()
+    async with without_the_store(site, tmp_path) as (ledger, witness):
+        assert await is_used(ledger)
+        await witness.witnessed()
+        await marks.Witness(site.desk.open().marks, site.store).round()
+        assert not await is_used(ledger)
+        await witness.watch()
+        with pytest.raises(Unavailable, match="the ledger has gone back"):
+            await ledger.users.accounts()
+    await right()
+    site.desk.server.sql("UPDATE marks SET unverified_from = NULL")
+    await marks.Witness(site.desk.open().marks, site.store).round()
+    assert not (await site.desk.open().marks.position()).lacking
+
+
+@pytest.mark.parametrize("compared", [False, True])
+async def test_a_coordinator_with_the_wrong_bucket_does_not_stop_the_others(
+    sites: list[Site],  # noqa: F811
+    compared: bool,
+):
+    site, other = sites
+    await mark(site)
+    sound = marks.Witness(ledger := site.desk.open().marks, site.store)
+    if compared:
+        await sound.round()
+    foreign = Site(other.desk, msgspec.structs.replace(other.bucket_of, cluster_id=site.config.cluster_id))
+    await mark(foreign)
+    astray = marks.Witness(site.desk.open().marks, foreign.store)
+    await astray.round()
+    assert "stranger" in astray._ledger.refusal and bool((await ledger.position()).lacking) != compared
+    await sound.round()
+    await astray.round()
+    assert not ledger.refusal and not (await ledger.position()).lacking
 
 
 async def test_a_new_ledger_is_a_stranger_even_to_a_bucket_without_data(server: Server, site: Site):  # noqa: F811

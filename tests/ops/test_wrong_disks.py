@@ -9,6 +9,7 @@ import httpx
 import numpy as np
 import pytest
 
+from kinmul.coordinator import memory
 from kinmul.ops import doctor
 from tests.api.caller import Caller, genotypes
 from tests.cluster import KINMUL, Cluster, Node, running, wait_until
@@ -82,6 +83,7 @@ def test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer(cluster: C
     cluster["coordinator-1"].freeze()
     Caller(cluster).ask("DELETE", revocation)
     cluster["coordinator-0"].kill()
+    (cluster["coordinator-0"].dir / memory.FILE).unlink()
     swap_disk(ledger, disk)
     ledger.restart()
     wait_until(ledger.ready.exists, "the ledger")
@@ -94,6 +96,27 @@ def test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer(cluster: C
     swap_disk(ledger, disk)
     ledger.restart()
     assert [status(leaver.at(coordinator)) for coordinator in (0, 1)] == [401, 401]
+
+
+def test_restarted_coordinators_know_an_old_ledger_while_the_store_is_away(cluster: Cluster, tmp_path: Path):
+    """Only a coordinator's own disk has witnessed the revocation."""
+    ledger, leaver = cluster["ledger-0"], Caller.new_user(cluster)
+    disk = copy_disk(ledger, tmp_path / "disk")
+    cluster["store-0"].kill()
+    Caller(cluster).ask("DELETE", f"/users/{leaver.name}/token")
+    for coordinator in cluster.role("coordinator"):
+        coordinator.kill()
+    swap_disk(ledger, disk)
+    for node in ledger, *cluster.role("coordinator"):
+        node.restart()
+    for coordinator in 0, 1:
+        refusal(leaver.at(coordinator), "the ledger has gone back")
+
+    swap_disk(ledger, disk)
+    ledger.restart()
+    assert [status(leaver.at(coordinator)) for coordinator in (0, 1)] == [401, 401]
+    cluster["store-0"].restart()
+    cluster.await_healthy()
 
 
 def test_an_old_store_does_not_start_until_its_loss_is_accepted(cluster: Cluster, tmp_path: Path):

@@ -17,6 +17,7 @@ from kinmul.coordinator.examiner import Examiner
 from kinmul.coordinator.http import app
 from kinmul.coordinator.http.gate import SERVING
 from kinmul.coordinator.marks import Witness
+from kinmul.coordinator.memory import Memory
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
 from kinmul.coordinator.watchdog import noted_crash
@@ -45,16 +46,17 @@ class _Server(uvicorn.Server):
         self._listener.start(config.host, config.port, protocol, config.ssl, reserved=True)
 
 
-async def serve(config: Config, node: Node, folder: Path) -> None:
+async def serve(config: Config, node: Node, folder: Path, directory: Path) -> None:
     """Runs until cancelled. It listens at once, and answers 503 until it has reached the ledger.
 
-    `folder` is shared with the node's supervisor, and is emptied when the node starts.
+    `folder` is shared with the node's supervisor, and is emptied when the node starts. `directory` is kept.
     """
     ledger, store = Ledger(config), Store(config)
     ledger.guard()
     engine = Engine(config, node)
     runner = Runner(config, node.name, ledger, store, engine)
-    service = Service(config, node.name, ledger, store, runner, Examiner(store), Witness(ledger.marks, store))
+    witness = Witness(ledger.marks, store, Memory(ledger.marks, directory))
+    service = Service(config, node.name, ledger, store, runner, Examiner(store), witness)
     try:
         with runner.watchdog.watching(folder):
             async with asyncio.TaskGroup() as tasks:
@@ -63,6 +65,7 @@ async def serve(config: Config, node: Node, folder: Path) -> None:
                 tasks.create_task(heartbeats.send(config))
                 await _migrate(ledger)
                 tasks.create_task(_repeat(maintenance.compare, service))
+                tasks.create_task(_repeat(maintenance.watch, service))
                 if crash := noted_crash(folder):
                     await runner.report(crash)
                 service.migrated.set()

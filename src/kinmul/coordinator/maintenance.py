@@ -7,7 +7,7 @@ import asyncio
 import logging
 
 from kinmul.config import MIB
-from kinmul.coordinator import bucket
+from kinmul.coordinator import bucket, marks
 from kinmul.coordinator.service import Service
 from kinmul.errors import Corrupt, KinmulError, Unavailable
 from kinmul.genotypes.chunks import read_index
@@ -56,6 +56,11 @@ async def compare(service: Service) -> float:
         return 0.2
     await service.witness.rest()
     return 0
+
+
+async def watch(service: Service) -> float:
+    await service.witness.watch()
+    return marks.COMPARE_EVERY_S
 
 
 async def claim_bucket(service: Service) -> float:

@@ -7,7 +7,7 @@ that it is stored. However that is interrupted, and however late a request is, t
 - The store has the very mark that the ledger recorded. If it has not, the store went back. A later mark
   proves nothing, since a PUT that was under way may have reached the old disk.
 
-While the store can take no mark, the coordinators remember the last number, for as long as they run.
+While the store can take no mark, the coordinators remember the last number, also on their own disks.
 No key is used twice, and only marks before the recorded one are deleted. See journal/marks.md.
 """
 
@@ -18,6 +18,7 @@ import time
 from datetime import UTC, datetime
 from typing import NamedTuple
 
+from kinmul.coordinator.memory import Memory
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.ledger.marks import Marks, Position
 from kinmul.store.client import Missing, Store
@@ -29,6 +30,7 @@ COMPARE_EVERY_S = 1.0
 AWAY_AFTER_S = 6.0
 OLD_MARKS = 16  # are deleted together
 REMEDY = "back, or give that up with `kinmul accept-loss --config FILE`; see docs/operating.md"
+_STORE_IS_BEHIND = "the store is behind the ledger"
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +41,14 @@ class Mismatch(Unavailable):
 
 class StoreBehind(Mismatch):
     """It is the store."""
+
+
+class LedgerBehind(Mismatch):
+    """It is the ledger, as it was `at` that reading."""
+
+    def __init__(self, at: Position, newest: "Mark") -> None:
+        super().__init__(_ledger_lacks(at, newest))
+        self.at = at
 
 
 class Mark(NamedTuple):
@@ -54,8 +64,8 @@ class Mark(NamedTuple):
 async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
     """Raises `Mismatch`, but only on answers from both. It writes nothing, so a full store passes."""
     at = await ledger.position()
-    if at.recalled > at.issued:
-        raise Mismatch(_ledger_lacks(at, Mark(at.recalled, at.ledger, "")))
+    if why := _recalled(at):
+        raise Mismatch(why)
     held = await _held(store, at)
     newest = max(held, default=Mark(0, at.ledger, ""))
     lacks = at.stored and not await _has(store, held, at)
@@ -64,7 +74,7 @@ async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
         if now.run != at.run:
             raise Unavailable("the ledger has just started anew")
         if newest.number > now.last_mark:
-            raise Mismatch(_ledger_lacks(now, newest))
+            raise LedgerBehind(now, newest)
         if lacks and now.stored == at.stored:
             raise StoreBehind(await _store_lacks(ledger, at, held))
     return at, held
@@ -72,7 +82,12 @@ async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
 
 async def approve(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
     """Compares, and lets the coordinators use the ledger until its server next starts."""
-    at, held = await compare(ledger, store)
+    try:
+        at, held = await compare(ledger, store)
+    except LedgerBehind as error:
+        with contextlib.suppress(Unavailable):
+            await ledger.dispute(error.at, str(error))
+        raise
     if not at.compared or at.lacking or at.unverified_from is not None:
         await ledger.agreed(at)
     return at, held
@@ -92,7 +107,7 @@ async def accept_loss(ledger: Marks, store: Store) -> str:
     except Mismatch as error:
         lost = str(error)
     except Unavailable:
-        if not at.lacking:
+        if not (at.lacking and at.lacking.startswith(_STORE_IS_BEHIND)):
             raise
         await ledger.accept(at, 0)  # the store has refused to start, and gets its mark once it has
         return at.lacking
@@ -111,8 +126,9 @@ def for_anybody(message: str) -> str:
 class Witness:
     """A coordinator's comparisons and marks. Requests that wait at the same time share one mark."""
 
-    def __init__(self, ledger: Marks, store: Store) -> None:
-        self._ledger, self._store = ledger, store
+    def __init__(self, ledger: Marks, store: Store, memory: Memory | None = None) -> None:
+        self._ledger, self._store, self._memory = ledger, store, memory
+        self._is_on_record = False  # the refusal, in the ledger
         self._waiting: list[asyncio.Future[str]] = []
         self._owed = False
         self._began: float | None = None  # the round under way, or the first of those that the store failed
@@ -131,7 +147,9 @@ class Witness:
                 return
         if self._ledger.refusal or not (at := await self._ledger.position()).compared:
             raise Unavailable(self._ledger.refusal or "the ledger has just started anew")
-        await self._ledger.issue(at, agreed=False)  # which only this process's memory witnesses
+        await self._ledger.issue(at, agreed=False)  # which only the coordinators witness
+        if self._memory:
+            await self._memory.saved()
 
     async def round(self) -> None:
         """The refusal is judged afresh each time, so it ends by itself when the right disk is back."""
@@ -153,6 +171,12 @@ class Witness:
             for outcome in waiting:
                 outcome.set_result(failure)
 
+    async def watch(self) -> None:
+        """A round can wait a minute for the store. Meanwhile others may find fault with the ledger."""
+        if self._silent_s() > COMPARE_EVERY_S:
+            with contextlib.suppress(Unavailable):
+                await self._heed_the_record()
+
     async def rest(self) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(COMPARE_EVERY_S):
@@ -161,8 +185,7 @@ class Witness:
     async def _compare_and_mark(self) -> None:
         owed, self._owed, written = self._owed, False, False
         try:
-            if lacking := (await self._ledger.position()).lacking:
-                self._refuse(lacking)  # that store cannot be asked
+            await self._heed_the_record()
             at, held = await approve(self._ledger, self._store)
             self._refuse("")
             if owed or at.changed:
@@ -173,6 +196,15 @@ class Witness:
             with contextlib.suppress(Refused):
                 await self._store.delete(old)
 
+    async def _heed_the_record(self) -> None:
+        """It needs no store. A refusal that is written in the ledger goes when that disk does."""
+        at = await self._ledger.position()
+        if why := _recalled(at) or at.lacking:
+            self._refuse(self._ledger.refusal if self._is_on_record else why)
+            self._is_on_record = True
+        elif self._is_on_record:
+            self._refuse("")
+
     def _silent_s(self) -> float:
         return time.monotonic() - self._began if self._began else 0
 
@@ -180,8 +212,9 @@ class Witness:
         if why and why != self._ledger.refusal:
             log.error("%s", why)
         elif self._ledger.refusal and not why:
-            log.info("the ledger and the store agree again")
+            log.info("nothing is known to be missing from the ledger or the store any more")
         self._ledger.refusal = why
+        self._is_on_record &= bool(why)
 
 
 async def _write(ledger: Marks, store: Store, at: Position) -> bool:
@@ -215,6 +248,10 @@ async def _has(store: Store, held: list[Mark], at: Position) -> bool:
     return True
 
 
+def _recalled(at: Position) -> str:
+    return _ledger_lacks(at, Mark(at.recalled, at.ledger, "")) if at.recalled > at.last_mark else ""
+
+
 def _ledger_lacks(at: Position, newest: Mark) -> str:
     if newest.ledger != at.ledger:
         return (
@@ -235,7 +272,7 @@ async def _store_lacks(ledger: Marks, at: Position, held: list[Mark]) -> str:
     since = max((each.number for each in held if each.number < at.stored), default=0)
     cohorts, tables = await ledger.made_since(since)
     return (
-        f"the store is behind the ledger, as on an old or a new disk: it lacks what was stored from "
+        f"{_STORE_IS_BEHIND}, as on an old or a new disk: it lacks what was stored from "
         f"{_when(since)} to {_when(at.stored)}, which may be all of {_some(cohorts, 'cohorts')} and "
         f"{_some(tables, 'tables')}. Nothing is answered or deleted. Put the store's newest disk {REMEDY}"
     )

@@ -40,7 +40,7 @@ FROM marks WHERE only_row
 _NEXT = f"greatest(issued + 1, {_microseconds('clock_timestamp()')})"
 _SAME_RUN = f"only_row AND {_RUN} = %(run)s"
 
-_NOT_RECALLED = f"{_SAME_RUN} AND recalled <= issued"
+_NOT_RECALLED = f"{_SAME_RUN} AND recalled <= coalesce(unverified_from, issued)"
 _ISSUE = f"""
 UPDATE marks SET issued = {_NEXT}, unverified_from = CASE WHEN NOT %(agreed)s THEN unverified_from END
 WHERE {_NOT_RECALLED} RETURNING issued
@@ -48,7 +48,13 @@ WHERE {_NOT_RECALLED} RETURNING issued
 _AGREED = f"UPDATE marks SET compared = %(run)s, lacking = NULL, unverified_from = NULL WHERE {_NOT_RECALLED}"
 _VOUCH = f"""
 UPDATE marks SET compared = %(run)s, unverified_from = coalesce(unverified_from, issued)
-WHERE {_NOT_RECALLED} AND NOT {_IS_COMPARED}
+WHERE {_NOT_RECALLED} AND NOT {_IS_COMPARED} AND lacking IS NULL
+"""
+# Once it has agreed with the store in this run, it is rather the one who disagrees that has the wrong bucket.
+_DISPUTE = f"""
+UPDATE marks SET lacking = %(why)s, compared = NULL
+WHERE {_SAME_RUN} AND (NOT {_IS_COMPARED} OR unverified_from IS NOT NULL) AND lacking IS NULL
+    AND coalesce(unverified_from, issued) = %(last_mark)s
 """
 _RECALL = f"""
 UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL
@@ -100,7 +106,8 @@ class Marks:
 
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._seen: Counter[str] = Counter()  # by ledger, the last number that it was seen to have issued
+        self.seen: Counter[str] = Counter()  # by ledger, the last number that it was seen to have issued
+        self.on_seen: Callable[[], None] = lambda: None
         self._used: set[str] = set()  # the ledgers that were seen in use, and so had been compared
         self.store_silent_s: Callable[[], float] = float
         self.refusal = ""
@@ -123,8 +130,8 @@ class Marks:
             raise Unavailable(self.refusal)
 
     async def position(self) -> Position:
-        """If this process has seen the ledger further on, it notes that there for all others to see."""
-        seen = self._seen.copy()
+        """If this coordinator has seen the ledger further on, it notes that there for all others to see."""
+        seen = self.seen.copy()
         try:
             [at] = await self._database.read(Position, _READ)
         except UndefinedTable:
@@ -132,7 +139,7 @@ class Marks:
         if seen[at.ledger] > max(at.issued, at.recalled):
             await self._one(_RECALL, {"run": at.run, "number": seen[at.ledger]})
             return msgspec.structs.replace(at, recalled=seen[at.ledger])
-        self._seen[at.ledger] = max(self._seen[at.ledger], at.issued)
+        self._saw(at.ledger, at.issued)
         if at.compared:
             self._used.add(at.ledger)
         return at
@@ -144,7 +151,7 @@ class Marks:
     async def issue(self, at: Position, *, agreed: bool = True) -> int:
         """The number of a new mark. It is replicated, so that no failover can forget it."""
         number = await self._one(_ISSUE, {"run": at.run, "agreed": agreed})
-        self._seen[at.ledger] = max(self._seen[at.ledger], number)
+        self._saw(at.ledger, number)
         return number
 
     async def stored(self, at: Position, number: int, held: Collection[int]) -> int:
@@ -159,6 +166,10 @@ class Marks:
     async def store_refused(self, why: str) -> None:
         await self._database.run("UPDATE marks SET lacking = %(why)s WHERE only_row", {"why": why})
 
+    async def dispute(self, at: Position, why: str) -> None:
+        """Tells those who cannot reach the store that the ledger is behind it, until the two agree."""
+        await self._database.run(_DISPUTE, {"run": at.run, "last_mark": at.last_mark, "why": why})
+
     async def accept(self, at: Position, newest: int) -> None:
         """From now on, the ledger goes with a store whose marks end at `newest`."""
         await self._database.run(
@@ -168,8 +179,14 @@ class Marks:
     async def _vouch(self) -> None:
         """Lets the ledger be used without the store. It is compared as soon as that answers."""
         at = await self.position()
+        if any(number > at.last_mark for ledger, number in self.seen.items() if ledger != at.ledger):
+            return  # another has served since, so this one may be on a new disk
         if at.ledger in self._used or self.store_silent_s() >= STARTED_S:
             await self._database.run(_VOUCH, {"run": at.run})
+
+    def _saw(self, ledger: str, number: int) -> None:
+        self.seen[ledger] = max(self.seen[ledger], number)
+        self.on_seen()
 
     async def _one(self, sql: str, values: dict[str, object]) -> int:
         for row in await self._database.run(sql, values):

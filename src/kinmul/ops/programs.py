@@ -37,7 +37,7 @@ def coordinator(setup: Setup) -> None:
 
     logs.configure(setup.node.name, "coordinator")
     _collect_rarely()
-    uvloop.run(serve(setup.config, setup.node, PRIVATE))
+    uvloop.run(serve(setup.config, setup.node, PRIVATE, Path(setup.directory)))
 
 
 def driver(setup: Setup) -> None:
