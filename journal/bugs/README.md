@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 173
+## Settled: 174
 
 | | bug | found by |
 | --- | --- | --- |
@@ -130,6 +130,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N96 | [A right ledger disk is overwritten once an old ledger has answered a change](N96-a-right-ledger-disk-is-overwritten.md) | a tester |
 | N97 | [A paused collector deletes restored cohorts if its former ledger still runs](N97-a-paused-collector-with-its-former-ledger.md) | a tester |
 | N98 | [A restore loads rows that changed after they were tested](N98-a-restore-loads-changed-rows.md) | a tester |
+| N100 | [A backup dumps a primary that was replaced long before](N100-a-backup-dumps-a-replaced-primary.md) | a tester |
 | N101 | [The only store erases nameless bytes on the word of an old ledger](N101-nameless-bytes-are-erased-on-an-old-ledgers-word.md) | a tester |
 | N102 | [An old or a new ledger answers while the store is out of reach](N102-an-old-ledger-answers-while-the-store-is-out-of-reach.md) | a tester |
 | N120 | [The owner of a lost claim can release the winner's tiles](N120-a-lost-claim-releases-the-winners-tiles.md) | a tester |

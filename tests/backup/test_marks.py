@@ -17,7 +17,7 @@ from kinmul.coordinator import maintenance, marks, memory
 from kinmul.coordinator.archive import archiver
 from kinmul.coordinator.examiner import Examiner
 from kinmul.errors import Refused, Unavailable
-from kinmul.ledger import Ledger
+from kinmul.ledger import Ledger, dump
 from kinmul.ledger.marks import Marks, Position
 from kinmul.store import keys
 from kinmul.store.client import Store
@@ -369,6 +369,17 @@ async def test_a_backup_outlives_a_ledger_that_is_away_for_a_moment(
     await site.upload()
     monkeypatch.setattr(Marks, "position", every_other_time)
     assert (await site.back_up(tmp_path)).names()
+
+
+async def test_a_backup_refuses_a_dump_from_before_it_began(
+    site: Site, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+):
+    earlier = dump.write(site.config, tmp_path)
+    await site.upload()
+    monkeypatch.setattr(dump, "write", lambda *_: earlier)
+    with pytest.raises(Unavailable, match="went back while it was read"):
+        await site.back_up(tmp_path / "backup")
+    assert not list(tmp_path.glob("backup/snapshots/[!.]*"))
 
 
 async def test_a_restore_is_marked_before_it_ends(sites: list[Site], tmp_path: Path):  # noqa: F811

@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 import msgspec
 
 from kinmul.config import Config
-from kinmul.ledger.connect import short_connection
+from kinmul.ledger.connect import current_connection
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.ownership import FINISH, LOCK_JOB
 from kinmul.ledger.schema import LEDGER_NAME
@@ -127,5 +127,5 @@ class Archive:
 def unarchived_tiles(config: Config) -> dict[str, int]:
     """How many each done table has. For a process that is not a coordinator."""
     sql = f"SELECT id, tiles_unarchived FROM jobs WHERE {_BEHIND} AND state = 'done'"
-    with short_connection(config) as connection:
+    with current_connection(config) as connection:
         return dict(connection.execute(sql.encode()).fetchall())

@@ -43,6 +43,7 @@ SELECT CASE WHEN current_setting('synchronous_standby_names') <> ''
             THEN pg_logical_emit_message(true, 'kinmul', '') END IS NOT NULL
 """
 _WAIT_CANCELLED = "01000"
+BARRIER_S = 10  # for a command; a coordinator's call has a deadline of its own
 
 
 def dsn(config: Config) -> str:
@@ -121,6 +122,26 @@ def short_connection(config: Config, deadline_s: float = 4) -> Iterator[Connecti
         raise Unavailable(f"the ledger did not answer: {' '.join(str(error).split())}") from None
 
 
+@contextlib.contextmanager
+def current_connection(config: Config, deadline_s: float = 4) -> Iterator[Connection[Any]]:
+    """A short connection to a server that holds all that was confirmed before this call.
+
+    A primary that was paused and replaced answers from its old rows for a moment after it wakes.
+    """
+    with short_connection(config, deadline_s + BARRIER_S) as connection:
+        barrier(config, connection)
+        yield connection
+
+
+def barrier(config: Config, connection: Connection[Any]) -> None:
+    """As `confirm`, for a synchronous connection."""
+    if not is_replicated(config) and not config.external.ledger_dsn:
+        return
+    with _noting_notices(connection) as notices, cut_after(connection, BARRIER_S):
+        [(waited,)] = connection.execute(_BARRIER)
+    _require_waited(config, waited, notices)
+
+
 def is_replicated(config: Config) -> bool:
     return not config.external.ledger_dsn and len(config.nodes_of("ledger")) > 1
 
@@ -134,6 +155,14 @@ async def confirm(config: Config, connection: AsyncConnection[Any]) -> None:
     """
     if not is_replicated(config) and not config.external.ledger_dsn:
         return
+    with _noting_notices(connection) as notices:
+        row = await (await connection.execute(_BARRIER)).fetchone()
+        await connection.commit()
+    _require_waited(config, bool(row and next(iter(row.values() if isinstance(row, dict) else row))), notices)
+
+
+@contextlib.contextmanager
+def _noting_notices(connection: Connection[Any] | AsyncConnection[Any]) -> Iterator[list[str | None]]:
     notices: list[str | None] = []
 
     def note(notice: Diagnostic) -> None:
@@ -141,11 +170,12 @@ async def confirm(config: Config, connection: AsyncConnection[Any]) -> None:
 
     connection.add_notice_handler(note)
     try:
-        row = await (await connection.execute(_BARRIER)).fetchone()
-        await connection.commit()
+        yield notices
     finally:
         connection.remove_notice_handler(note)
-    waited = bool(row and next(iter(row.values() if isinstance(row, dict) else row)))
+
+
+def _require_waited(config: Config, waited: bool, notices: list[str | None]) -> None:
     if _WAIT_CANCELLED in notices or (is_replicated(config) and not waited):
         raise Unavailable("no standby of the ledger has confirmed the answer; start a second ledger node")
 

@@ -14,7 +14,7 @@ from psycopg import sql
 from kinmul.config import MIB, Config
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import garbage, members, schema
-from kinmul.ledger.connect import short_connection
+from kinmul.ledger.connect import barrier, current_connection, short_connection
 
 Connection = psycopg.Connection[Any]
 Rows = Mapping[Path, str]  # the files of a snapshot, each with the digest that it had when it was dumped
@@ -92,17 +92,18 @@ def begin_snapshot(config: Config, name: str) -> None:
                 "version that it runs",
             )
         connection.execute("INSERT INTO snapshots (name, own) VALUES (%s, true)", [name])
+        barrier(config, connection)
 
 
 def own_snapshots(config: Config) -> list[str]:
     """The snapshots that were written from this very ledger, oldest first."""
-    with short_connection(config) as connection:
+    with current_connection(config) as connection:
         return _names(connection, "SELECT name FROM snapshots WHERE own ORDER BY position")
 
 
 def write(config: Config, folder: Path) -> Dump:
     """All of it as of one moment. It holds up nobody."""
-    with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
+    with current_connection(config, _DEADLINE_S) as connection, connection.transaction():
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY")
         files, digests = [folder / f"{table}.rows" for table in _tables()], {}
         for path in files:
@@ -127,7 +128,7 @@ def write(config: Config, folder: Path) -> Dump:
 
 def stored(config: Config) -> tuple[list[tuple[str, str]], list[tuple[str, str]]]:
     """The cohorts and the tiles that were confirmed as stored and are still wanted, as `Dump` lists them."""
-    with short_connection(config, _STORED_DEADLINE_S) as connection:
+    with current_connection(config, _STORED_DEADLINE_S) as connection:
         return connection.execute(_COHORTS).fetchall(), connection.execute(_TILES).fetchall()
 
 

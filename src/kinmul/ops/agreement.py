@@ -26,11 +26,15 @@ async def run(step: Callable[[Marks, Store], Awaitable[T]], config: Config, stor
 
 
 async def patiently(step: Callable[[Marks, Store], Awaitable[T]], config: Config, store: Store) -> T:
-    """For long work, which a failover of the ledger should not undo."""
+    return await despite_outages(lambda: run(step, config, store))
+
+
+async def despite_outages(step: Callable[[], Awaitable[T]]) -> T:
+    """For a step of long work, which a failover of the ledger should not undo."""
     deadline = time.monotonic() + OUTAGE_S
     while True:
         try:
-            return await run(step, config, store)
+            return await step()
         except Unavailable as error:
             if isinstance(error, marks.Mismatch) or time.monotonic() > deadline:
                 raise

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -11,8 +12,10 @@ import pytest
 from psycopg import AsyncConnection
 
 from kinmul.errors import Unavailable
-from kinmul.ledger import connect
+from kinmul.ledger import Ledger, connect, dump
+from kinmul.ledger.archive import unarchived_tiles
 from kinmul.ledger.database import Database
+from kinmul.ops import agreement
 from tests.ops.ledgers import Ledgers, configuration, until
 
 WAITING = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
@@ -63,6 +66,25 @@ async def test_a_deposed_primary_cannot_pass_on_what_it_reads(ledgers: Ledgers) 
         ledgers.signal(signal.SIGCONT, primary)
         with pytest.raises((Unavailable, psycopg.OperationalError)):
             await confirming
+
+
+async def test_a_command_reads_nothing_from_a_primary_that_may_have_been_replaced(
+    ledgers: Ledgers, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Without its standbys it cannot tell, just as when it has woken from a pause."""
+    with contextlib.closing(Ledger(config := ledgers.config)) as ledger:
+        await agreement.despite_outages(ledger.migrate)
+    reads = dump.stored, dump.own_snapshots, unarchived_tiles, partial(dump.write, folder=tmp_path)
+    _, *standbys = ledgers.roles()
+    ledgers.cut_off(*standbys)
+    with monkeypatch.context() as patch:
+        patch.setattr(connect, "BARRIER_S", 0.5, raising=False)
+        for read in reads:
+            with pytest.raises(Unavailable):
+                read(config)
+    ledgers.signal(signal.SIGCONT, *standbys)
+    for read in reads:
+        until("an answer", lambda read=read: [read(config)])
 
 
 def test_the_first_commit_after_bootstrap_already_waits_for_a_standby(tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
+from functools import partial
 
 from kinmul import __version__
 from kinmul.config import Config
@@ -47,12 +48,18 @@ async def back_up(config: Config, archive: Archive, *, verify: bool, progress: P
     fetcher, name = _Fetcher(store := Store(config), archive, verify), new_name()
     await asyncio.to_thread(dump.begin_snapshot, config, name)
     await agreement.patiently(marks.compare, config, store)
-    fetcher.report.unarchived = await asyncio.to_thread(drain_archive, config, _ARCHIVE_STALLED_S, progress)
+    fetcher.report.unarchived = await agreement.despite_outages(
+        partial(asyncio.to_thread, drain_archive, config, _ARCHIVE_STALLED_S, progress)
+    )
     lost: set[str] = set()
     for _ in range(_ROUNDS):
         draft = archive.draft()
-        dumped = await asyncio.to_thread(dump.write, config, draft)
+        dumped = await agreement.despite_outages(partial(asyncio.to_thread, dump.write, config, draft))
         await agreement.patiently(marks.compare, config, store)
+        if name not in dumped.history:  # a disk that was swapped twice would pass both comparisons
+            raise Unavailable(
+                "the ledger went back while it was read, so no snapshot was made; back up again"
+            )
         wanted = await fetcher.fetch_all(dumped, progress)
         lost, lost_before = wanted - fetcher.held, lost
         if lost:  # what was fetched is right whatever the disk, since it has its hash
