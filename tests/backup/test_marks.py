@@ -7,8 +7,9 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -16,12 +17,17 @@ import pytest
 from kinmul.coordinator import maintenance, marks, memory
 from kinmul.coordinator.archive import archiver
 from kinmul.coordinator.examiner import Examiner
+from kinmul.coordinator.owned import OwnedJob
+from kinmul.coordinator.runner import Runner
 from kinmul.errors import Refused, Unavailable
+from kinmul.genotypes import chunks
 from kinmul.ledger import Ledger, dump
 from kinmul.ledger.marks import Marks, Position
+from kinmul.ledger.ownership import JobProgress
 from kinmul.store import keys
-from kinmul.store.client import Store
-from tests.backup.test_claims import Holders, Site, buckets, sites  # noqa: F401 (fixtures)
+from kinmul.store.client import Missing, Store
+from tests.backup.test_claims import CHUNK, Holders, Site, buckets, sites  # noqa: F401 (fixtures)
+from tests.cluster import local_configuration
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
 from tests.ledger.desk import TILES, Desk, Server
 from tests.ledger.test_own_postgresql import Database
@@ -332,6 +338,47 @@ async def test_tiles_that_went_to_an_old_store_are_not_called_archived_or_lost(s
     with pytest.raises(marks.StoreBehind):
         await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
     assert site.desk.server.sql("SELECT good FROM tiles") == [True] * 4
+
+
+async def test_a_job_fails_for_a_missing_input_only_if_the_right_store_lacks_it(site: Site):
+    await mark(site)
+    old = await copy_of(site, "store")
+    key = keys.cohort_chunk(await site.upload(), chunks.digest(CHUNK))
+    await mark(site)
+    right = await copy_of(site, "store")
+    await old()
+    await site.store.delete([key])
+    with pytest.raises(Missing) as missed:
+        await site.store.get(key)
+
+    await site.desk.furnish()
+    job, ledger = await site.desk.job(), site.desk.ledger
+    runner = Runner(local_configuration({"coordinator": 1}), "one", ledger, site.store, Mock())
+    runner._ready, runner._pool = True, Mock(live_count=8, lacks_second_machine=False)
+
+    async def own() -> OwnedJob:
+        """Its workers have given up at once."""
+        runner._own = AsyncMock()
+        while not runner._owned:
+            runner._overdue = {job.id}
+            await runner._claim()
+        [(owner, _)] = runner._owned.values()
+        runner._owned.clear()
+        owner._job = Mock(finished=False, failure=f"the store has lost a part of a cohort ({missed.value})")
+        owner._decide, owner._progress = Mock(), lambda _: JobProgress()
+        return owner
+
+    with pytest.raises(marks.StoreBehind):
+        await (owner := await own())._commit(with_timeline=False)
+    await right()
+    await site.store.put(key, CHUNK)
+    owner.run = partial(owner._commit, with_timeline=False)
+    await Runner._own(runner, owner, owner.claim)
+    assert site.desk.server.sql("SELECT state FROM jobs") == ["running"]
+
+    await site.store.delete([key])
+    assert await (await own())._commit(with_timeline=False)
+    assert site.desk.server.sql("SELECT state FROM jobs") == ["failed"]
 
 
 async def test_a_slow_mark_is_waited_for_and_then_only_tiles_that_are_there_are_archived(

@@ -1,16 +1,18 @@
 """Whether the ledger and the bucket belong together. Whatever confirms or deletes data asks here first."""
 
 import asyncio
+import re
 import time
 
 from kinmul.coordinator import marks
-from kinmul.errors import Unavailable
+from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.schema import Identity
 from kinmul.store import claims
 from kinmul.store.client import Store
 
 PERMIT_S = 5.0  # less than it takes to start a new ledger and store, and restore into them
+_MISSED_INPUT = re.compile(r"the store does not hold (cohorts/[\w-]+/[0-9a-f]{64})")  # as `Missing` says it
 
 
 async def require_own(ledger: Ledger, store: Store) -> Identity:
@@ -19,6 +21,19 @@ async def require_own(ledger: Ledger, store: Store) -> Identity:
     await claims.require_own(store, identity.name, identity.snapshots, restored=identity.restored)
     await marks.compare(ledger.marks, store)
     return identity
+
+
+class NotLost(KinmulError):
+    """The store holds an object that workers have missed."""
+
+
+async def confirm_loss(ledger: Ledger, store: Store, failure: str) -> None:
+    """Before a job fails for an input that workers have missed. They may have asked an old disk."""
+    if missed := _MISSED_INPUT.search(failure):
+        await require_own(ledger, store)
+        if await store.has(missed[1]):
+            raise NotLost(f"workers did not find {missed[1]}, which the store holds; restart them")
+        await require_own(ledger, store)
 
 
 class Permit:

@@ -7,7 +7,7 @@ import itertools
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Concatenate, ParamSpec, TypeVar
 
 import msgspec
@@ -70,7 +70,15 @@ def _step(method: Callable[Concatenate["OwnedJob", P], T]) -> Callable[Concatena
 
 
 class OwnedJob:
-    def __init__(self, claim: Claim, pool: Pool, ledger: Ledger, watchdog: Watchdog) -> None:
+    def __init__(
+        self,
+        claim: Claim,
+        pool: Pool,
+        ledger: Ledger,
+        watchdog: Watchdog,
+        confirm_failure: Callable[[str], Awaitable[None]] | None = None,
+    ) -> None:
+        self._confirm_failure = confirm_failure  # it raises, unless the reason holds
         self.claim = claim
         self.remaining_s = 0.0
         self._pool = pool
@@ -364,6 +372,8 @@ class OwnedJob:
             del job.state.timeline[: len(progress.timeline)]
             self._rows_recorded += len(progress.timeline)
         if failure and not finished:
+            if self._confirm_failure:
+                await self._confirm_failure(failure)
             await self._ledger.ownership.fail(claim.job_id, claim.epoch, failure, claim.owner)
         return finished or bool(failure)
 

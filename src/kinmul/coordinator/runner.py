@@ -12,6 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from kinmul.config import Config
+from kinmul.coordinator import bucket
 from kinmul.coordinator.archive.archiver import Archiver
 from kinmul.coordinator.archive.relay import Relay
 from kinmul.coordinator.confirming import Confirmer
@@ -51,6 +52,7 @@ class Runner:
         self._name = name
         self._ledger = ledger
         self._engine = engine
+        self._confirm_loss = partial(bucket.confirm_loss, ledger, store)
         self._recorded: dict[str, Member] | None = None  # the ledger's workers, as last read
         self._machines: set[str] = set()  # likewise, with those whose workers have all left
         self._registered: set[str] = set()  # actors that this coordinator has told the ledger of
@@ -227,7 +229,7 @@ class Runner:
         for claim in claims:
             if former := self._owned.get(claim.job_id):  # it was reopened
                 former[1].cancel()
-            job = OwnedJob(claim, self._pool, self._ledger, self.watchdog)
+            job = OwnedJob(claim, self._pool, self._ledger, self.watchdog, self._confirm_loss)
             task = asyncio.create_task(self._own(job, claim))
             task.add_done_callback(partial(self._disown, job))  # also if it is cancelled before it begins
             self._owned[claim.job_id] = job, task
@@ -241,6 +243,9 @@ class Runner:
                 await self._start_in_turn(job)
             self._started.add(job)
             await job.run()
+        except bucket.NotLost as error:
+            log.warning("the job is tried again, since %s", error, extra={"job": claim.job_id})
+            await self.report(Crash(claim.job_id, claim.epoch, str(error)))
         except Exception as error:
             log.exception("the job's owner failed", extra={"job": claim.job_id})
             await self.report(Crash(claim.job_id, claim.epoch, _describe(error)))
