@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import secrets
+import shutil
 import sys
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -26,6 +27,7 @@ from kinmul.ledger.ownership import JobProgress
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
 from kinmul.ops.backup.archive import Archive
+from kinmul.ops.backup.choice import choose
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.store import claims, keys
@@ -200,6 +202,24 @@ async def test_a_ledger_that_shares_no_id_with_another_raises_no_alarm(
     await new.back_up(tmp_path / "new")
     await new.delete(cohort := await new.upload())
     assert (await new.objects(cohort), await new.objects(kept), await new.findings()) == (0, 2, "")
+
+
+async def test_renaming_snapshots_does_not_change_which_is_the_latest(sites: list[Site], tmp_path: Path):
+    original, copy = sites
+    await original.upload()
+    snapshots = tmp_path / "snapshots"
+    [first] = (await original.back_up(tmp_path)).names()
+    (snapshots / first).rename(snapshots / "published")
+    [second] = set((archive := await original.back_up(tmp_path)).names()) - {"published"}
+    assert choose(archive, None) == second
+
+    shutil.rmtree(snapshots / second)
+    await copy.restore(archive)
+    [third] = set((await copy.back_up(tmp_path)).names()) - {"published"}
+    [fourth] = set((await copy.back_up(tmp_path)).names()) - {"published", third}
+    shutil.rmtree(snapshots / "published")
+    (snapshots / fourth).rename(snapshots / "published")
+    assert choose(archive, None) == "published"
 
 
 async def test_an_interrupted_restore_can_be_repeated(sites: list[Site], tmp_path: Path):

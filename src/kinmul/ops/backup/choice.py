@@ -1,5 +1,7 @@
 """Which snapshot a restore takes. It goes by descent and never by the clock, and it does not guess."""
 
+from collections.abc import Mapping, Set
+
 from kinmul.errors import Refused
 from kinmul.ops.backup.archive import Archive
 
@@ -11,13 +13,14 @@ def choose(archive: Archive, wanted: str | None) -> str:
         raise Refused("not-found", f"there is no such snapshot; the folder has {', '.join(names) or 'none'}")
     if wanted:
         return wanted
-    histories = {name: set(archive.manifest(name).history) - {name} for name in names}
+    written = {name: set(archive.manifest(name).history) for name in names}
+    ancestors = {name: {other for other in names if descends(name, other, written)} for name in names}
     filled = {name for name in names if any(archive.counts(name))}
     if not filled:
         raise _refusal(archive, names, "every snapshot in the folder is empty")
     # A rebuilt cluster's empty snapshots do not count. Those of a ledger that was emptied on purpose do.
-    relevant = {name for name in names if name in filled or histories[name] & filled}
-    latest = relevant.difference(*(histories[name] for name in relevant))
+    relevant = {name for name in names if name in filled or ancestors[name] & filled}
+    latest = relevant.difference(*(ancestors[name] for name in relevant))
     if len(latest) > 1:
         why = (
             f"{len(latest)} snapshots may each be the latest: a ledger was rebuilt or restored, clusters "
@@ -28,6 +31,12 @@ def choose(archive: Archive, wanted: str | None) -> str:
     if name not in filled:
         raise _refusal(archive, sorted(relevant), f"the latest snapshot, {name}, is empty")
     return name
+
+
+def descends(name: str, other: str, histories: Mapping[str, Set[str]]) -> bool:
+    """A folder may have been renamed, even to a name that another once had. What it descends from stays."""
+    own, others = histories[name], histories[other]
+    return name != other and ((other in own and others <= own) or (bool(others) and others < own))
 
 
 def _refusal(archive: Archive, names: list[str], why: str) -> Refused:
