@@ -440,6 +440,32 @@ async def test_a_restore_is_marked_before_it_ends(sites: list[Site], tmp_path: P
     assert "accept-loss" in await copy.findings()
 
 
+@pytest.mark.parametrize("away", ["for a moment", "for long"])
+async def test_a_restore_whose_ledger_goes_away_once_it_is_loaded(
+    sites: list[Site],  # noqa: F811
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    away: str,
+):
+    (original, copy), migrate, is_away = sites, Ledger.migrate, [False, True]
+    await original.upload()
+    archive = await original.back_up(tmp_path)
+
+    async def fail_the_second_time(ledger: Ledger) -> None:
+        if is_away and is_away.pop(0):
+            raise Unavailable("the ledger is unavailable")
+        await migrate(ledger)
+
+    monkeypatch.setattr(Ledger, "migrate", fail_the_second_time)
+    if away == "for long":
+        monkeypatch.setattr("kinmul.ops.agreement.OUTAGE_S", -1)
+        with pytest.raises(Unavailable, match="the snapshot was loaded"):
+            await copy.restore(archive)
+    else:
+        await copy.restore(archive)
+        assert (await copy.desk.ledger.marks.position()).stored
+
+
 async def test_an_earlier_versions_ledger_and_bucket_raise_no_alarm_and_get_a_mark(site: Site):
     await site.upload()
     site.desk.server.sql("DROP TABLE marks; DELETE FROM migrations WHERE name = '100_marks.sql'")

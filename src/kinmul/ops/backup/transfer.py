@@ -166,10 +166,23 @@ async def restore(
             f"hashes, such as {min(report.lost)}. The ledger is unchanged; --despite-damage restores the rest"
         )
     await asyncio.to_thread(dump.load, config, rows, manifest.migrations, history, left_over)
-    await _migrate(config)  # changes nothing, but returns only once the rows are on a standby too
-    await agreement.patiently(marks.mark, config, store)
+    await _close(config, store)
     report.lost = sorted(report.lost + manifest.lost)
     return report
+
+
+async def _close(config: Config, store: Store) -> None:
+    """The rows are loaded, so the restore cannot be run again."""
+    try:
+        await agreement.despite_outages(partial(_migrate, config))  # returns once a standby has the rows too
+        await agreement.patiently(marks.mark, config, store)
+    except marks.Mismatch:
+        raise
+    except Unavailable as error:
+        raise Unavailable(
+            f"the snapshot was loaded, but that could not be confirmed: {error}. When the ledger and the store "
+            "are back, see whether the service has its users and cohorts, and restore again only if it has not"
+        ) from None
 
 
 async def _claim_unused_bucket(config: Config, store: Store, ledger: str) -> None:
