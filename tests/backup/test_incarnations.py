@@ -120,6 +120,48 @@ def test_a_ledger_restored_from_an_older_snapshot_leaves_the_later_ones(site: Si
     assert later in message and branch in message and older not in message
 
 
+@pytest.mark.parametrize("latest", ["sound", "damaged"])
+def test_an_older_snapshot_gives_back_no_access_that_a_later_one_knows_to_be_withdrawn(
+    site: Site, latest: str
+) -> None:
+    admin, connect = site.cluster.connect(), site.cluster.connect
+    tokens = {name: site.add_user(name) for name in ("ann", "bob", "cy", "dan", "eve")}
+    ann, eve = connect(tokens["ann"]), connect(tokens["eve"])
+    kept, closed, public, deleted = (ann.upload(genotypes(seed)) for seed in range(4))
+    left = eve.upload(A)
+    ann.add_to_group("ann:lab", "bob")
+    for cohort in kept, closed, deleted, left:
+        cohort.share_with("bob")
+    public.share(), left.share()
+    older = site.back_up()
+
+    admin.revoke_user("cy"), admin.revoke_user("eve"), admin.erase_user("eve")
+    replacement = admin.replace_token("dan")
+    (
+        kept.stop_sharing_with("bob"),
+        kept.share_with("bob"),
+        closed.stop_sharing_with("bob"),
+        public.share(False),
+        deleted.delete(),
+    )
+    ann.remove_from_group("ann:lab", "bob")
+    site.back_up()
+    last = site.back_up()
+    if latest == "damaged":
+        (site.folder / "snapshots" / last / "users.rows").write_text("rot")
+    site.rebuild()
+    report = site.run("restore", "--snapshot", older)
+
+    for token in tokens["cy"], tokens["dan"], tokens["eve"], replacement:
+        with pytest.raises(Refused):
+            connect(token).me()
+    assert {cohort.id for cohort in connect(tokens["bob"]).cohorts()} == {kept.id, deleted.id}
+    assert site.sql("SELECT user_name FROM group_members") == ["ann"]
+    assert site.sql(f"SELECT state FROM cohorts WHERE id = '{left.id}'") == ["ready"]
+    assert report["withdrawn"] == {"tokens": 3, "shares": 5, "erased": ["eve"]}
+    assert report["unread"] == [f"{last}/users.rows"] * (latest == "damaged")
+
+
 def test_after_a_plain_restore_the_new_ledgers_snapshots_are_the_default(site: Site) -> None:
     site.add_user("ann")
     first = site.back_up()

@@ -104,5 +104,28 @@ def _conclude(verb: str, report: "TransferReport", json: bool) -> None:
             f"\n{len(report.lost):,} objects are LOST, such as {report.lost[0]}. A table's tile is computed "
             "again when it is read; a cohort must be uploaded again"
         )
-    display.confirm(text, report, json)
+    display.confirm(text + _of_access(report), report, json)
     raise typer.Exit(int(bool(report.lost)))
+
+
+def _of_access(report: "TransferReport") -> str:
+    if (withdrawn := report.withdrawn) is None:
+        return ""
+    text = ""
+    if withdrawn.tokens or withdrawn.shares:
+        text += (
+            f"\nAs later snapshots have it, {withdrawn.shares:,} shares and places in groups were taken "
+            f"back, and {withdrawn.tokens:,} tokens were ended. `kinmul user list` shows who needs a new one."
+        )
+    if withdrawn.erased:
+        text += (
+            f"\nThese users were erased later: {', '.join(withdrawn.erased)}. Their data is back, but closed "
+            "to everybody. Run `kinmul user erase` again, unless that was a mistake."
+        )
+    if report.unread:
+        text += f"\nThese files are damaged, and may have told of more: {', '.join(report.unread)}."
+    return text + (
+        "\nA restore cannot know what was done after the last backup into this folder. Tokens that were "
+        "revoked or replaced since then WORK AGAIN, and what was unshared is shared again, so repeat all "
+        "that. Whatever was deleted or erased after the restored snapshot is back."
+    )

@@ -13,7 +13,7 @@ from psycopg import sql
 
 from kinmul.config import MIB, Config
 from kinmul.errors import Refused, Unavailable
-from kinmul.ledger import garbage, members, schema
+from kinmul.ledger import garbage, members, schema, withdrawals
 from kinmul.ledger.connect import barrier, current_connection, short_connection
 
 Connection = psycopg.Connection[Any]
@@ -150,7 +150,8 @@ def load(
     migrations: Collection[str],
     history: Sequence[str],
     left_over: Collection[str] = (),
-) -> None:
+    later: withdrawals.Withdrawals | None = None,
+) -> withdrawals.Withdrawn:
     """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`.
 
     `left_over` are prefixes that an unfinished restore of another snapshot may have written to.
@@ -167,6 +168,7 @@ def load(
             connection.execute(_on("ANALYZE {}", table))
         connection.execute(_RENEW_PERIODS)
         connection.execute(_DISCARD_UNKNOWN, [list(left_over)])
+        return withdrawals.apply(connection, later or withdrawals.Withdrawals())
 
 
 def _fill(connection: Connection, files: Rows, migrations: Collection[str]) -> None:

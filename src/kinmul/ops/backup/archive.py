@@ -139,6 +139,11 @@ class Archive:
             _require_sound(path, wanted)
         return files
 
+    def file(self, name: str, file: str) -> Path:
+        """One file of rows, whether or not the others are sound."""
+        _require_sound(path := self._snapshots / name / file, self.manifest(name).rows[file])
+        return path
+
     def prune(self, own: Sequence[str], keep: int) -> None:
         """Deletes all but the last `keep` snapshots of `own`, then the objects that none needs any more.
 

@@ -11,9 +11,11 @@ from kinmul.coordinator import marks
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.genotypes.chunks import read_index
 from kinmul.ledger import Ledger, dump, schema
+from kinmul.ledger.withdrawals import Withdrawn
 from kinmul.ops import agreement
 from kinmul.ops.backup.archive import Archive, SnapshotManifest, new_name
 from kinmul.ops.backup.choice import choose
+from kinmul.ops.backup.later import withdrawals_since
 from kinmul.ops.draining import drain_archive
 from kinmul.store import claims, keys
 from kinmul.store.client import Store, again_if_changed
@@ -33,6 +35,8 @@ class TransferReport:
     copied_bytes: int = 0
     lost: list[str] = field(default_factory=list)
     unarchived: int = 0  # tiles of done tables that a restore would have to compute again
+    withdrawn: Withdrawn | None = None  # by a restore, on the word of later snapshots
+    unread: list[str] = field(default_factory=list)  # their files that are damaged
 
     def count(self, data: bytes) -> None:
         self.copied += 1
@@ -165,7 +169,10 @@ async def restore(
             f"{len(report.lost)} of the backup's {len(manifest.objects)} objects are missing or fail their "
             f"hashes, such as {min(report.lost)}. The ledger is unchanged; --despite-damage restores the rest"
         )
-    await asyncio.to_thread(dump.load, config, rows, manifest.migrations, history, left_over)
+    later, report.unread = await asyncio.to_thread(withdrawals_since, archive, name)
+    report.withdrawn = await asyncio.to_thread(
+        dump.load, config, rows, manifest.migrations, history, left_over, later
+    )
     await _close(config, store)
     report.lost = sorted(report.lost + manifest.lost)
     return report
@@ -180,8 +187,8 @@ async def _close(config: Config, store: Store) -> None:
         raise
     except Unavailable as error:
         raise Unavailable(
-            f"the snapshot was loaded, but that could not be confirmed: {error}. When the ledger and the store "
-            "are back, see whether the service has its users and cohorts, and restore again only if it has not"
+            f"the snapshot was loaded, but that could not be confirmed: {error}. When the ledger and the "
+            "store are back, restore again only if the service lacks its users and cohorts"
         ) from None
 
 

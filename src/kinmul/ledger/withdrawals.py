@@ -1,0 +1,88 @@
+"""Access that was taken back after a snapshot, as later snapshots tell, and taking it back again.
+
+Nothing is deleted: an earlier snapshot is often restored just because something was deleted by mistake.
+Nor is anything granted, which might be the very thing that the restore is to undo.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+from kinmul.ledger.audit import LOG
+
+_REVOKE = f"""
+WITH ended AS (
+    UPDATE users SET token_hash = NULL, token_expires_at = NULL WHERE name = ANY (%(revoked)s::text[])
+    RETURNING name
+) {LOG} SELECT NULL, 'revoke-token', name, name, NULL FROM ended
+"""
+_PAIRS = "(SELECT * FROM unnest(%(subjects)s::text[], %(details)s::text[]))"
+_UNSHARE = f"""
+WITH ended AS (DELETE FROM shares WHERE (subject, recipient) IN {_PAIRS} RETURNING *)
+{LOG} SELECT NULL, 'unshare', subject, owner, recipient FROM ended
+"""
+_UNPUBLISH = f"""
+WITH ended AS (
+    UPDATE cohorts SET shared = false, revision = revision + 1
+    WHERE shared AND ((id, '*') IN {_PAIRS} OR user_name = ANY (%(erased)s::text[])) RETURNING id, user_name
+) {LOG} SELECT NULL, 'unshare', id, user_name, '*' FROM ended
+"""
+_REMOVE = f"""
+WITH ended AS (DELETE FROM group_members WHERE (group_name, user_name) IN {_PAIRS} RETURNING *)
+{LOG} SELECT NULL, 'remove-member', group_name, split_part(group_name, ':', 1), user_name FROM ended
+"""
+
+
+@dataclass
+class Withdrawals:
+    tokens: dict[str, set[str]] = field(default_factory=dict)  # by user; ledgers that forked may differ
+    erased: set[str] = field(default_factory=set)
+    # A cohort or a job and its recipient, or a group and its member. No ID can be a group's name.
+    ended: set[tuple[str, str]] = field(default_factory=set)
+
+    def read_users(self, file: Path) -> None:
+        for name, _, hashed, *rest in _rows(file):
+            self.tokens.setdefault(name, set()).add(hashed)
+            if rest[3:4] == ["t"]:
+                self.erased.add(name)
+
+    def read_audit(self, file: Path) -> None:
+        """A share that ended with its cohort has no entry, and so comes back with that."""
+        last: dict[tuple[str, str], tuple[int, str]] = {}
+        for number, _, _, action, subject, _, detail, *_ in _rows(file):
+            if action in ("share", "unshare", "add-member", "remove-member"):
+                last[subject, detail] = max(last.get((subject, detail), (0, "")), (int(number), action))
+        self.ended.update(pair for pair, (_, did) in last.items() if did in ("unshare", "remove-member"))
+
+
+@dataclass(frozen=True)
+class Withdrawn:
+    tokens: int = 0
+    shares: int = 0  # and places in groups
+    erased: tuple[str, ...] = ()  # the users whose data is back all the same
+
+
+def apply(connection: psycopg.Connection[Any], later: Withdrawals) -> Withdrawn:
+    """In the transaction that loads the rows, so that what was withdrawn never works."""
+    holders = connection.execute("SELECT name, token_hash FROM users WHERE token_hash IS NOT NULL")
+    ended, erased = list(later.ended), list(later.erased)
+    values = {
+        "revoked": [name for name, own in holders if later.tokens.get(name, {own}) != {own}],
+        "subjects": [subject for subject, _ in ended],
+        "details": [detail for _, detail in ended],
+        "erased": erased,
+    }
+    tokens = connection.execute(_REVOKE, values).rowcount
+    shares = sum(connection.execute(each, values).rowcount for each in (_UNSHARE, _UNPUBLISH, _REMOVE))
+    back = "SELECT name FROM users WHERE name = ANY (%s::text[]) AND NOT erased ORDER BY name"
+    return Withdrawn(tokens, shares, tuple(name for (name,) in connection.execute(back, [erased])))
+
+
+def _rows(file: Path) -> Iterator[list[str]]:
+    """The columns that are used hold only letters, digits and signs that COPY does not escape."""
+    with file.open("rb") as lines:
+        for line in lines:
+            yield line.decode("latin-1").removesuffix("\n").split("\t")

@@ -1,0 +1,30 @@
+"""What the snapshots that descend from the restored one know about access that was taken back."""
+
+import contextlib
+
+from kinmul.errors import Corrupt
+from kinmul.ledger.withdrawals import Withdrawals
+from kinmul.ops.backup.archive import Archive
+from kinmul.ops.backup.choice import descends
+
+
+def withdrawals_since(archive: Archive, name: str) -> tuple[Withdrawals, list[str]]:
+    """Also the damaged files that might have told more. A sound file of a damaged snapshot counts."""
+    histories, damaged, found = {}, [], Withdrawals()
+    for each in archive.names():
+        try:
+            histories[each] = set(archive.manifest(each).history)
+        except Corrupt:
+            damaged.append(f"{each}/manifest.json")
+    later = [each for each in histories if descends(each, name, histories)]
+    for file, read in ("users.rows", found.read_users), ("audit.rows", found.read_audit):
+        heard: list[str] = []
+        for each in sorted(later, key=lambda each: -len(histories[each])):  # descendants come first
+            if not any(descends(other, each, histories) for other in heard):
+                try:
+                    with contextlib.suppress(KeyError):  # an earlier version had no audit log
+                        read(archive.file(each, file))
+                    heard.append(each)
+                except Corrupt:
+                    damaged.append(f"{each}/{file}")
+    return found, damaged
