@@ -357,6 +357,22 @@ async def test_a_tile_that_a_worker_puts_into_the_former_store_is_not_archived(s
     assert holders.asked and present.unarchived() == 4
 
 
+async def test_the_rotten_copy_of_a_recomputed_tile_does_not_pass_for_the_new_one(sites: list[Site]):
+    former, present = sites
+    job, ledger = await present.unarchived_table(), present.desk.ledger
+    await present.desk.archive()
+    await ledger.tables.reopen((await ledger.tables.locate("ann", job, [0]))[0])
+    [claim], tile = await present.desk.claim(), verified(0, chunks.digest(b"?"))
+    await ledger.ownership.commit(job, claim.epoch, [tile], JobProgress(), finished=True)
+    await present.store.put(keys.table_tile(job, tile.digest), b"rot")
+    for site, left in (former, 1), (present, 0):
+        holders = Holders(present)
+        holders.store = site.store
+        await holders.copy_backlog()
+        await holders.archiver._record()
+        assert holders.asked and present.unarchived() == left
+
+
 async def test_a_pass_of_the_collector_that_was_paused_deletes_nothing_that_was_restored_meanwhile(
     sites: tuple[Site, Site], tmp_path: Path
 ) -> None:

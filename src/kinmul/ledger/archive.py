@@ -22,6 +22,7 @@ class UnarchivedTile(msgspec.Struct, frozen=True):
     size_bytes: int
     holders: tuple[str, ...]
     ledger: str = ""  # that it was read from. A restored one has the same tiles, but another store
+    again: bool = False  # it was computed before, so the store may have a rotten copy
 
 
 class UnarchivedTable(msgspec.Struct, frozen=True):
@@ -40,7 +41,7 @@ WITH behind AS (SELECT id, computed FROM jobs WHERE {_BEHIND} ORDER BY accepted_
 share AS (SELECT greatest({FEWEST_OF_A_TABLE}, {TILES_AT_ONCE} / greatest(1, count(*))) AS most FROM behind)
 SELECT id, computed AS awaited, page.* FROM behind, share, LATERAL (
     SELECT coalesce(json_agg(found), '[]') AS tiles, count(*) = most AS more FROM (
-        SELECT job_id AS table_id, tile, epoch, digest, size_bytes, holders, {LEDGER_NAME} AS ledger
+        SELECT job_id AS table_id, tile, epoch, digest, size_bytes, holders, again, {LEDGER_NAME} AS ledger
         FROM unarchived_tiles
         WHERE job_id = id AND tile > coalesce((%(after)s::jsonb ->> id)::int, -1)
             AND id <> ALL (%(skip)s::text[])

@@ -170,10 +170,11 @@ WITH new AS (
 ), held AS (
     INSERT INTO unarchived_tiles
     SELECT %(id)s, tile, %(epoch)s, digest, size, holders,
-        %(wait_for_archive)s OR (SELECT count(DISTINCT machine) FROM members WHERE name = ANY (holders)) < 2
+        %(wait_for_archive)s OR (SELECT count(DISTINCT machine) FROM members WHERE name = ANY (holders)) < 2,
+        again
     FROM sound
     ON CONFLICT (job_id, tile) DO UPDATE SET epoch = excluded.epoch, digest = excluded.digest,
-        size_bytes = excluded.size_bytes, holders = excluded.holders, awaited = excluded.awaited
+        size_bytes = excluded.size_bytes, holders = excluded.holders, awaited = excluded.awaited, again = true
 )
 UPDATE jobs SET failed_epochs = '{{}}',
     (tiles_committed, tiles_decoded, tiles_repeated) = (

@@ -21,7 +21,7 @@ from kinmul.coordinator.archive.losses import Losses
 from kinmul.coordinator.archive.relay import Relay
 from kinmul.coordinator.pool import Pool
 from kinmul.engine.client import Engine
-from kinmul.errors import KinmulError, Refused, Unavailable
+from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.archive import TILES_AT_ONCE, UnarchivedTile
 from kinmul.protocol.tiles import Copied, Copy, Release
@@ -35,6 +35,7 @@ PLAN_EVERY_S = 0.1
 RELEASE_EVERY_S = 1.0
 MARK_S = 20.0  # for which a store that has just gone away may hold up the rest of the archiver's work
 RESTART_S = 2.0  # a store that was not heard from for longer may have changed its disk
+REREADS_AT_ONCE = 4  # a tile can be tens of megabytes
 STREAMS_PER_STORE_NODE = 5  # more hardly speed the archive, and a reader waits in the same queue
 FEWEST_STREAMS, EXTERNAL_STREAMS = 16, 128
 
@@ -65,6 +66,7 @@ class Archiver:
         self._unmarked_since: float | None = None
         self._lost: list[Entry] = []
         self._losses = Losses()
+        self._rereading = asyncio.Semaphore(REREADS_AT_ONCE)
         self._refusals: dict[str, str] = {}  # by table, until the ledger knows
         self._tasks: set[asyncio.Task[None]] = set()
         self._answered = asyncio.Event()  # replaced after every answer
@@ -175,11 +177,21 @@ class Archiver:
 
     async def _require_here(self, tiles: list[UnarchivedTile]) -> None:
         """A worker that was not restarted after a restore still writes to the former store."""
-        looks = (self._store.has(keys.table_tile(tile.table_id, tile.digest)) for tile in tiles)
-        if not all(await asyncio.gather(*looks)):
+        if not all(await asyncio.gather(*map(self._is_here, tiles))):
             raise Unavailable(
                 "what it stored is not in this store; unless it was deleted, restart that worker"
             )
+
+    async def _is_here(self, tile: UnarchivedTile) -> bool:
+        key = keys.table_tile(tile.table_id, tile.digest)
+        if not tile.again:
+            return await self._store.has(key)
+        try:
+            async with self._rereading:
+                await self._store.get_checked(key, tile.digest)
+        except Corrupt:
+            return False
+        return True
 
     async def _record(self) -> None:
         for table_id, stored in (await self._marked()).items():
@@ -221,8 +233,7 @@ class Archiver:
             self._backlog.forget(stored)
             raise
         if time.monotonic() - since > RESTART_S:
-            names = (keys.table_tile(entry.tile.table_id, entry.tile.digest) for entry in stored)
-            held = await asyncio.gather(*map(self._store.has, names))
+            held = await asyncio.gather(*(self._is_here(entry.tile) for entry in stored))
             self._backlog.forget(entry for entry, is_held in zip(stored, held, strict=True) if not is_held)
             stored = list(itertools.compress(stored, held))
         self._unmarked_since = None
