@@ -66,7 +66,7 @@ One that finds the ledger behind the store notes that in the ledger, for those t
 ## What remains although a node could know
 
 - **A copy that lacks only what was not confirmed to anybody by a change's answer**: a job's progress, which is made again, and in the last second the audit log's reads and the first use of a renewed token.
-- **One request that is under way across the swap**, if the copy was also taken after the last mark: its write goes to one disk, and its mark to the other. Any earlier copy is noticed. The archiver looks for its tiles again after a mark that took over 2 s.
+- **One request that is under way across the swap**, if the copy was also taken after the last mark: its write goes to one disk, and its mark to the other. Any earlier copy is noticed. The archiver looks for its tiles again if they may have waited over 2 s for their mark.
 - **Your own S3, or Ceph with all its disks old, is read for up to a second** before a coordinator notices, and so is the only store if it starts while the ledger is silent. Reads are held against their hashes,
   and nothing is confirmed or deleted in that time, and a job that finds its cohort missing waits for the comparison (N103).
 - **Damage to single objects or rows** is not a disk that went back. Hashes and the scrub are for that.

@@ -6,9 +6,11 @@ Here a disk goes back when the test restores the marks that it had. `ops/test_wr
 import asyncio
 import contextlib
 import itertools
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -400,6 +402,31 @@ async def test_a_slow_mark_is_waited_for_and_then_only_tiles_that_are_there_are_
     answers.set()
     await holders.archiver._marking
     await holders.archiver._record()
+    assert site.desk.server.sql("SELECT tile FROM unarchived_tiles") == [0]
+
+
+async def test_tiles_that_were_stored_during_a_slow_mark_are_looked_for_too(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+):
+    """The next mark is quick, but the store may have changed its disk before that began."""
+    waited_s = [0]
+    monkeypatch.setattr(archiver, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + sum(waited_s)))
+    monkeypatch.setattr(archiver, "RESTART_S", 600)
+    job, holders = await site.unarchived_table(), Holders(site)
+    await holders.copy_backlog()
+    late = holders.archiver._backlog.tables[job][0]
+    late.stored = False
+
+    async def slowly(key: str, data: bytes) -> None:
+        if not late.stored:
+            late.stored = True
+            await site.store.delete([keys.table_tile(job, late.tile.digest)])
+            waited_s.append(3600)
+        await site.store.put(key, data)
+
+    with_put(holders.archiver._store, slowly)
+    while any(entry.stored for entry in holders.archiver._backlog.tables.get(job, {}).values()):
+        await holders.archiver._record()
     assert site.desk.server.sql("SELECT tile FROM unarchived_tiles") == [0]
 
 

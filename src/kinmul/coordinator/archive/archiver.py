@@ -63,7 +63,7 @@ class Archiver:
         self._backlog = Backlog(streams_for(config))
         self._after: dict[str, int] = {}  # by table, the last tile that was read from the ledger
         self._marking: asyncio.Task[list[Entry]] | None = None
-        self._unmarked_since: float | None = None
+        self._unmarked_since = time.monotonic()  # every tile that awaits its mark was stored later
         self._lost: list[Entry] = []
         self._losses = Losses()
         self._rereading = asyncio.Semaphore(REREADS_AT_ONCE)
@@ -212,9 +212,9 @@ class Archiver:
         if not self._marking:
             tables = self._backlog.tables.values()
             if not (stored := [entry for table in tables for entry in table.values() if entry.stored]):
-                self._unmarked_since = None
+                self._unmarked_since = time.monotonic()
                 return {}
-            self._marking = asyncio.create_task(self._mark(stored))
+            self._marking = asyncio.create_task(self._mark(stored, time.monotonic()))
             await asyncio.wait([self._marking], timeout=MARK_S)
         marked: dict[str, list[Entry]] = defaultdict(list)
         if (marking := self._marking).done():
@@ -224,19 +224,18 @@ class Archiver:
                     marked[entry.tile.table_id].append(entry)
         return marked
 
-    async def _mark(self, stored: list[Entry]) -> list[Entry]:
+    async def _mark(self, stored: list[Entry], listed_at: float) -> list[Entry]:
         """Those that may have gone to another disk are copied again."""
-        since = self._unmarked_since = self._unmarked_since or time.monotonic()
         try:
             await marks.mark(self._ledger.marks, self._store)
         except marks.Mismatch:
             self._backlog.forget(stored)
             raise
-        if time.monotonic() - since > RESTART_S:
+        if time.monotonic() - self._unmarked_since > RESTART_S:
             held = await asyncio.gather(*(self._is_here(entry.tile) for entry in stored))
             self._backlog.forget(entry for entry, is_held in zip(stored, held, strict=True) if not is_held)
             stored = list(itertools.compress(stored, held))
-        self._unmarked_since = None
+        self._unmarked_since = listed_at
         return stored
 
     async def _reopen(self, table_id: str, entries: list[Entry]) -> None:
