@@ -26,6 +26,8 @@ from kinmul.genotypes import chunks
 from kinmul.ledger import Ledger, dump
 from kinmul.ledger.marks import Marks, Position
 from kinmul.ledger.ownership import JobProgress
+from kinmul.ops.backup import transfer
+from kinmul.ops.backup.archive import Archive
 from kinmul.store import keys
 from kinmul.store.client import Missing, Store
 from tests.backup.test_claims import CHUNK, Holders, Site, buckets, sites  # noqa: F401 (fixtures)
@@ -109,6 +111,35 @@ async def test_once_the_loss_is_accepted_the_other_disk_is_the_wrong_one(site: S
     await mark(site)
     await former()
     assert "accept-loss" in await site.findings()
+
+
+@pytest.mark.parametrize("lost_by", ["ledger", "store", "backup"])
+async def test_no_table_from_before_an_accepted_loss_is_reused(
+    sites: list[Site],  # noqa: F811
+    tmp_path: Path,
+    lost_by: str,
+):
+    async def reusable(site: Site) -> list[str]:
+        return [each.id for each in (await site.desk.ledger.jobs.precedents("ann", None, ["c"])).stored]
+
+    site, copy = sites
+    job = await site.unarchived_table()
+    await site.desk.archive()
+    assert await reusable(site) == [job]
+    if lost_by == "backup":  # the store has none of these tiles
+        site.desk.server.sql("UPDATE cohorts SET state = 'deleted'")
+        with (archive := Archive(tmp_path)).locked(writing=True):
+            assert (await transfer.back_up(site.config, archive, verify=False, progress=Mock())).lost
+        await (site := copy).restore(archive)
+        await site.desk.enrol_holders()
+    else:
+        old = await copy_of(site, lost_by)
+        await mark(site)
+        await old()
+        assert await marks.accept_loss(site.desk.ledger.marks, site.store)
+    assert not await reusable(site)
+    again = await site.desk.done()
+    assert await reusable(site) == [again]
 
 
 async def test_a_mark_that_was_on_its_way_to_an_old_store_does_not_hide_the_loss(site: Site):

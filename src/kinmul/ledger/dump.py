@@ -13,7 +13,7 @@ from psycopg import sql
 
 from kinmul.config import MIB, Config
 from kinmul.errors import Refused, Unavailable
-from kinmul.ledger import garbage, members, schema, withdrawals
+from kinmul.ledger import garbage, marks, members, schema, withdrawals
 from kinmul.ledger.connect import barrier, current_connection, short_connection
 
 Connection = psycopg.Connection[Any]
@@ -151,6 +151,7 @@ def load(
     history: Sequence[str],
     left_over: Collection[str] = (),
     later: withdrawals.Withdrawals | None = None,
+    lacks_tiles: bool = False,
 ) -> withdrawals.Withdrawn:
     """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`.
 
@@ -168,6 +169,8 @@ def load(
             connection.execute(_on("ANALYZE {}", table))
         connection.execute(_RENEW_PERIODS)
         connection.execute(_DISCARD_UNKNOWN, [list(left_over)])
+        if lacks_tiles:
+            connection.execute(marks.NOTE_LOSS)
         return withdrawals.apply(connection, later or withdrawals.Withdrawals())
 
 

@@ -167,6 +167,7 @@ _REUSABLE = """
     FROM jobs j JOIN jobs t ON t.id = j.table_id
     WHERE j.user_name = %(user)s AND j.state = 'done' AND NOT j.deleted
         AND NOT t.repairing AND t.error IS NULL AND NOT t.rounded_twice
+        AND j.accepted_at > (SELECT coalesce(max(at), '-infinity') FROM accepted_losses)
 """
 
 # A popular table has thousands of jobs, so only the newest few with each content are looked at.

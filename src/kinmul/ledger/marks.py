@@ -75,10 +75,13 @@ SELECT ARRAY(SELECT id FROM cohorts WHERE state = 'ready' AND touched_at >= to_t
           ORDER BY ended_at) AS tables
 """
 
+NOTE_LOSS = "INSERT INTO accepted_losses VALUES (clock_timestamp()) ON CONFLICT DO NOTHING"
+
 # Uploads that were completed in the lost time get their whole period for being run again.
 _ACCEPT = f"""
 UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), stored = 0, lacking = NULL,
     unverified_from = NULL WHERE only_row;
+{NOTE_LOSS};
 UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging';
 UPDATE jobs SET epoch = epoch + {EPOCHS_LOST}, lease_until = NULL WHERE active AND %(went_back)s
 """

@@ -169,12 +169,13 @@ async def restore(
             f"{len(report.lost)} of the backup's {len(manifest.objects)} objects are missing or fail their "
             f"hashes, such as {min(report.lost)}. The ledger is unchanged; --despite-damage restores the rest"
         )
+    report.lost = sorted(report.lost + manifest.lost)
+    lacks_tiles = any(key.startswith("tables/") for key in report.lost)
     later, report.unread = await asyncio.to_thread(withdrawals_since, archive, name)
     report.withdrawn = await asyncio.to_thread(
-        dump.load, config, rows, manifest.migrations, history, left_over, later
+        dump.load, config, rows, manifest.migrations, history, left_over, later, lacks_tiles
     )
     await _close(config, store)
-    report.lost = sorted(report.lost + manifest.lost)
     return report
 
 
