@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
@@ -53,6 +53,16 @@ SELECT (max(least(flush_lsn, sent_lsn)) - '0/0')::bigint AS flushed FROM pg_stat
 WHERE application_name = ANY(%s) AND flush_lsn IS NOT NULL AND sent_lsn IS NOT NULL
 GROUP BY application_name ORDER BY flushed DESC OFFSET %s LIMIT 1
 """
+_MARKS = "SELECT stored, issued, coalesce(unverified_from, issued), recalled FROM marks"
+
+
+class MarksOf(NamedTuple):
+    """A replica's numbers, as in `marks.Position`."""
+
+    stored: int = 0
+    issued: int = 0
+    last_mark: int = 0
+    recalled: int = 0
 
 
 @dataclass(frozen=True)
@@ -116,26 +126,17 @@ def size(config: Config, primary: Node) -> int | None:
     return int(total)
 
 
-def stored_mark(config: Config, node: Node) -> int | None:
-    """The last mark that this replica has recorded as stored. None if it does not answer."""
-    return _mark(config, node, "stored")
-
-
-def last_mark(config: Config, primary: Node) -> int | None:
-    """The last mark that it may have put into the store, as `marks.Position.last_mark`."""
-    return _mark(config, primary, "coalesce(unverified_from, issued)")
-
-
-def _mark(config: Config, node: Node, column: str) -> int | None:
+def marks(config: Config, node: Node) -> MarksOf | None:
+    """None if the replica does not answer."""
     dsn = make_conninfo(connect.dsn_of(config, (node,)), target_session_attrs="any")
     try:
         with connect.with_deadline(dsn, 3) as connection:
-            [(number,)] = connection.execute(f"SELECT {column} FROM marks".encode())
+            [row] = connection.execute(_MARKS)
     except psycopg.errors.UndefinedTable:
-        return 0
+        return MarksOf()
     except psycopg.Error:
         return None
-    return int(number)
+    return MarksOf(*row)
 
 
 def commits(config: Config, primary: Node, every_s: float) -> Iterator[Position]:

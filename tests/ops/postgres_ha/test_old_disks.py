@@ -110,7 +110,8 @@ def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwrit
             return Replica._find_source(replica)
 
     monkeypatch.setattr(copying, "has_room", lambda *_: True)
-    table = "CREATE TABLE IF NOT EXISTS marks AS SELECT 5 stored, 4 issued, NULL::int unverified_from"
+    columns = "5 stored, 4 issued, 0 recalled, NULL::int unverified_from"
+    table = f"CREATE TABLE IF NOT EXISTS marks AS SELECT {columns}"
     until("the table", lambda: ledgers.ask(table))
     notes = [ledgers.folder(node) / "stored-mark" for node in ledgers.replicas]
     assert not until("a decision", lambda: [would_copy()])[0]
@@ -121,9 +122,16 @@ def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwrit
     assert not until("a decision", lambda: [would_copy()])[0]
     with contextlib.suppress(Unavailable):
         assert not would_copy(ledgers.roles()[0])
-    until("the notes", lambda: all(note.exists() and note.read_text() == "5" for note in notes))
+    until("the notes", lambda: all(note.exists() and note.read_text() == "5 6 4 0" for note in notes))
     assert not until("a decision", lambda: [would_copy(ledgers.roles()[1])])[0]
 
     until("the loss to be accepted", lambda: ledgers.ask("UPDATE marks SET unverified_from = NULL"))
     until("a source", would_copy)
     until("a source for data that does not start", lambda: would_copy(ledgers.roles()[1]))
+
+    unmarked = "UPDATE marks SET stored = 4, unverified_from = 4"
+    until("a number that may never have been confirmed", lambda: ledgers.ask(unmarked))
+    until("a source for a deposed primary", would_copy)
+    until("a coordinator to miss it", lambda: ledgers.ask("UPDATE marks SET recalled = 6"))
+    assert not until("a decision", lambda: [would_copy()])[0]
+    until("that loss to be accepted", lambda: ledgers.ask("UPDATE marks SET unverified_from = NULL"))

@@ -22,7 +22,7 @@ from kinmul.ops.postgres_ha.etcd import Etcd
 
 # A file in the folder of a node whose data the ledger begins with, until another node has copied it.
 ONLY_COPY = "only-copy"
-# One with the last mark that the node's data was seen to hold, for when its PostgreSQL does not answer.
+# One with the last marks that the node's data was seen to hold, for when its PostgreSQL does not answer.
 STORED_MARK = "stored-mark"
 EMPTY = Standby((0, 0), suspect=True)  # the vote of a node without data
 CONFIRMED = "/kinmul/confirmed/"  # for each node, the highest confirmed position that it knows of
@@ -59,33 +59,32 @@ def note_marks(server: Server) -> None:
     """Keeps `STORED_MARK` up to date. Runs in a thread."""
     while True:
         with contextlib.suppress(OSError):
-            noted = _noted_mark(server)
-            if (number := positions.stored_mark(server.config, server.node)) not in (None, noted):
-                write_private(server.directory / STORED_MARK, str(number))
+            if (own := positions.marks(server.config, server.node)) and own != _noted_marks(server):
+                write_private(server.directory / STORED_MARK, " ".join(map(str, own)))
         time.sleep(_NOTE_S)
 
 
 def holds_more(server: Server, primary: Node) -> bool:
-    """Whether this node has recorded a mark in the store that the primary never issued.
+    """Whether this node has confirmed commits that the primary lacks.
 
-    A number is replicated before its mark is made, so then the primary lacks confirmed commits.
+    A number is replicated before its mark is made, so a stored mark that the primary never issued proves it.
+    A number alone may be one that a deposed primary never confirmed, unless a coordinator misses it too.
     """
     if not server.has_data:
         return False
-    if (own := positions.stored_mark(server.config, server.node)) is None:
-        own = _noted_mark(server)
-    if not own:
+    own = positions.marks(server.config, server.node) or _noted_marks(server)
+    if not own.issued:
         return False
-    if (last := positions.last_mark(server.config, primary)) is None:
+    if (theirs := positions.marks(server.config, primary)) is None:
         raise Unavailable(f"{primary.name} did not say how far it has come")
-    return own > last
+    return max(own.stored, min(own.issued, theirs.recalled)) > theirs.last_mark
 
 
-def _noted_mark(server: Server) -> int:
+def _noted_marks(server: Server) -> positions.MarksOf:
     try:
-        return int((server.directory / STORED_MARK).read_text())
+        return positions.MarksOf(*map(int, (server.directory / STORED_MARK).read_text().split()[:4]))
     except (FileNotFoundError, ValueError):
-        return 0
+        return positions.MarksOf()
 
 
 def possible_loss(voters: Mapping[str, Standby], nodes: Collection[str], reached: Position) -> str | None:
