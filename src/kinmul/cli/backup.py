@@ -72,7 +72,7 @@ def restore(
     with archive.locked(writing=False), display.bar("restoring") as progress:
         work = transfer.restore(config, archive, snapshot, despite_damage=despite_damage, progress=progress)
         report = asyncio.run(work)
-    _conclude("restored", report, json)
+    _conclude("restored", report, json, _of_access(report))
 
 
 def archive(config_file: ConfigFile) -> None:
@@ -89,7 +89,7 @@ def archive(config_file: ConfigFile) -> None:
     display.remark("every table that was done is archived")
 
 
-def _conclude(verb: str, report: "TransferReport", json: bool) -> None:
+def _conclude(verb: str, report: "TransferReport", json: bool, afterword: str = "") -> None:
     text = (
         f"{verb} snapshot {report.snapshot}: {report.objects:,} objects, of which {report.copied:,} were "
         f"copied ({report.copied_bytes / 1e6:,.1f} MB)"
@@ -104,14 +104,12 @@ def _conclude(verb: str, report: "TransferReport", json: bool) -> None:
             f"\n{len(report.lost):,} objects are LOST, such as {report.lost[0]}. A table's tile is computed "
             "again when it is read; a cohort must be uploaded again"
         )
-    display.confirm(text + _of_access(report), report, json)
+    display.confirm(text + afterword, report, json)
     raise typer.Exit(int(bool(report.lost)))
 
 
 def _of_access(report: "TransferReport") -> str:
-    if (withdrawn := report.withdrawn) is None:
-        return ""
-    text = ""
+    withdrawn, text = report.withdrawn, ""
     if withdrawn.tokens or withdrawn.shares:
         text += (
             f"\nAs later snapshots have it, {withdrawn.shares:,} shares and places in groups were taken "

@@ -35,7 +35,7 @@ class TransferReport:
     copied_bytes: int = 0
     lost: list[str] = field(default_factory=list)
     unarchived: int = 0  # tiles of done tables that a restore would have to compute again
-    withdrawn: Withdrawn | None = None  # by a restore, on the word of later snapshots
+    withdrawn: Withdrawn = field(default_factory=Withdrawn)  # by a restore, on the word of later snapshots
     unread: list[str] = field(default_factory=list)  # their files that are damaged
 
     def count(self, data: bytes) -> None:
