@@ -10,6 +10,7 @@ import xarray as xr
 import zarr
 import zstandard
 
+from kinmul.client import grm
 from kinmul.client.upload import labels_of
 from kinmul.coordinator import labels
 from kinmul.errors import Refused
@@ -124,3 +125,25 @@ def test_a_dosage_on_x_without_a_call_is_not_guessed_at(tmp_path):
     assert open_source(path, autosomes_if_known=True).markers == 9
     with pytest.raises(Refused, match=r"rs9.* has DS without GT"):
         open_source(path)
+
+
+def test_the_columns_of_other_libraries_tables_are_paired_by_their_names():
+    class Table(np.ndarray):
+        columns: list[str]
+
+    a, b = DATA.calls.view(Table), DATA.calls[:, ::-1].view(Table)
+    a.columns = [marker.name for marker in DATA.markers]
+    b.columns = a.columns[::-1]
+    assert np.array_equal(codes(open_inputs(a, b)[1]), DATA.calls)
+
+
+def test_markers_that_were_added_after_a_zarr_folder_was_consolidated_are_read(tmp_path):
+    zarr.consolidate_metadata(before := write(DATA.take(columns=slice(6)), tmp_path / "before.vcz"))
+    (before / ".zmetadata").rename(write(DATA, tmp_path / "a.vcz") / ".zmetadata")
+    assert open_source(tmp_path / "a.vcz").markers == 10
+
+
+def test_plink2s_plain_matrix_keeps_its_sample_ids(tmp_path):
+    (tmp_path / "x.grm").touch()
+    with pytest.raises(Refused, match="is another matrix"):
+        grm.check_prefix(grm.files(tmp_path / "x", sparse=False), "digest", "gcta", "")

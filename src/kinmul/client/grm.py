@@ -32,7 +32,7 @@ _BLOCK_ENTRIES = 1 << 23  # that are gathered before they are written, so that e
 _BUFFER_BYTES = 2 << 20
 _LINES = 1 << 16
 _OWN_ENDINGS = {".bin", ".sp", ".txt", ".txt.gz"}  # of the files that hold a matrix, after PREFIX.grm
-_MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
+_MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), "", ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
 
 
 class RelationshipMatrix(TiledMatrix[np.float64]):
@@ -232,7 +232,7 @@ def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> d
     others = [
         ending
         for ending in _MAIN_ENDINGS
-        if (main := notes.with_suffix(ending)) != paths[0] and main.exists()
+        if (main := notes.with_suffix(ending)) != paths[0] and main.is_file()
     ]
     if not others:
         return {}

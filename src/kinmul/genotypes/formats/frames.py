@@ -51,7 +51,15 @@ def read(array: Matrix) -> Frame:
         return _data_frame(array)
     if "xarray" in sys.modules and isinstance(array, sys.modules["xarray"].DataArray) and array.ndim == 2:
         return _data_array(array)
-    return Frame("the array", array)
+    return Frame("the array", array, _column_names(array))
+
+
+def _column_names(array: Matrix) -> SourceLabels:
+    """Of a table of polars or Arrow. The names that polars makes up are none."""
+    names = getattr(array, "column_names", None) or getattr(array, "columns", None)
+    if not isinstance(names, list) or names == [f"column_{number}" for number in range(len(names))]:
+        return SourceLabels()
+    return SourceLabels(markers=_markers(len(names), _texts(names), None, None, None))
 
 
 class _FrameRows:

@@ -23,7 +23,7 @@ _MASK = "call_genotype_mask"
 
 
 def read(path: Path, hard_calls: bool) -> Panel:
-    group = zarr.open_group(path.absolute(), mode="r")
+    group = zarr.open_group(path.absolute(), mode="r", use_consolidated=False)  # that copy may be stale
     dosages = () if hard_calls else _DOSAGES
     arrays: dict[str, Any] = {
         name: group[name] for name in (*_NEEDED, *dosages, "variant_id", _MASK) if name in group
