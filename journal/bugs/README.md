@@ -151,6 +151,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N128 | [An owner that reaches only one machine keeps its job](N128-an-owner-that-reaches-one-machine-keeps-its-job.md) | a tester |
 | N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a tester |
 | N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
+| N142 | [Counts that were given up cut a worker off from its jobs](N142-abandoned-counts-cut-a-worker-off.md) | a tester |
 | N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a tester |
 | N171 | [After a full disk, the single store calls confirmed objects lost](N171-a-full-disk-tears-an-index.md) | a tester |
 | N172 | [A DataArray's alleles are ignored](N172-a-data-arrays-alleles-are-ignored.md) | a tester |

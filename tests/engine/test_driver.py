@@ -80,3 +80,30 @@ async def test_a_message_that_would_close_the_connection_fails_only_its_own_call
     engine._routes["actor"] = SimpleNamespace(socket=socket, waiting={})
     with pytest.raises(Unavailable, match="call to a worker has 1,0"):
         await engine.call("actor", "derive", bytes(1000))
+
+
+async def test_calls_that_hang_on_a_worker_do_not_keep_its_assignments_from_it(ray):
+    """A coordinator that gives up on a slow count cannot take it back."""
+
+    async def remote(message: bytes) -> bytes:
+        if msgspec.msgpack.decode(message, type=Call).method == "confirm":
+            await asyncio.Event().wait()
+        return encode(Answer(0, b"answered"))
+
+    def forward(method: str):
+        return running._forward(socket, encode(Call(0, "actor", method, b"")))
+
+    def answer() -> bytes:
+        return msgspec.msgpack.decode(socket.send_bytes.call_args.args[0], type=Answer).result()
+
+    running, socket = driver.Driver(CONFIG, None), AsyncMock()
+    running._running["actor"] = driver._Actor(None, SimpleNamespace(call=SimpleNamespace(remote=remote)))
+    hanging = [asyncio.create_task(forward("confirm")) for _ in range(driver.UNANSWERED_CALLS)]
+    await asyncio.sleep(0)
+    await forward("confirm")
+    with pytest.raises(Unavailable, match="unanswered"):
+        answer()
+    await forward("sync")
+    for task in hanging:
+        task.cancel()
+    assert answer() == b"answered"

@@ -10,7 +10,7 @@ import hmac
 import logging
 import signal
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Awaitable
 from dataclasses import dataclass, field
 from typing import Any
@@ -35,6 +35,7 @@ from kinmul.protocol.members import Member
 log = logging.getLogger(__name__)
 
 # Ray queues calls to a frozen actor without bound, and the actor works through them all when it thaws.
+# Each method has so many, or counts that hang on a slow disk would cut a worker off from its jobs.
 UNANSWERED_CALLS = 64
 DRAIN_S = 7  # for each step of leaving; a worker gives itself a little less
 DESCRIBE_S = 5
@@ -53,7 +54,7 @@ class _Actor:
     member: Member | None = None  # while its process is known to run
     running_since: float = 0
     failure: str | None = None
-    unanswered: int = 0
+    unanswered: Counter[str] = field(default_factory=Counter)  # by method
     creating: asyncio.Lock = field(default_factory=asyncio.Lock)
     task: asyncio.Task[None] = field(init=False)
 
@@ -231,23 +232,24 @@ class Driver:
     async def _forward(self, socket: web.WebSocketResponse, message: bytes) -> None:
         call = _decode_call(message)
         try:
-            answer = messages.require_small(await self._call(call.actor, message), "a worker's answer")
+            answer = messages.require_small(await self._call(call, message), "a worker's answer")
         except Unavailable as error:
             answer = encode(Answer.failed(call.number, error))
         await _send(socket, answer)
 
-    async def _call(self, name: str, message: bytes) -> bytes:
+    async def _call(self, call: Call, message: bytes) -> bytes:
+        name, method = call.actor, call.method
         if (actor := self._running.get(name)) is None:
             raise Unavailable(f"{name} is not running")
-        if actor.unanswered >= UNANSWERED_CALLS:
-            raise Unavailable(f"{name} has left {actor.unanswered} calls unanswered")
-        actor.unanswered += 1
+        if actor.unanswered[method] >= UNANSWERED_CALLS:
+            raise Unavailable(f"{name} has left {UNANSWERED_CALLS} calls of {method!r} unanswered")
+        actor.unanswered[method] += 1
         try:
             return bytes(await actor.handle.call.remote(message))
         except RayError as error:
             raise Unavailable(f"{name} is out of reach: {type(error).__name__}") from None
         finally:
-            actor.unanswered -= 1
+            actor.unanswered[method] -= 1
 
     def _actors_of(self, request: web.Request) -> list[_Actor]:
         return [each for each in self._actors.values() if each.placement.start == request.match_info["start"]]
