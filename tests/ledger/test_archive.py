@@ -147,3 +147,10 @@ async def test_new_jobs_wait_while_the_backlog_is_over_its_limit_but_repairs_do_
     assert [claim.job_id for claim in await desk.claim(through=ledger)] == [first]
     await ledger.archive.archived(first, waiting[3:])
     assert [claim.job_id for claim in await desk.claim(through=ledger)] == [second.id]
+
+
+async def test_an_upload_is_noticed_while_it_is_under_way(desk: Desk, ledger: Ledger):
+    await ledger.cohorts.begin("ann", "key", 1, 1, 1)
+    for age, noticed in (("-1 h", True), ("1 h", False)):
+        desk.server.sql(f"UPDATE cohorts SET touched_at = now() - interval '{age}'")
+        assert await ledger.archive.is_anyone_uploading() is noticed

@@ -83,7 +83,7 @@ class Archive:
 
     async def is_anyone_uploading(self) -> bool:
         """An upload touches its row once a second for as long as it confirms chunks."""
-        sql = "SELECT FROM cohorts WHERE state = 'staging' AND touched_at > now() - interval '2 s' LIMIT 1"
+        sql = "SELECT 1 FROM cohorts WHERE state = 'staging' AND touched_at > now() - interval '2 s' LIMIT 1"
         return bool(await self._database.run(sql, confirm=False))
 
     async def archived(self, table_id: str, tiles: Sequence[UnarchivedTile]) -> list[UnarchivedTile]:
