@@ -8,6 +8,6 @@ Status: fixed. Found by a tester.
 
 **Fix.** Such releases are kept for a silent holder, and sent until a call succeeds. Each names the epoch that committed its tiles, so that a late one spares the same bytes of a repair.
 
-**Cost.** None. They are kept in a coordinator's memory. If it dies first and was not the job's owner, those tiles still stay until the job ends or changes owners.
+**Cost.** None. They are kept in a coordinator's memory. If it dies first, the job's owner makes up for them ([N144](N144-releases-die-with-their-coordinator.md)).
 
 **Test.** `archive/test_releasing.py`.

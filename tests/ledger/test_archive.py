@@ -1,11 +1,16 @@
 """What the ledger promises about tiles that lie only on workers."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
+from kinmul.coordinator.owned import OwnedJob
+from kinmul.coordinator.watchdog import Watchdog
 from kinmul.ledger import Ledger
 from kinmul.ledger.archive import UnarchivedTile
 from kinmul.ledger.ownership import Fenced, JobProgress
+from kinmul.protocol.tiles import Release
 from tests.ledger.desk import TILES, Desk, job_request
 
 
@@ -154,3 +159,17 @@ async def test_an_upload_is_noticed_while_it_is_under_way(desk: Desk, ledger: Le
     for age, noticed in (("-1 h", True), ("1 h", False)):
         desk.server.sql(f"UPDATE cohorts SET touched_at = now() - interval '{age}'")
         assert await ledger.archive.is_anyone_uploading() is noticed
+
+
+async def test_an_owner_releases_the_tiles_that_another_coordinator_has_archived(desk: Desk, ledger: Ledger):
+    """That one may have died before it could tell their holders."""
+    job, sessions = await desk.job(), {name: Mock(releases=[]) for name in ("maker", "checker")}
+    [claim] = await desk.claim()
+    owner = OwnedJob(claim, Mock(sessions=sessions), ledger, Watchdog())
+    owner._verified += TILES[:3]
+    await owner._commit(with_timeline=False)
+    await ledger.archive.archived(job.id, (await backlog(ledger))[1:2])
+    for _ in range(2):
+        await owner.release_archived()
+        for session in sessions.values():
+            assert session.releases == [Release(job.id, (TILES[1].digest,), epoch=claim.epoch)]

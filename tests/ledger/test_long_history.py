@@ -122,6 +122,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.cohorts.touch(BUSIEST, upload.id)
     await ledger.cohorts.reserve_chunks(BUSIEST, upload.id, {0: "0" * 64}, 1)
     await ledger.archive.is_anyone_uploading()
+    await ledger.archive.stored_among(job_id(0), {0: "0" * 64})
     await ledger.cohorts.change(BUSIEST, cohort.id, "renamed", None)
     [favourite] = desk.server.sql(f"SELECT content FROM jobs WHERE id = '{job_id(0)}'")
     assert (await ledger.jobs.precedents(BUSIEST, "key", [favourite, "unknown"])).stored

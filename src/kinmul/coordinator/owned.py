@@ -93,6 +93,7 @@ class OwnedJob:
         self._spec = (0, b"")  # the job spec's version, and its encoding
         self._spec_versions: dict[str, int] = {}  # that each worker has acknowledged
         self._verified: list[VerifiedTile] = []
+        self._on_holders: dict[int, VerifiedTile] = {}  # committed, and not yet seen to be archived
         self._accused: list[tuple[str, str]] = []
         self._urgent = asyncio.Event()
         self._events: list[Event] = []
@@ -220,6 +221,17 @@ class OwnedJob:
                 keep = (*uncommitted, *held[name])
                 session.releases.append(Release(claim.job_id, epoch=claim.epoch, keep=keep))
                 self._pool.send(name)
+
+    async def release_archived(self) -> None:
+        """Whoever archived a tile tells its holders too, but may die first. The job may need that room."""
+        claim, held = self.claim, {number: tile.digest for number, tile in self._on_holders.items()}
+        digests: dict[str, list[str]] = {}
+        for number in await self._ledger.archive.stored_among(claim.job_id, held) if held else ():
+            for name in self._on_holders.pop(number).holders:
+                digests.setdefault(name, []).append(held[number])
+        for name, own in digests.items():
+            if session := self._pool.sessions.get(name):
+                session.releases.append(Release(claim.job_id, tuple(own), epoch=claim.epoch))
 
     @property
     def _scheduler(self) -> JobScheduler:
@@ -368,6 +380,7 @@ class OwnedJob:
             claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner
         )
         del self._verified[: len(batch)]
+        self._on_holders |= {each.tile: each for each in batch}
         if job and progress.timeline:
             del job.state.timeline[: len(progress.timeline)]
             self._rows_recorded += len(progress.timeline)

@@ -42,6 +42,7 @@ CUT_OFF_S = 5.0  # without workers, after which an owner lets its leases lapse
 RENEW_EVERY_S = 1.0
 CLAIM_EVERY_S = 0.5
 LEFTOVERS_EVERY_S = 1.0
+ARCHIVED_EVERY_S = 10.0
 MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
 
 
@@ -83,6 +84,7 @@ class Runner:
             group.create_task(_repeat(self._claim, lambda: 0))
             group.create_task(_repeat(self._tick, lambda: TICK_S))
             group.create_task(_repeat(self._release_leftovers, lambda: LEFTOVERS_EVERY_S))
+            group.create_task(_repeat(self._release_archived, lambda: ARCHIVED_EVERY_S))
             group.create_task(self._archive())
 
     @property
@@ -210,6 +212,10 @@ class Runner:
                     found.setdefault(owned[0], []).append(session)
         for job, sessions in found.items():
             await job.release_leftovers(sessions)
+
+    async def _release_archived(self) -> None:
+        for job, _ in list(self._owned.values()):
+            await job.release_archived()
 
     async def _claim(self) -> None:
         with contextlib.suppress(TimeoutError):

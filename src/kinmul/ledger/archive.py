@@ -112,6 +112,16 @@ class Archive:
         rows = await self._database.run(sql, {"id": job_id, "epoch": epoch, "holders": list(holders)})
         return {row["holder"]: row["digests"] for row in rows}
 
+    async def stored_among(self, job_id: str, digests: Mapping[int, str]) -> list[int]:
+        """Those of these tiles that are in the store, with these digests."""
+        sql = """SELECT tile FROM unnest(%(tiles)s::int[], %(digests)s::text[]) AS given (tile, digest)
+            WHERE EXISTS (SELECT FROM tiles
+                WHERE job_id = %(id)s AND tile = given.tile AND digest = given.digest AND good OFFSET 0)
+            AND NOT EXISTS (
+                SELECT FROM unarchived_tiles WHERE job_id = %(id)s AND tile = given.tile OFFSET 0)"""
+        values = {"id": job_id, "tiles": list(digests), "digests": list(digests.values())}
+        return [row["tile"] for row in await self._database.run(sql, values)]
+
     async def depending_on(self, user: str, cohort_id: str) -> list[str]:
         """The done tables that pin this cohort of the user's until they are archived."""
         sql = f"""SELECT id FROM jobs WHERE {_BEHIND} AND state = 'done' AND error IS NULL
