@@ -389,6 +389,29 @@ def test_an_erasure_that_was_refused_or_given_up_does_not_follow_a_revocation(cl
     assert [item.id for item in admin.user_data("staying")] == [cohort.id]
 
 
+@pytest.mark.parametrize("stored", [False, True], ids=["computed", "reused"])
+def test_a_late_copy_of_a_refused_submission_starts_no_job(cluster, stored):
+    client, held = cluster.connect(new_user(cluster)), []
+
+    def lose_first(request):
+        if request.url.path == "/v1/jobs" and not held:
+            held.append(request)
+            raise httpx.ReadTimeout("it waits at a paused coordinator")
+
+    cohort = client.upload(SMALL)
+    earlier = [client.submit(cohort)] if stored else []
+    for job in earlier:
+        job.wait(120)
+    client._service.http.event_hooks["request"].append(lose_first)
+    with pytest.raises(kinmul.Refused, match="soon"):
+        client.submit("soon", key="mine")
+    cohort.rename("soon")
+    with httpx.Client(timeout=60) as http:
+        assert not http.send(held[0]).is_server_error
+    assert [job.id for job in client.jobs()] == [job.id for job in earlier]
+    assert np.array_equal(client.submit("soon", key="mine").result(120), matrices.product(SMALL, SMALL))
+
+
 def test_changes_to_one_group_that_overtake_each_other_are_all_made(cluster):
     admin, names = cluster.connect(), [f"member{number}" for number in range(16)]
     for name in names:

@@ -110,6 +110,7 @@ async def browse(ledger: Ledger, user: str | None) -> None:
         await ledger.cohorts.record_read(user, cohort_id(0))
         await ledger.tables.get(user, job_id(1))
         await ledger.jobs.with_key(user, "unknown")
+        await ledger.jobs.withdraw(user, "unknown")
         for before in (None, job_id(30_001)):
             await ledger.jobs.shared_with(user, before, 5)
             await ledger.erasure.stored_by("admin", user, before, 5)

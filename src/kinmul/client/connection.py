@@ -306,13 +306,20 @@ class Client:
         """Sends a job request in the form that the HTTP API takes. Most callers want `submit`."""
         if submission.key is None:  # with a key, the client's own retries cannot start a second job
             submission = submission.model_copy(update={"key": uuid.uuid4().hex})
-        return Job(
-            self._service,
-            self._service.call(
-                models.JobInfo, "POST", "/jobs", submission, work_s=self._planning_s(submission)
-            ),
-            submission,
-        )
+        attempt, work_s = {models.ATTEMPT_HEADER: uuid.uuid4().hex}, self._planning_s(submission)
+
+        def send(**query: bool) -> Job:
+            info = self._service.call(
+                models.JobInfo, "POST", "/jobs", submission, query=query, headers=attempt, work_s=work_s
+            )
+            return Job(self._service, info, submission)
+
+        try:
+            return send()
+        except RefusedOnRepeat:  # a copy that still waits somewhere must not start the job after all
+            with suppress(Refused):
+                return send(withdraw=True)
+            raise
 
     def dry_run_request(self, submission: models.Submission) -> models.DryRun:
         """The dry run of a job request in the form that the HTTP API takes. Most callers want `dry_run`."""

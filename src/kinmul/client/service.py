@@ -139,6 +139,7 @@ class ServiceConnection:
         body: BaseModel | None = None,
         *,
         query: Mapping[str, object] | None = None,
+        headers: Mapping[str, str] | None = None,
         work_s: float = 0,
         timeout_s: float = math.inf,
     ) -> T:
@@ -149,6 +150,7 @@ class ServiceConnection:
             "headers": {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"},
             "timeout": httpx.Timeout(SILENCE_S + 4 * work_s, connect=SILENCE_S),
         }
+        options["headers"] |= headers or {}
         tries: list[str] = []
 
         def send(attempt: Attempt) -> T:

@@ -4,7 +4,7 @@ import logging
 import math
 import time
 from bisect import bisect
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
@@ -44,6 +44,7 @@ class ResolvedSubmission:
     asked: models.Submission
     a: CohortRecord
     b: CohortRecord
+    attempt: str | None = None
 
     @property
     def reducer(self) -> AnyReducer:
@@ -69,6 +70,7 @@ class ResolvedSubmission:
             a=self.a.facts.id,
             b=self.b.facts.id,
             version=kinmul.__version__,
+            attempt=self.attempt,
         )
 
     def request(self, split_both: bool) -> Request:
@@ -87,9 +89,9 @@ class ResolvedSubmission:
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
 
 
-async def submit(service: Service, user: str, asked: models.Submission) -> JobRecord:
+async def submit(service: Service, user: str, asked: models.Submission, attempt: str | None) -> JobRecord:
     try:
-        resolved = await _resolve(service, user, asked)
+        resolved = replace(await _resolve(service, user, asked), attempt=attempt)
     except Refused:
         # A retry still gets its job, though a cohort was deleted since.
         earlier = await service.ledger.jobs.with_key(user, asked.key)
@@ -233,7 +235,7 @@ async def _resolve(service: Service, user: str, asked: models.Submission) -> Res
             raise not_found("cohort", reference)
         if asked.missing == "refuse":
             _refuse_missing(reference, found[reference].facts)
-    resolved = ResolvedSubmission(user, asked, *(found[reference] for reference in references))
+    resolved = ResolvedSubmission(user, asked, found[references[0]], found[references[1]])
     if resolved.reducer.needs_autosomes and not asked.all_chromosomes:
         for cohort in {cohort.facts.id: cohort for cohort in (resolved.a, resolved.b)}.values():
             await _refuse_sex_chromosomes(service, user, cohort)

@@ -46,6 +46,7 @@ class JobRequest(msgspec.Struct, frozen=True, kw_only=True):
     a: str
     b: str
     version: str
+    attempt: str | None = None  # names all copies of one request, so that its sender can withdraw them
 
 
 class Work(msgspec.Struct, frozen=True, kw_only=True):
@@ -210,25 +211,34 @@ _LOG_USE = f"""
     SELECT unnest(ARRAY[id, borrowed_from]) FROM cohorts WHERE id IN (%(a)s, %(b)s)))
 WHERE j.id = %(id)s AND j.accepted_at >= now();"""
 
+# The two numbers keep these locks apart from all others, whatever a user calls an attempt.
+_ATTEMPT = "('attempt ' || %(user)s || ' ' || %(attempt)s::text)"
+_LOCK_ATTEMPT = f"SELECT pg_advisory_xact_lock(1, hashtext({_ATTEMPT}));"
+_WITHDRAWN = f"EXISTS (SELECT FROM idempotency_keys WHERE key = {_ATTEMPT})"
+_WITHDRAW = f"{_LOCK_ATTEMPT} INSERT INTO idempotency_keys SELECT {_ATTEMPT} ON CONFLICT DO NOTHING"
+
 # A late copy of this call must not bring back the ID of a job that has been deleted and forgotten.
 _ACCEPT = f"""
+{_LOCK_ATTEMPT}
 {ONE_AT_A_TIME}
 INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses)
 SELECT {_REQUESTED}, %(id)s, false, %(plan)s, %(grid_rows)s, %(grid_columns)s, %(triangle)s, %(stripes)s,
     %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s, %(bearable)s
 WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
     AND {TABLE_CAN_FIT} AND NOT EXISTS (SELECT FROM tombstones WHERE prefix = 'tables/' || %(id)s)
+    AND NOT {_WITHDRAWN}
 ON CONFLICT DO NOTHING;
 {_LOG_USE}
 {_ACCEPTED}
 """
 
 _REUSE = f"""
+{_LOCK_ATTEMPT}
 WITH source AS (SELECT t.* {_REUSABLE} AND j.id = %(source)s FOR SHARE OF j)
 INSERT INTO jobs ({_REQUEST}, {_HOW}, ended_at, expires_at)
 SELECT {_REQUESTED}, id, content <> %(content)s, plan, {_GRID}, stripes, needs, 0, 0, 0, 0, 'done',
     clock_timestamp(), clock_timestamp() + make_interval(secs => %(keep_s)s)
-FROM source WHERE {_COHORTS_HELD} ON CONFLICT DO NOTHING;
+FROM source WHERE {_COHORTS_HELD} AND NOT {_WITHDRAWN} ON CONFLICT DO NOTHING;
 {_LOG_USE}
 {_ACCEPTED}
 """
@@ -320,6 +330,10 @@ class Jobs:
         """A job that is done from the start, or None if the source or a cohort has just gone."""
         return next(iter(await self._records(_REUSE, self._values_of(request) | {"source": source_id})), None)
 
+    async def withdraw(self, user: str, attempt: str) -> None:
+        """Afterwards no copy of that request makes a job."""
+        await self._database.run(_WITHDRAW, {"user": user, "attempt": attempt})
+
     async def get(self, user: str | None, job_id: str) -> JobRecord | None:
         """One of the user's jobs, or one that was shared with them."""
         return next(
@@ -391,8 +405,10 @@ class Jobs:
         sql = f"""SELECT (SELECT count(*) {_UNFINISHED}) AS unfinished,
             CASE WHEN %(quota)s > 0 THEN stored_bytes(%(user)s) END AS stored,
             {WITHIN_QUOTA} AS fits, {_COHORTS_HELD} AS there, {_KEY_TAKEN} AS key_taken,
-            {LARGEST_TABLE} AS largest, {TABLE_CAN_FIT} AS can_fit"""
+            {LARGEST_TABLE} AS largest, {TABLE_CAN_FIT} AS can_fit, {_WITHDRAWN} AS withdrawn"""
         [row] = await self._database.run(sql, values)
+        if row["withdrawn"]:
+            return Refused("bad-input", "this attempt was withdrawn; submit the job with another")
         if row["key_taken"]:
             return key_spent(values["key"])
         if not row["there"]:

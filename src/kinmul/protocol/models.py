@@ -71,6 +71,7 @@ from kinmul.reducers.interface import Kind
 MAX_BATCH = 1024  # chunks in one request for URLs
 MAX_BUNDLE = 128  # tiles in one request for their contents
 MAX_WAIT_S = 30  # of one long poll
+ATTEMPT_HEADER = "Kinmul-Attempt"  # the same on all copies of one submission
 QUEUED_HEADER = "Kinmul-Queued"  # on a 503: the user's earlier requests are being served, so do not give up
 TIMELINE_PAGE = 20_000  # spans
 URL_LIFE_S = 900

@@ -6,7 +6,7 @@ import logging
 import time
 from typing import Annotated
 
-from fastapi import APIRouter, Query
+from fastapi import APIRouter, Header, Query
 
 from kinmul.coordinator import admission
 from kinmul.coordinator.http.tables import prepare_for_manifest
@@ -30,10 +30,23 @@ async def dry_run(asked: models.Submission, user: Caller, service: Served) -> mo
 
 
 @router.post("/jobs")
-async def submit(asked: models.Submission, user: Caller, service: Served) -> models.JobInfo:
-    """Answers once the job and its plan are durably stored. With a key it is safe to repeat."""
+async def submit(
+    asked: models.Submission,
+    user: Caller,
+    service: Served,
+    attempt: Annotated[models.Key | None, Header(alias=models.ATTEMPT_HEADER)] = None,
+    withdraw: bool = False,
+) -> models.JobInfo:
+    """Answers once the job and its plan are durably stored. With a key it is safe to repeat.
+
+    Give all copies of one request the same `Kinmul-Attempt`. If one is refused while another has gone
+    unanswered, send it once more with `withdraw`. That returns the job if a copy has made it, and otherwise
+    none will.
+    """
     async with service.turns.of(user.name):
-        job = report(service, await admission.submit(service, user.name, asked))
+        if attempt and withdraw:
+            await service.ledger.jobs.withdraw(user.name, attempt)
+        job = report(service, await admission.submit(service, user.name, asked, attempt))
     prepare_for_manifest(service, job.tiles.total)
     return job
 
