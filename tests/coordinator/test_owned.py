@@ -1,7 +1,7 @@
-"""An owner that has no workers, or hears from none."""
+"""An owner that has no workers, hears from none, or has had no ledger."""
 
 import asyncio
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import msgspec
 import pytest
@@ -9,11 +9,13 @@ import pytest
 from kinmul.coordinator.owned import OwnedJob
 from kinmul.coordinator.pool import Pool
 from kinmul.coordinator.watchdog import Watchdog
+from kinmul.errors import Unavailable
 from kinmul.ledger.ownership import Claim, Fenced
 from kinmul.planning.plan import Request
 from kinmul.planning.planner import plan
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Report
+from kinmul.protocol.tiles import VerifiedTile
 from tests.scheduling.examples import cohort, pool
 
 PLAN = plan(Request(a=cohort(30_000), b=cohort(30_000, name="b")), pool(6))
@@ -64,3 +66,28 @@ async def test_workers_are_missed_when_calls_to_them_neither_fail_nor_return():
                 workers.tick()
                 await asyncio.sleep(0.05)
     workers.set_members([])
+
+
+async def test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_that_meet_their_deadline():
+    async def commit(_job, _epoch, batch, progress, **_):
+        if len(batch) > 10_000 or len(progress.timeline) > 50_000:
+            raise Unavailable("the ledger did not answer within 5 s")
+        assert progress.timeline_from == len(rows)
+        tiles.extend(batch)
+        rows.extend(progress.timeline)
+        assert not progress.stripes_done or tiles == made
+
+    views, tiles, rows, ledger = pool(6), [], [], Mock(ownership=Mock(commit=commit))
+    sessions = {
+        view.name: Mock(member=Mock(host="h", port=1), tenants={}, backlog_s=lambda _: 0) for view in views
+    }
+    workers = Mock(sessions=sessions, views=lambda *_: views, round_trip_s=0, lag_s=0, machines={"m0", "m1"})
+    owner = OwnedJob(Claim("job", "ada", 1, PLAN, 0, {}), workers, ledger, Watchdog())
+    owner.tick()
+    made = [VerifiedTile(tile, "digest", 1, "entries", ()) for tile in range(60_001)]
+    owner._verified += made
+    owner._job.state.timeline += [("w", "check", number, 0, 0, "done") for number in range(150_000)]
+    with patch.object(type(owner._job), "stripes_done", 1):
+        await owner._commit(with_timeline=True)
+    owner._leave_workers()
+    assert tiles == made and [row[2] for row in rows] == list(range(150_000))

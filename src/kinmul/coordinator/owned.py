@@ -38,6 +38,8 @@ from kinmul.scheduling.placement import panel_of
 log = logging.getLogger(__name__)
 
 COMMIT_EVERY_S = 0.25
+# A call to the ledger has 5 s, and 60,000 tiles did not fit in that. So many pile up during an outage.
+TILES_PER_CALL, ROWS_PER_CALL = 2000, 20_000
 PROGRESS_EVERY_S = 2.0
 SURVEY_EVERY_S = 0.5
 SHORT_S, SHORT_TICK_S = 1.0, 0.02  # a job with less time left than the first ticks as often as the second
@@ -89,6 +91,7 @@ class OwnedJob:
         self._outlook: Outlook | None = None  # likewise
         self._earlier_s = 0.0  # from the job's first start until `_job` was made
         self._rows_recorded = 0  # of the timeline
+        self._stripes_recorded = 0
         self._roster: list[Address] = []
         self._spec = (0, b"")  # the job spec's version, and its encoding
         self._spec_versions: dict[str, int] = {}  # that each worker has acknowledged
@@ -137,6 +140,7 @@ class OwnedJob:
                 # A ledger that has lost a claim gives its epoch again, and tiles are released by task.
                 first_task=secrets.randbits(30) << 32,
             )
+            self._stripes_recorded = self._job.stripes_done
             self._earlier_s = claim.running_s + now - self._began
             forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds
             self._outlook = Outlook(
@@ -224,9 +228,13 @@ class OwnedJob:
 
     async def release_archived(self) -> None:
         """Whoever archived a tile tells its holders too, but may die first. The job may need that room."""
-        claim, held = self.claim, {number: tile.digest for number, tile in self._on_holders.items()}
-        digests: dict[str, list[str]] = {}
-        for number in await self._ledger.archive.stored_among(claim.job_id, held) if held else ():
+        tiles = [(number, tile.digest) for number, tile in self._on_holders.items()]
+        for start in range(0, len(tiles), TILES_PER_CALL):
+            await self._release_stored(dict(tiles[start : start + TILES_PER_CALL]))
+
+    async def _release_stored(self, held: dict[int, str]) -> None:
+        claim, digests = self.claim, dict[str, list[str]]()
+        for number in await self._ledger.archive.stored_among(claim.job_id, held):
             for name in self._on_holders.pop(number).holders:
                 digests.setdefault(name, []).append(held[number])
         for name, own in digests.items():
@@ -368,6 +376,7 @@ class OwnedJob:
 
     async def _commit(self, *, with_timeline: bool) -> bool:
         claim, job = self.claim, self._job
+        await self._catch_up()
         while self._accused:
             await self._ledger.members.quarantine(*self._accused[0], claim.job_id)
             self._pool.ban(self._accused.pop(0)[0])  # afresh, since the ledger may have been away for long
@@ -376,19 +385,34 @@ class OwnedJob:
         batch, finished, failure = list(self._verified), bool(job and job.finished), job and job.failure
         if (progress := self._progress(with_timeline or finished or bool(failure))) is None:
             return False  # a step has failed, so nothing that the job says can be trusted
-        await self._ledger.ownership.commit(
-            claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner
-        )
-        del self._verified[: len(batch)]
-        self._on_holders |= {each.tile: each for each in batch}
-        if job and progress.timeline:
-            del job.state.timeline[: len(progress.timeline)]
-            self._rows_recorded += len(progress.timeline)
+        await self._send(batch, progress, finished=finished)
         if failure and not finished:
             if self._confirm_failure:
                 await self._confirm_failure(failure)
             await self._ledger.ownership.fail(claim.job_id, claim.epoch, failure, claim.owner)
         return finished or bool(failure)
+
+    async def _catch_up(self) -> None:
+        """Commits in parts what has piled up, until the rest fits one call."""
+        while (job := self._job) and (
+            len(self._verified) > TILES_PER_CALL or len(job.state.timeline) > ROWS_PER_CALL // 2
+        ):
+            if (progress := self._progress(True)) is None:
+                return
+            progress = msgspec.structs.replace(progress, stripes_done=self._stripes_recorded)
+            await self._send(self._verified[:TILES_PER_CALL], progress, finished=False)
+
+    async def _send(self, batch: list[VerifiedTile], progress: JobProgress, *, finished: bool) -> None:
+        claim, job = self.claim, self._job
+        await self._ledger.ownership.commit(
+            claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner
+        )
+        self._stripes_recorded = progress.stripes_done
+        del self._verified[: len(batch)]
+        self._on_holders |= {each.tile: each for each in batch}
+        if job and progress.timeline:
+            del job.state.timeline[: len(progress.timeline)]
+            self._rows_recorded += len(progress.timeline)
 
     @_step
     def _progress(self, with_timeline: bool) -> JobProgress:
@@ -412,5 +436,5 @@ class OwnedJob:
         """Their times count from the job's first start, so that all owners' rows lie on one axis."""
         return [
             (worker, kind, stripe, round(self._earlier_s + began, 3), round(self._earlier_s + ended, 3), how)
-            for worker, kind, stripe, began, ended, how in job.state.timeline
+            for worker, kind, stripe, began, ended, how in job.state.timeline[:ROWS_PER_CALL]
         ]

@@ -1,0 +1,13 @@
+# N146: A large job never ends if the ledger was away as it ran
+
+Status: fixed. Found by a tester.
+
+**How it showed.** The workers made 60,000 tiles while the ledger was down. When it was back, every commit timed out and was rolled back, and the job stayed `running`.
+
+**Cause.** The owner sent all the tiles since its last commit in one call, which has 5 s (`coordinator/owned.py`).
+
+**Fix.** It commits what has piled up in parts of 2,000 tiles and 20,000 rows of the timeline. The count of stripes that are done moves on only when it has caught up.
+
+**Cost.** None is known.
+
+**Test.** `test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_that_meet_their_deadline` in `tests/coordinator/test_owned.py`, which failed without the fix.
