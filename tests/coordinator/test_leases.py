@@ -122,3 +122,20 @@ async def test_a_step_of_the_ledgers_clock_neither_unseats_a_live_owner_nor_keep
     rig.desk.server.sql(step)
     await rig.run(12, rig.other)
     assert await rig.held_by() == ("other", 2)
+
+
+@pytest.mark.parametrize(("many", "other"), [(2, 0), (0, 2)], ids=["small passes", "large passes"])
+async def test_jobs_of_one_size_cannot_take_all_of_a_coordinators_places(rig, many, other):
+    rig.owner._policy = PolicySettings(running_jobs=8)
+    cohort = await rig.desk.cohort()
+
+    async def running_after(count, size_class):
+        for _ in range(count):
+            await rig.desk.job(cohort, size_class=size_class)
+        for _ in range(2):
+            await rig.owner._claim()
+        return len(rig.owner._owned)
+
+    assert await running_after(8, many) == 8
+    assert await running_after(3, 1) == 10
+    assert await running_after(1, other) == 11

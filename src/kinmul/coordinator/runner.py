@@ -43,6 +43,7 @@ RENEW_EVERY_S = 1.0
 CLAIM_EVERY_S = 0.5
 LEFTOVERS_EVERY_S = 1.0
 ARCHIVED_EVERY_S = 10.0
+SIZE_CLASSES = 3  # small, medium and large, as `admission.SIZE_CLASSES_S` divides them
 MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
 
 
@@ -222,8 +223,18 @@ class Runner:
             async with asyncio.timeout(CLAIM_EVERY_S):
                 await self._woken.wait()
         self._woken.clear()
-        if not self.ready or (room := self._policy.running_jobs - len(self._owned)) <= 0:
+        if not self.ready:
             return
+        if (room := self._policy.running_jobs - len(self._owned)) > 0:
+            await self._take(room)
+        # Each size is sure of some places, or a small job would wait for a large one to end.
+        for size_class in range(SIZE_CLASSES):
+            running = sum(job.claim.size_class == size_class for job, _ in self._owned.values())
+            room = self._policy.running_jobs // 4 - running
+            if room > 0 and len(self._owned) >= self._policy.running_jobs:
+                await self._take(room, size_class)
+
+    async def _take(self, room: int, size_class: int | None = None) -> None:
         claims = await self._ledger.ownership.claim(
             self._name,
             lease_s=LEASE_S,
@@ -231,6 +242,7 @@ class Runner:
             per_user=self._policy.running_jobs_per_user,
             live_workers=0 if self.lacks_second_machine else self._pool.live_count,
             overdue=self._overdue - self._owned.keys(),
+            size_class=size_class,
         )
         for claim in claims:
             if former := self._owned.get(claim.job_id):  # it was reopened

@@ -44,6 +44,7 @@ class Claim(msgspec.Struct, frozen=True):
     forecast_s: float | None = None
     running_s: float = 0  # since the job was first claimed
     owner: str | None = None
+    size_class: int = 0
 
 
 class JobProgress(msgspec.Struct, frozen=True):
@@ -77,7 +78,7 @@ _LAPSED_JOBS = f"""SELECT id, owner FROM jobs WHERE active AND NOT computed AND 
 _CLAIM = f"""
 {RESERVING}
 WITH {ROOM}, {KEPT}, startable AS (
-    SELECT id, state, rank, accepted_at, lease_until, table_bytes,
+    SELECT id, state, rank, accepted_at, lease_until, table_bytes, size_class,
         row_number() OVER (PARTITION BY user_name, size_class ORDER BY state = 'queued', rank) AS nth
     FROM jobs WHERE active AND NOT computed AND (
         state <> 'queued' OR (
@@ -87,6 +88,7 @@ WITH {ROOM}, {KEPT}, startable AS (
 ), due AS (
     SELECT *, sum(table_bytes) OVER (PARTITION BY state = 'queued' ORDER BY rank, id) - table_bytes AS ahead
     FROM startable WHERE {_FREE} AND (state <> 'queued' OR nth <= %(per_user)s)
+        AND size_class = coalesce(%(size_class)s, size_class)
 ), chosen AS (
     SELECT id FROM due WHERE state <> 'queued'
         OR ({fits("table_bytes", after="ahead")} AND NOT {held_back("due", after="ahead")})
@@ -105,7 +107,7 @@ RETURNING id, epoch
 # Apart from the claim, since its answer can be large. A repair gets the plan with its own cohorts' IDs.
 # A failover between the two can lose the claim, and another coordinator may then have the same epoch.
 _CLAIMED = """
-SELECT id AS job_id, user_name AS user, epoch, rank, forecast_s, owner,
+SELECT id AS job_id, user_name AS user, epoch, rank, forecast_s, owner, size_class,
     CASE epoch WHEN 1 THEN 0 ELSE greatest(0, extract(epoch FROM clock_timestamp() - started_at))::float8 END
         AS running_s,
     jsonb_set(jsonb_set(plan::jsonb, '{a,id}', coalesce(to_jsonb(repair_a), plan::jsonb #> '{a,id}')),
@@ -257,6 +259,7 @@ class Ownership:
         per_user: int,
         live_workers: int,
         overdue: Collection[str] | None = None,
+        size_class: int | None = None,
     ) -> list[Claim]:
         """Takes jobs that have no owner, and those whose lease has lapsed: all, or those of `overdue`."""
         self.live_workers = live_workers
@@ -266,6 +269,7 @@ class Ownership:
             "overdue": None if overdue is None else list(overdue),
             "limit": max(0, limit),
             "per_user": per_user,
+            "size_class": size_class,
             "live_workers": live_workers,
             "backlog_limit": backlog_limit(self._config, live_workers),
             "room": configured_bytes(self._config),
