@@ -148,7 +148,8 @@ async def test_the_running_totals_equal_a_recount_whatever_happens(desk: Desk, l
     steps += [lambda: ledger.jobs.delete("ann", random.choice(jobs))] * 2
     steps += [lambda: ledger.jobs.cancel("ann", jobs[-1])]
     recount = """
-        SELECT (SELECT coalesce(sum(size_bytes), 0) FROM cohorts WHERE state IN ('staging', 'ready'))
+        SELECT (SELECT coalesce(sum(size_bytes), 0) FROM cohorts WHERE state IN ('staging', 'ready')
+                OR id IN (SELECT a FROM jobs WHERE state IN ('queued', 'running') OR tiles_unarchived > 0))
             + (SELECT coalesce(sum(table_bytes), 0) FROM jobs WHERE state IN ('queued', 'running', 'done')
                 AND id IN (SELECT table_id FROM jobs WHERE NOT deleted))"""
     for _ in range(250):

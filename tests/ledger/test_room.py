@@ -129,6 +129,23 @@ async def test_one_users_open_uploads_leave_room_for_others_and_go_with_the_toke
     assert (await ledger.cohorts.begin("ann", "hers", 1, 1, 10**8)).fresh is False
 
 
+@pytest.mark.parametrize("limit", ["quota_bytes", "store_bytes"])
+async def test_a_deleted_cohort_counts_for_as_long_as_a_job_keeps_it(desk: Desk, limit: str):
+    ledger, kept, unused = desk.open(**{limit: 1000}), await desk.cohort(), await desk.cohort()
+    job = await desk.job(kept)
+    for cohort in (kept, unused):
+        await ledger.cohorts.delete("ann", cohort.id)
+    room_left = 1000 - 80 - (256 if limit == "quota_bytes" else 0)
+    for _ in range(2):
+        with pytest.raises(Refused):
+            await ledger.cohorts.begin("ann", "too large", 1, 1, room_left + 1)
+        assert [each.stored_bytes for each in await ledger.users.accounts("ann")] == [80 + 256]
+        await ledger.garbage.collect()
+    await ledger.cohorts.begin("ann", "fits", 1, 1, room_left)
+    await ledger.jobs.cancel("ann", job.id)
+    await ledger.cohorts.begin("ann", "the rest", 1, 1, 1000 - room_left)
+
+
 async def test_coordinators_never_give_the_same_room_twice(desk: Desk):
     cohort, ledgers = await desk.cohort(), [desk.open(store_bytes=1000) for _ in range(4)]
     await asyncio.gather(*(desk.job(cohort, through=each) for each in 2 * ledgers))

@@ -18,7 +18,8 @@ RESERVING = "SELECT pg_advisory_xact_lock(hashtext('kinmul claims'));"
 
 GRID_SIZE = "CASE WHEN triangle THEN grid_rows * (grid_rows + 1) / 2 ELSE grid_rows * grid_columns END"
 
-RESERVED = "(SELECT coalesce(sum(bytes), 0)::bigint FROM totals WHERE state IS DISTINCT FROM 'queued')"
+RESERVED = """((SELECT coalesce(sum(bytes), 0)::bigint FROM totals WHERE state IS DISTINCT FROM 'queued')
+    + (SELECT coalesce(sum(bytes), 0)::bigint FROM pinned_bytes))"""
 
 # All that is known of an S3 of unknown size: it has refused a tile, and taken none of that table since.
 STORE_REFUSES = """EXISTS (SELECT FROM jobs
