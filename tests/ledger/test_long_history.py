@@ -160,6 +160,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.sharing.remove_member(BUSIEST, f"{BUSIEST}:new", "newcomer")
     await ledger.sharing.delete_group(BUSIEST, f"{BUSIEST}:new")
     await ledger.users.issue_key()
+    await ledger.users.hash_beginning("0" * 16)
     await ledger.users.set_token("newcomer", None, "key")
     await ledger.erasure.erase("admin", "newcomer")
 
