@@ -1,15 +1,13 @@
 # N80: An upload's headers escape the quota
 
-Status: open. Found while S8 was fixed.
+Status: fixed. Found while S8 was fixed.
 
 **How it showed.** Under a quota of 1 MB, a user staged 40 chunks of 4 kB, each with a `Content-Disposition` of 900 kB. The single store's `names.sqlite` and its log grew by 40 MB.
 
-**Cause.** A signed URL fixes only the body's length. SeaweedFS takes about a megabyte of unsigned headers, and keeps some of them with the object's name until the
-upload ends. Ceph was not tried.
+**Cause.** A signed URL fixes only the body's length. SeaweedFS takes about a megabyte of unsigned headers. Of 43 that were tried, it kept five with the object's name: `Content-Type`, `Content-Disposition`, `Content-Encoding`, `Content-Language` and `Cache-Control`.
 
-**Fix.** None has been tried. A signature cannot forbid headers that it does not list, so it would take a limit in front of the gateway, as
-[N17](N17-anonymous-connections-are-unbounded.md) would, or a charge of a megabyte for each staged chunk, which would refuse small sound uploads.
+**Fix.** The front that [N17](N17-anonymous-connections-are-unbounded.md) put before the gateway refuses a PUT whose head is over 4 kB (`ops/seaweed/front.py`). Signing the headers was tried first. A signature can fix a header or forbid it, but the client sends `Content-Type` and `curl -T` does not, so one of them would have been refused.
 
-**Test.** `tests/cases/headers_escape_the_quota.py`, which is expected to fail.
+**Cost.** Up to 4 kB a chunk still count against nobody, which is as much as the smallest whole chunk. Ceph relies on its gateways' own limit of 16 kB. The test of S8 now sends its long header past the front, so that it still shows what a worker does with such a chunk on an operator's own SeaweedFS.
 
-**For users.** A user who crafts uploads can fill the single store's disk beyond their quota. Revoke and erase that user, or put a proxy that limits headers before the store.
+**Test.** `test_an_uploads_headers_are_not_stored_at_any_length` in `tests/store/test_single.py`, which failed without the fix.

@@ -3,11 +3,10 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 9
+## Open: 8
 
 | | bug | found by |
 | --- | --- | --- |
-| N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | the review |
 | N99 | [A ledger primary whose syncs take nearly 2 s stops writes, and stays](N99-a-primary-with-slow-syncs-stays.md) | a tester |
 | N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
@@ -17,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 189
+## Settled: 190
 
 | | bug | found by |
 | --- | --- | --- |
@@ -116,6 +115,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N76 | [One user's queued job stops everybody's jobs](N76-one-queued-job-stops-all-others.md) | a tester |
 | N77 | [Archived tiles stay on a holder that was briefly silent](N77-archived-tiles-stay-on-a-silent-holder.md) | a tester |
 | N78 | [A table is called lost after a passing fault of an operator's S3](N78-a-tile-out-of-reach-is-called-lost.md) | a tester |
+| N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | the review |
 | N85 | [Two different files are taken for one](N85-two-files-taken-for-one.md) | a tester |
 | N86 | [Rows with markers' names in one level are taken for samples](N86-marker-names-in-one-level.md) | a tester |
 | N87 | [IDs in a `.fam` are cut at Unicode spaces](N87-ids-cut-at-unicode-spaces.md) | a tester |

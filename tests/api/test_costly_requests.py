@@ -17,6 +17,7 @@ from kinmul.coordinator.http import sparse
 from kinmul.coordinator.http.gate import RequestGate
 from kinmul.genotypes import chunks
 from kinmul.ops import configure
+from kinmul.ops.seaweed import front
 from kinmul.protocol import count_sums
 from kinmul.reducers import kinship, storage
 from tests.api.caller import Caller
@@ -112,5 +113,8 @@ def test_a_chunk_with_a_header_too_long_to_read_is_bad(cluster: Cluster, header:
     upload = api.ask("POST", "/uploads", key=header, samples=1, markers=400)["id"]
     [[url]] = api.ask("POST", f"/uploads/{upload}/urls", chunks=[0])["urls"]
     headers = {header: "a" * 900_000}
-    httpx.put(url, content=data, headers=headers, trust_env=False, timeout=60).raise_for_status()
+    # Past the store's front, which refuses it. An operator's own SeaweedFS has none.
+    gateway = httpx.HTTPTransport(uds=str(cluster.role("store")[0].dir / "run" / front.SOCKET))
+    with httpx.Client(transport=gateway, trust_env=False, timeout=60) as http:
+        http.put(url, content=data, headers=headers).raise_for_status()
     api.refused("bad-input", "POST", f"/uploads/{upload}/complete", digests=[chunks.digest(data)])

@@ -73,6 +73,17 @@ async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
     assert answer.headers["Access-Control-Allow-Origin"] in ("*", "http://page.invalid")
 
 
+async def test_an_uploads_headers_are_not_stored_at_any_length(store: Store) -> None:
+    """They count against no quota."""
+    [[url]] = store.upload_urls([(key := keys.staged("headers", 0), 4)], 600)
+    with httpx.Client(timeout=120, trust_env=False) as http:
+        http.put(url, content=b"four", headers={"Content-Type": "a" * 2000}).raise_for_status()
+        for name in ("Content-Type", "Content-Disposition", "Cache-Control", "Content-Language"):
+            with contextlib.suppress(httpx.TransportError):  # the refusal closes the connection
+                http.put(url, content=b"long", headers={name: "a" * 5000})
+    assert await store.get(key) == b"four"
+
+
 async def test_a_writer_that_dies_midway_spoils_no_confirmed_object(stores: Stores, store: Store) -> None:
     objects = await fill(store, "rewritten", 150, 200_000)
     pick, bucket = random.Random(0), stores.bucket(NAME)

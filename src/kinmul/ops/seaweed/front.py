@@ -22,6 +22,7 @@ from kinmul.store import signatures
 
 SOCKET = "s3.sock"  # the gateway's, in the node's private folder
 LONGEST_HEAD = 16 << 10  # as at Ceph's gateways
+LONGEST_UPLOAD_HEAD = 4 << 10  # SeaweedFS stores some of an upload's headers, and no quota counts them
 LINGER_S = 0.5  # closing on unread bytes resets the connection, and the caller may lose its answer
 FLUSH_S = 120  # for a caller to take the last of an answer
 _REQUEST = re.compile(r"([A-Z]+) (\S+) HTTP/1\.[01]((?:\r\n[\w.-]+:[^\r\n]*)*)\r\n\r\n", re.ASCII)
@@ -90,6 +91,8 @@ class _Caller(asyncio.Protocol):
 
     def _admit(self, head: bytes) -> None:
         if not (request := _REQUEST.fullmatch(head.decode("latin-1"))):
+            return self._refuse("400 Bad Request")
+        if request[1] == "PUT" and len(head) > LONGEST_UPLOAD_HEAD:
             return self._refuse("400 Bad Request")
         headers: dict[str, str] = {}
         for line in request[3].split("\r\n")[1:]:
