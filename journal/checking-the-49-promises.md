@@ -143,3 +143,20 @@ The three episodes that broke P3 and P34 in run F were played again on three new
 ```sh
 run.py --seed N --replicated --workers 8 --seconds 0 --no-trials --episodes spares/cut:store,spares/cut:worker,one_node_away/ledger/cut:ledger
 ```
+
+## At e223cf0
+
+A third tester made three runs, at a load average of 40 to 235. All 4,904 reads that were compared were exact, and all three restores held.
+
+| run | layout | seed | faults | jobs | reads compared | episodes |
+| --- | --- | --- | --- | --- | --- | --- |
+| I | replicated | 7401 | 24 | 656 | 1,331 | `takeover`, `one_of_each/kill`, `sick_disk/store/hang`, `failovers`, `drill` |
+| J | default | 7402 | 62 | 1,063 | 2,045 | `storm` twice, `only_disk_emptied`, `power_cut`, `bad_network/drop`, `one_node_away/worker/full`, `spares/cut`, `drill`, `sick_disk/store/full` |
+| K | replicated, without the trials | 7404 | 33 | 811 | 1,528 | `holders`, `power_cut`, `spares/cut:head`, `one_node_away/ledger/old`, `one_node_away/store/old` |
+
+Every promise was observed in at least one run. The records broke only P36, in I and J. There the trial's twenty large jobs had all ended by the time that the small one had,
+and by the logs they ended as fast as they were submitted. The trial now uses far larger jobs, and says "not tried" if that happens again.
+
+The tester's own scripts broke P1, P6 and P35 ([N146](bugs/README.md)), P36 (N147), P7 and P33 (N103), P41 (deleted cohorts that queued jobs keep), and P33 again (a sparse answer in a store that others fill).
+A fourth run, with seed 1 on the default layout and 25 faults, broke P7, P8, P31 and P33 after `sick_disk/store/full`: see [N171](bugs/N171-a-full-disk-tears-an-index.md).
+It also called P44 broken, since an administrator had read a cohort that was shared with everybody. That rule now spares what may have been open to the administrator as a user.

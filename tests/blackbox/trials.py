@@ -184,8 +184,9 @@ class Trials:
 
     def passing(self):
         greedy, modest = self.user()[2], self.user()[2]
-        large, small = greedy.upload(self.calls(4000, 20011)), modest.upload(self.calls())
-        many = [greedy.submit(large, reuse=False) for _ in range(20)]
+        large, small = greedy.upload(self.calls(12000, 20011)), modest.upload(self.calls())
+        many = [greedy.kinship(large, min=0.3, reuse=False) for _ in range(20)]
+        assert many[-2].state != "done", "the large jobs end as fast as they are submitted"
         modest.submit(small).wait(DUE_S)
         left = sum(job.state != "done" for job in many)
         self.trial(36, "a small job passes twenty large ones", left > 0, f"{left} were left")
