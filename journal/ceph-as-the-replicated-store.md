@@ -89,6 +89,7 @@ These are the tests of fe26d86 that the move changed or removed. Others only got
 | the lock for repairs, the leader's comparison of copies, and the two tests of brief absences | Gone with that code. Ceph's peering does this, and `test_successive_faults.py` and `test_catching_up.py` hold it to the outcome. |
 
 A tester went through them all against fe26d86, and found no assertion about data dropped without a counterpart, and no limit raised.
+A second tester found one of each: the write that got no answer was read back within 60 s instead of 10, and not again after an erasure. Both are back.
 A review also removed the rule for emptied nodes, the rule for old disks and the erasing, one at a time, and tests failed for each.
 
 ## Failures on the way to 25 clean runs

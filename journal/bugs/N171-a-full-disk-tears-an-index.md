@@ -10,4 +10,4 @@ Status: fixed. Found by a tester's checker, while T3 was mended.
 
 **Cost.** In that last case the store answers nothing until its disk has 1 MiB free, plus the size of its indexes. Its ballast gives that after 10 s, unless another program takes it.
 
-**Test.** `tests/store/test_torn_indexes.py`. Each case failed without its fix. The first form of the test failed 3 runs of 10, since its index was no longer torn, probably after a late write. It now tears a whole block, and asserts the rebuilding; those three cases then passed 10 runs of 10, four of them on two busy cores.
+**Test.** `tests/store/test_torn_indexes.py`. Each case failed without its fix. The first form of the test failed 3 runs of 10, since its index was no longer torn, probably after a late write. It now pads the index to the end of its block, and asserts the rebuilding; those three cases then passed 10 runs of 10, four of them on two busy cores.

@@ -6,8 +6,8 @@ Status: fixed. Found by a tester.
 
 **Cause.** The last level's name decided the axis, and a site can be a marker. The first coordinate of a known name was taken, whatever it held, and only in lower case.
 
-**Fix.** Beside other levels, `site` and `sid` say nothing. Names that are all dots are passed over. `IID` and `FID` count.
+**Fix.** Beside other levels, `site` and `sid` mean markers only if a level or the labels bear that out, and are otherwise refused. (The first fix took them for people, and a tester showed markers by `chrom` and `site` read the wrong way round.) Names that are all dots are passed over. `IID` and `FID` count.
 
 **Cost.** None.
 
-**Test.** `test_people_who_are_indexed_by_their_site_too_are_no_markers` and the two tests after it, in `tests/genotypes/test_unread_labels.py`.
+**Test.** `test_people_who_are_indexed_by_their_site_too_are_no_markers` and the five tests after it, in `tests/genotypes/test_unread_labels.py`.

@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** Since [N92](N92-a-data-arrays-markers-are-thrown-away.md), such a coordinate is used only if most of its values look like rs numbers.
 
-**Fix.** Unless the dimension's own index has names, any coordinate that is called like markers names them. Failing that, one whose values look like markers' names does, and failing that, one of texts that nearly all differ, such as `ID` or `probeset`. These go before numbers in the index, which a selection leaves behind. A coordinate that is called like markers or samples also tells which way round the array is.
+**Fix.** Unless the dimension's own index has names, any coordinate that is called like markers names them. Failing that, one whose values look like markers' names does, and failing that, one of texts that all differ, such as `ID` or `probeset`. These go before numbers in the index, which a selection leaves behind. A coordinate that is called like markers or samples also tells which way round the array is, if it holds IDs.
 
 **Cost.** An array with such a coordinate is now refused if the other input has other names.
 

@@ -6,7 +6,7 @@ Status: fixed. Found by the review.
 
 **Cause.** The storm's nodes share one network and one disk.
 
-**Fix.** CI now also plays the episode `half_alive` of [the black-box checker](../../tests/blackbox/README.md), on both layouts. Under load, one node of every role at once is cut off wholly and in part, stopped by SIGTERM, and given a full and a hung disk. Then all is read back, a backup is restored, and the record is held to the promises. The test fails if one of those faults was not played. Its first trial found [N171](N171-a-full-disk-tears-an-index.md).
+**Fix.** CI now also plays the episode `half_alive` of [the black-box checker](../../tests/blackbox/README.md), on both layouts. Under load, one node of every role at once is cut off wholly and in part, stopped by SIGTERM, and given a full and a hung disk. Those faults last up to 12 s, and show safety and recovery. Before them a worker's machine is cut off, or the primary's disk hangs, until new jobs of every kind have ended. Then all is read back, a backup is restored, and the record is held to the promises. The test fails if one of those faults was not played. Its first trial found [N171](N171-a-full-disk-tears-an-index.md).
 
 Under CI, a mount that fails was already a failure. Now a machine with too little memory or too few cores is one too. Only the tests of another CPU's instructions may be skipped.
 

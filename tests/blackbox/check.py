@@ -715,8 +715,9 @@ def shares(h):
 def owners(h):
     for call in h.answered("trespass"):
         # What its owner has shared with everybody is open to an administrator, as to any other user.
-        stranger = call["user"] == "admin" and not h.is_open(call["target"], "admin", call, surely=False)
-        if call["owners_only"] or stranger:
+        id = call["target"]
+        shut = h.surely_deleted(id, call) or not h.is_open(id, "admin", call, surely=False)
+        if call["owners_only"] or (call["user"] == "admin" and shut):
             yield unless(
                 call["got"]["status"] in (400, 401, 404, 503),
                 call,

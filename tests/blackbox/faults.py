@@ -259,15 +259,18 @@ class Faults:
     def half_alive(self):
         """Every role at once: its busiest node is cut off, stopped, and gets a full and a hung disk."""
 
-        def strike(node, draw):
+        def strike(nodes, draw):
+            node = self.cluster.busiest(nodes)
             others = {other.role for other in self.cluster.role(*TALKS_TO[node.role]) if other is not node}
             hows = ["cut", f"cut:{draw.choice(sorted(others))}", "stop", *["full", "hang"] * bool(node.disk)]
             for how in draw.sample(hows, len(hows)):
                 time.sleep(draw.uniform(2, 8))
+                if self.all_ready(node.role):  # or else two of the role would be away
+                    node = self.cluster.busiest(nodes)
                 with self.fault(node, how):
                     time.sleep(draw.choice([2, 5, 12]))
 
-        struck = [self.cluster.busiest(nodes) for role in TALKS_TO if (nodes := self.cluster.role(role))]
+        struck = [nodes for role in TALKS_TO if (nodes := self.cluster.role(role))]
         with ThreadPoolExecutor(len(struck)) as threads:
             list(threads.map(strike, struck, [random.Random(self.random.random()) for _ in struck]))
 

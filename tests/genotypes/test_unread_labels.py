@@ -104,7 +104,34 @@ def test_nor_from_a_file_that_declares_another_species(tmp_path, ending):
 def test_people_who_are_indexed_by_their_site_too_are_no_markers():
     index = pd.MultiIndex.from_arrays([DATA.samples, list("aabb")], names=["eid", "site"])
     frame = pd.DataFrame(DATA.calls, index, [f"AX-{number}" for number in range(10)])
-    assert np.array_equal(codes(open_source(frame, allow_duplicate_ids=True)), DATA.calls)
+    with pytest.raises(Refused, match="may hold samples"):
+        open_source(frame)
+    assert np.array_equal(codes(open_source(frame.rename_axis(["iid", "site"]))), DATA.calls)
+
+
+def test_markers_that_are_indexed_by_chromosome_and_site_are_no_people():
+    index = pd.MultiIndex.from_arrays([["2L"] * 10, range(1, 11)], names=["chrom", "site"])
+    assert np.array_equal(codes(open_source(pd.DataFrame(DATA.calls.T, index, DATA.samples))), DATA.calls)
+
+
+def test_coordinates_that_hold_no_ids_are_not_taken_for_them():
+    along = {
+        "patient": DATA.samples,
+        "variant": ("patient", list("ddoo")),
+        "Sample_ID": ("patient", range(4)),
+        "pos": ("probe", [str(marker.position) for marker in DATA.markers]),
+        "gene": ("probe", list("bbdefhijkl")),
+    }
+    found = open_source(xr.DataArray(DATA.calls, along, ("patient", "probe"))).labels
+    assert (found.samples, {marker.name for marker in found.markers}) == (DATA.samples, {"."})
+
+
+def test_alleles_are_compared_with_a_file_that_has_no_names_and_may_be_unknown(tmp_path):
+    unnamed = replace(DATA, markers=[marker._replace(name=".") for marker in DATA.markers])
+    places = {"pos": ("variant", [marker.position for marker in DATA.markers])}
+    frame = array(("a1", "a0")).assign_coords(places)
+    frame = frame.assign_coords(a0=("variant", [None, *frame["a0"].values[1:]]))
+    assert open_inputs(write(unnamed, tmp_path / "a.vcf"), frame)[1].markers == 10
 
 
 def test_ids_that_are_all_dots_do_not_hide_the_markers_names():
@@ -135,6 +162,11 @@ def test_the_columns_of_other_libraries_tables_are_paired_by_their_names():
     a.columns = [marker.name for marker in DATA.markers]
     b.columns = a.columns[::-1]
     assert np.array_equal(codes(open_inputs(a, b)[1]), DATA.calls)
+    a.columns = [f"f{number}" for number in range(10)]
+    assert open_source(a).labels.markers is None
+    a.columns[0] = "SEX"
+    with pytest.raises(Refused, match="SEX, which are not markers"):
+        open_source(a)
 
 
 def test_markers_that_were_added_after_a_zarr_folder_was_consolidated_are_read(tmp_path):

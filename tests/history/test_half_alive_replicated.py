@@ -11,5 +11,8 @@ def test_the_replicated_cluster_keeps_every_promise_while_every_role_is_half_ali
 ) -> None:
     needs.ceph()
     hold_to_the_promises(
-        pytestconfig, {"worker", "coordinator", "head", "ledger", "etcd", "store"}, "--replicated"
+        pytestconfig,
+        {"worker", "coordinator", "head", "ledger", "etcd", "store"},
+        "ledger/hang",
+        "--replicated",
     )

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 from collections import Counter
 from collections.abc import Iterator
@@ -100,7 +101,14 @@ async def test_a_write_that_got_no_answer_is_not_lost_once_confirmed(stores: Sto
     stores.kill("store-0")
     assert any(isinstance(end, Exception) for end in await asyncio.gather(*first, return_exceptions=True))
     await asyncio.gather(*map(store.put, objects, objects.values()))
-    assert await unreadable(store, objects) == []
+    prompt = Store(stores.config, deadline_s=PROMPT_S)
+    assert await unreadable(prompt, objects) == []
+    assert await store.keys("tables/unanswered/") == sorted(objects)
+    await asyncio.to_thread(stores.revive)
+    for note in (notes := [stores.root / name / "erased" for name in stores.names]):
+        os.utime(note, (1, 1))
+    wait_until(lambda: all(note.stat().st_mtime > 1 for note in notes), "an erasure on every node", 180)
+    assert await unreadable(prompt, objects) == []
     assert await store.keys("tables/unanswered/") == sorted(objects)
 
 

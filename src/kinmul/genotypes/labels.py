@@ -1,7 +1,7 @@
 """The labels of samples and markers, and the comparison of two cohorts' markers."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from typing import NamedTuple
@@ -110,6 +110,10 @@ def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, l
     if not differing:
         return None
     first = "; ".join(f"marker {n + 1:,} is {x} in one and {y} in the other" for n, x, y in differing[:limit])
+    if all(not x.counted and x.other and x.alleles == y.alleles[::-1] for _, x, y in differing):
+        first += (
+            "; if the two only list their alleles in other orders, exchange the names of one's coordinates"
+        )
     return (
         f"the cohorts differ at {len(differing):,} of their markers ({first}); "
         "pass --align to match them by position and alleles, or by name where there are no alleles"
@@ -142,10 +146,13 @@ def are_a_frames(counted: list[str] | None, other: list[str] | None) -> bool:
 
 def _usual_order(of_file: list[Marker], of_frame: list[Marker]) -> int:
     """-1 if the frame mostly lists the file's counted allele second, and otherwise 1."""
-    listed = {(marker.name, *marker.alleles) for marker in of_frame}
-    return max(
-        1, -1, key=lambda order: sum((each.name, *each.alleles[::order]) in listed for each in of_file)
-    )
+
+    def keys(marker: Marker, order: int) -> set[tuple[object, ...]]:
+        known = {marker.name, marker.position} - {UNNAMED, 0}
+        return {(each, *marker.alleles[::order]) for each in known}
+
+    listed = {key for marker in of_frame for key in keys(marker, 1)}
+    return max(1, -1, key=lambda order: sum(bool(keys(each, order) & listed) for each in of_file))
 
 
 def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
@@ -161,12 +168,17 @@ def is_not_human(chromosome: str) -> bool:
     return (bare := _bare(chromosome)).isdecimal() and len(bare) < 10 and int(bare) > 28
 
 
-def places(a: Sequence[Marker], b: Sequence[Marker]) -> list[list[tuple[str, int | str]]]:
-    """Of both cohorts' markers. 23 is not X if a cohort has both, or more chromosomes than people have."""
-    written = [set(map(_bare, {marker.chromosome for marker in side})) for side in (a, b)]
+def places(*sides: Sequence[Marker]) -> list[list[tuple[str, int | str]]]:
+    """Of each cohort's markers. 23 is not X if a cohort has both, or more chromosomes than people have."""
+    name = naming(*({marker.chromosome for marker in side} for side in sides))
+    return [[(name(marker.chromosome), marker.position or marker.name) for marker in side] for side in sides]
+
+
+def naming(*chromosomes: Iterable[str]) -> Callable[[str], str]:
+    """What normalises the chromosomes of these cohorts."""
+    written = [set(map(_bare, side)) for side in chromosomes]
     twice = any(len(set(map(_normalised, side))) < len(side) for side in written)
-    name = _bare if twice or any(map(is_not_human, chain(*written))) else _normalised
-    return [[(name(marker.chromosome), marker.position or marker.name) for marker in side] for side in (a, b)]
+    return _bare if twice or any(map(is_not_human, chain(*written))) else _normalised
 
 
 def _normalised(chromosome: str) -> str:

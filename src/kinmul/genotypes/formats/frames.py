@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from kinmul.errors import Refused
 from kinmul.genotypes.formats.arrays import Matrix
-from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels, label_text
+from kinmul.genotypes.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, label_text
 
 if TYPE_CHECKING:
     import pandas
@@ -31,6 +31,8 @@ _MARKER_NAME = re.compile(
 _CHROMOSOME = re.compile(r"#?(variant_)?(chr|chrom|chromosome|contig)", re.I)
 _POSITION = re.compile(r"(variant_|bp_)?(pos|position|bp)", re.I)
 _ALLELES = ("a0", "a1"), ("a1", "a2"), ("allele_1", "allele_2"), ("allele1", "allele2"), ("alt", "ref")
+_MADE_UP_NAME = re.compile(r"(?:column_|f)?(\d{1,9})")
+_DOUBTFUL_AXIS = "site or sid"  # as the last of several levels
 _PEDIGREE_COLUMNS = {"FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"}  # of PLINK's .raw files
 
 
@@ -55,11 +57,20 @@ def read(array: Matrix) -> Frame:
 
 
 def _column_names(array: Matrix) -> SourceLabels:
-    """Of a table of polars or Arrow. The names that polars makes up are none."""
-    names = getattr(array, "column_names", None) or getattr(array, "columns", None)
-    if not isinstance(names, list) or names == [f"column_{number}" for number in range(len(names))]:
+    """Of a table of polars or Arrow. The names that those make up count as pandas' numbers do."""
+    given = getattr(array, "column_names", None) or getattr(array, "columns", None)
+    if not isinstance(given, list):
         return SourceLabels()
-    return SourceLabels(markers=_markers(len(names), _texts(names), None, None, None))
+    numbers = [int(found[1]) for name in given if (found := _MADE_UP_NAME.fullmatch(str(name)))]
+    _refuse_pedigree("the table", names := _texts(numbers if len(numbers) == len(given) else given))
+    return SourceLabels(markers=_markers(len(given), names, None, None, None))
+
+
+def _refuse_pedigree(name: str, columns: list[str] | None) -> None:
+    if strays := sorted(_PEDIGREE_COLUMNS.intersection(columns or ())):
+        raise Refused(
+            "bad-input", f"{name} has the columns {', '.join(strays)}, which are not markers; drop them"
+        )
 
 
 class _FrameRows:
@@ -88,11 +99,7 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
         name, (_axis_name(rows.names), _axis_name(columns.names)), list(rows), list(columns)
     ):
         rows, columns = columns, rows
-    names = _texts(columns)
-    if strays := sorted(_PEDIGREE_COLUMNS.intersection(names or ())):
-        raise Refused(
-            "bad-input", f"{name} has the columns {', '.join(strays)}, which are not markers; drop them"
-        )
+    _refuse_pedigree(name, names := _texts(columns))
     samples, families = _texts(rows), None
     if rows.nlevels == 2:
         families, samples = (
@@ -110,7 +117,8 @@ def _axis_name(levels: Sequence[Hashable]) -> str:
     names = [str(level).removeprefix("#") for level in levels]
     last = "marker" if _has_places(levels) else names[-1]
     if names[1:] and last.lower().startswith(("site", "sid")):  # these can be said of people
-        last = ""
+        of_markers = any(kind.fullmatch(name) for kind in (_CHROMOSOME, _MARKER_AXIS) for name in names[:-1])
+        last = "marker" if of_markers else _DOUBTFUL_AXIS
     return [*filter(_SAMPLE_AXIS.fullmatch, names), *filter(_MARKER_LEVEL.fullmatch, names), last][0]
 
 
@@ -137,9 +145,8 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     if transposed := _is_transposed(name, axes, *indexes):
         array = array.transpose()
     rows, columns = array.dims
-    samples = _texts(
-        _coordinate(array, rows, "sample_id", "iid", *_spelt_like(_SAMPLE_ID, array.coords), rows) or ()
-    )
+    called = "sample_id", "iid", *_spelt_like(_SAMPLE_ID, array.coords), rows
+    samples = next(filter(None, (_texts(_coordinate(array, rows, each) or ()) for each in called)), None)
     families = _coordinate(array, rows, "fid", "FID", "#FID") if samples else None
     markers = _markers(
         array.shape[1],
@@ -163,7 +170,8 @@ def _marker_names(array: "xarray.DataArray", dimension: Hashable) -> list[str] |
         return names
     index = _coordinate(array, dimension, dimension) or []
     if all(isinstance(label, int) for label in index):
-        others = sorted(array.coords.keys() - {dimension, *_spelt_like(_CHROMOSOME, array.coords)}, key=str)
+        places = (name for kind in (_CHROMOSOME, _POSITION) for name in _spelt_like(kind, array.coords))
+        others = sorted(array.coords.keys() - {dimension, *places}, key=str)
         along = {name: labels for name in others if (labels := _coordinate(array, dimension, name))}
         for labels in (
             *(along[name] for name in _spelt_like(_MARKER_LEVEL, along)),
@@ -185,16 +193,22 @@ def _alleles(labels: dict[Hashable, list[object]]) -> list[str] | None:
     called = {str(name).lower(): each for name, each in labels.items()}
     for first, second in _ALLELES:
         if first in called and second in called:
-            return [
-                "/".join(map(label_text, pair)) for pair in zip(called[first], called[second], strict=True)
-            ]
+            return ["/".join(map(_allele, pair)) for pair in zip(called[first], called[second], strict=True)]
     return None
 
 
+def _allele(label: object) -> str:
+    return (label_text(label) if isinstance(label, str | bytes | int) else "") or UNKNOWN_ALLELE
+
+
 def _like_ids(labels: list[object]) -> bool:
-    """Whether they are texts that are no alleles, and nine in ten differ."""
-    texts = {label for label in labels if isinstance(label, str) and label.upper().strip("ACGT")}
-    return 10 * len(texts) >= 9 * len(labels)
+    """Whether they are texts that are no alleles, and all differ."""
+    named = [label for label in labels if label != UNNAMED]
+    return (
+        len({each for each in named if isinstance(each, str) and each.upper().strip("ACGT")})
+        == len(named)
+        > 0
+    )
 
 
 def _spelt_like(kind: re.Pattern[str], names: Iterable[Hashable]) -> list[Hashable]:
@@ -209,8 +223,9 @@ def _dimension_name(array: "xarray.DataArray", dimension: Hashable) -> Hashable:
     if found := [name for name in known if _coordinate(array, dimension, name)]:
         return found[0]
     along = [name for name, values in array.coords.items() if values.dims == (dimension,)]
-    if alike := [*_spelt_like(_SAMPLE_AXIS, along), *_spelt_like(_MARKER_LEVEL, along)]:
-        return alike[0]
+    for name in (*_spelt_like(_SAMPLE_AXIS, along), *_spelt_like(_MARKER_LEVEL, along)):
+        if _like_ids(_coordinate(array, dimension, name) or []):
+            return name
     if dimension in array.indexes and array.indexes[dimension].nlevels > 1:
         level = _axis_name(array.indexes[dimension].names)
         if _SAMPLE_AXIS.fullmatch(level) or _MARKER_LEVEL.fullmatch(level):
@@ -285,10 +300,12 @@ def _is_transposed(name: str, axes: Sequence[Hashable], rows: list[object], colu
     """The names of the axes decide. Without them, rows that are named like markers are refused."""
     down, across = map(str, axes)
     upright = bool(_SAMPLE_AXIS.fullmatch(down) or _MARKER_AXIS.fullmatch(across))
-    transposed = bool(_MARKER_AXIS.fullmatch(down) or _SAMPLE_AXIS.fullmatch(across))
+    transposed = bool(
+        _MARKER_AXIS.fullmatch(down) or down == _DOUBTFUL_AXIS or _SAMPLE_AXIS.fullmatch(across)
+    )
     rows_like, columns_like = _like_markers(rows), _like_markers(columns)
     # `sid` is bed-reader's name for markers, and many a study's for its subjects.
-    doubtful = not rows_like and (columns_like or down.lower() == "sid")
+    doubtful = not rows_like and (columns_like or down.lower() in ("sid", _DOUBTFUL_AXIS))
     if transposed and not upright and doubtful and not _SAMPLE_AXIS.fullmatch(across):
         raise Refused(
             "bad-input",
