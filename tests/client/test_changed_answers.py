@@ -76,7 +76,10 @@ def test_a_cutoff_may_be_numpys_but_must_be_a_number(cluster, tmp_path):
 
 
 def test_a_page_in_place_of_an_answer_is_refused(cluster):
-    with relay(cluster.url, lambda *_: b"<html>") as url, pytest.raises(kinmul.Refused, match="KINMUL_URL"):
+    def meddle(method, path, answer):  # a page in place of the coordinator's proof gets no request at all
+        return b"<html>" if path == "/v1/me" else answer
+
+    with relay(cluster.url, meddle) as url, pytest.raises(kinmul.Refused, match="KINMUL_URL"):
         kinmul.connect(url, cluster.token).me()
 
 
