@@ -114,7 +114,7 @@ def test_a_relay_from_a_coordinators_address_to_itself_gets_nothing(token):
             body = proof.answer(proof.token_hash(token), asked, ("127.0.0.1", 1), connection.getsockname())
             connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
 
-    with listening(talk) as url, pytest.raises(httpx.ConnectError, match="got no token"):
+    with listening(talk) as url, pytest.raises(httpx.ConnectError, match=r"relays.*no token.*TLS"):
         ask_once(url, token)
     assert len(heard) == 1
 
@@ -139,16 +139,19 @@ def test_a_proxy_that_the_environment_names_is_used(cluster, token, monkeypatch)
         assert ask(cluster.url, token)
 
 
+@pytest.mark.parametrize("device", [b"", b"lo"])
 @pytest.mark.parametrize("host", ["127.0.0.1", "127.0.0.2"])
-def test_the_kernel_names_the_account_at_the_other_end(host):
+def test_the_kernel_names_the_account_at_the_other_end(host, device):
     account = os.geteuid() or NOBODY
-    with socket.create_server((host, 0)) as server, socket.create_connection(server.getsockname()) as near:
+    with socket.create_server((host, 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, device)
         os.fchown(server.fileno(), account, -1)
-        with socket.create_connection(server.getsockname()) as waiting:
-            assert owners.account_at(waiting) == account
-        with server.accept()[0] as far:
-            os.fchown(far.fileno(), account, -1)
+        with socket.create_connection(server.getsockname()) as near:
             assert owners.account_at(near) == account
+            with server.accept()[0] as far:
+                os.fchown(far.fileno(), account, -1)
+                server.close()
+                assert owners.account_at(near) == account
 
 
 def test_wrong_revoked_and_renewed_tokens_get_their_usual_answers(cluster):

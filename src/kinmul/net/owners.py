@@ -4,12 +4,14 @@ import ipaddress
 import os
 import socket
 import struct
+import sys
 from pathlib import Path
 
 # See sock_diag(7). Reading /proc/net/tcp would miss rows while others open and close sockets.
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST = 4, 20, 1
 _ANY = 0xFFFFFFFF
-_OWNER_AT = 80  # in the answer, where the uid and then the inode stand
+_STATE_AT, _OWNER_AT = 17, 80  # in the answer; the owner is a uid and then an inode
+_LISTENING = 10
 
 
 def network() -> str:
@@ -41,19 +43,22 @@ def account_at(connection: socket.socket) -> int | None:
 
 
 def _look_up(family: int, own: tuple[str, int], other: tuple[str, int]) -> tuple[int, int] | None:
-    """The uid and inode of the TCP socket with these ends, or else of the one that listens at `own`."""
-    hosts = (ipaddress.ip_address(host).packed for host in (own[0], other[0]))
-    request = struct.pack("=BBxxI", family, socket.IPPROTO_TCP, _ANY)
-    request += struct.pack(">HH16s16sIII", own[1], other[1], *hosts, 0, _ANY, _ANY)
-    header = struct.pack("=IHHII", 16 + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, 0, 0)
-    try:
-        kernel = socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG)
-    except AttributeError:  # this is not Linux
+    """The uid and inode of the TCP socket with these ends, or else of one that listens at `own`."""
+    if sys.platform != "linux":
         return None
-    with kernel:
-        kernel.send(header + request)
-        answer = kernel.recv(4096)
-    if struct.unpack_from("=H", answer, 4)[0] != _SOCK_DIAG_BY_FAMILY:
-        return None
-    account, inode = struct.unpack_from("=II", answer, _OWNER_AT)
-    return account, inode
+    hosts, listener = [ipaddress.ip_address(host).packed for host in (own[0], other[0])], None
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as kernel:
+        # Anybody can bind a socket to an interface, and it is then found only under that one.
+        for interface, _ in socket.if_nameindex():
+            request = struct.pack("=BBxxI", family, socket.IPPROTO_TCP, _ANY)
+            request += struct.pack(">HH16s16s", own[1], other[1], *hosts)
+            request += struct.pack("=III", interface, _ANY, _ANY)
+            header = struct.pack("=IHHII", 16 + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, 0, 0)
+            kernel.send(header + request)
+            answer = kernel.recv(4096)
+            if struct.unpack_from("=H", answer, 4)[0] == _SOCK_DIAG_BY_FAMILY:
+                account, inode = struct.unpack_from("=II", answer, _OWNER_AT)
+                if answer[_STATE_AT] != _LISTENING:
+                    return account, inode
+                listener = listener or (account, inode)
+    return listener

@@ -28,6 +28,10 @@ ID_DIGITS = 16  # of a token's hash, which name it in a challenge; the other 192
 _LONGEST_ANSWER = 1 << 16
 _PRIVILEGED_PORTS = 1024
 _UNPROVED = "what listens there is another program, another cluster or an earlier kinmul, so it got no token"
+_RELAYED = (
+    "something relays this connection, which may be an impostor or a NAT on the coordinator's machine, so it "
+    "got no token; use a tunnel to another port, or a cluster with TLS"
+)
 
 
 class Challenge(msgspec.Struct, frozen=True):
@@ -123,10 +127,10 @@ class _Guard:
             # A router may have changed the address of a caller on another machine.
             routed = not (same_network or owners.is_local(view.client[0], view.server[0]))
             if closes or not (view.client == near or routed):
-                raise ConnectionError(_UNPROVED)
+                raise ConnectionError(_RELAYED)
             return
         if not self._allow_proxy:
-            raise ConnectionError(_UNPROVED)
+            raise ConnectionError(_RELAYED)
         if closes:  # this proxy takes one request on a connection
             with socket.create_connection(far, self._timeout_s) as again:
                 os.dup2(again.fileno(), connection.fileno(), inheritable=False)
