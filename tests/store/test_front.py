@@ -1,5 +1,6 @@
 """Callers without a signature cost the single store little, and get no body through to it (N17)."""
 
+import asyncio
 import contextlib
 import resource
 import socket
@@ -9,8 +10,11 @@ from collections.abc import Iterator
 import httpx
 import pytest
 
+from kinmul.net.listener import Listener
+from kinmul.ops.seaweed import front
 from kinmul.store import keys
 from kinmul.store.client import Store
+from tests.cluster import local_configuration
 from tests.store.rig import Stores, chunk
 
 NAME = "store-0"
@@ -79,3 +83,25 @@ def test_an_upload_to_an_expired_url_is_told_so(stores):
     [[url]] = Store(stores.config).upload_urls([(keys.staged("late", 0), 4)], -1)
     answer = httpx.put(url, content=b"four", trust_env=False, timeout=60)
     assert answer.status_code == 403 and "expired" in answer.text
+
+
+async def test_an_upload_that_falls_silent_is_ended_at_both_sides(tmp_path, monkeypatch):
+    monkeypatch.setattr(front, "TICK_S", 0.5)
+    monkeypatch.chdir(tmp_path)
+    config, listener, heard = local_configuration({"store": 1}), Listener(), asyncio.Queue[bytes]()
+    url = httpx.URL(Store(config).upload_urls([(keys.staged("slow", 0), 4)], 600)[0][0])
+    half = b"PUT %b HTTP/1.1\r\nHost: %b\r\nContent-Length: 4\r\n\r\nfo" % (url.raw_path, url.netloc)
+
+    async def gateway(reader, writer):
+        with contextlib.closing(writer):
+            heard.put_nowait(await reader.read())
+
+    async with await asyncio.start_unix_server(gateway, front.SOCKET), asyncio.timeout(60):
+        port = listener.start(
+            "127.0.0.1", 0, lambda: front._Caller(listener, config.secrets.store_secret_key), None
+        )
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        with contextlib.closing(writer):
+            writer.write(half)
+            assert (await reader.read(), await heard.get()) == (b"", half)
+        await listener.close()

@@ -25,6 +25,7 @@ LONGEST_HEAD = 16 << 10  # as at Ceph's gateways
 LONGEST_UPLOAD_HEAD = 4 << 10  # SeaweedFS stores some of an upload's headers, and no quota counts them
 LINGER_S = 0.5  # closing on unread bytes resets the connection, and the caller may lose its answer
 FLUSH_S = 120  # for a caller to take the last of an answer
+TICK_S, SILENT_TICKS = 30, 4  # for a silent connection. Ticks are counted, since this node may be paused
 _REQUEST = re.compile(r"([A-Z]+) (\S+) HTTP/1\.[01]((?:\r\n[\w.-]+:[^\r\n]*)*)\r\n\r\n", re.ASCII)
 _UNSIGNED = "<Error><Code>SignatureDoesNotMatch</Code><Message>No valid signature</Message></Error>"
 _EXPIRED = "<Error><Code>ExpiredToken</Code><Message>Request has expired</Message></Error>"
@@ -45,6 +46,7 @@ class _Gateway(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         if not self._caller.ending:
+            self._caller.silent_ticks = 0
             self._caller.transport.write(data)
 
     def pause_writing(self) -> None:
@@ -67,11 +69,21 @@ class _Caller(asyncio.Protocol):
         self._head = b""
         self._body_left: float = 0
         self._deaf = self.ending = False
+        self.silent_ticks = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._tick()
+
+    def _tick(self) -> None:
+        """The gateway ends no connection on its private socket, so that of a lost machine would stay."""
+        if self.silent_ticks > SILENT_TICKS:
+            self.transport.abort()
+        self.silent_ticks += 1
+        self._ticking = asyncio.get_running_loop().call_later(TICK_S, self._tick)
 
     def data_received(self, data: bytes) -> None:
+        self.silent_ticks = 0
         while data and not self._deaf:
             if self._body_left:
                 size = int(min(self._body_left, len(data)))
@@ -171,7 +183,7 @@ class _Caller(asyncio.Protocol):
 
     def connection_lost(self, _: Exception | None) -> None:
         self._leave_gateway()
-        for timer in self._timers:
+        for timer in self._ticking, *self._timers:
             timer.cancel()
 
     def _leave_gateway(self) -> None:
