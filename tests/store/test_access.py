@@ -72,9 +72,12 @@ def listening(stores: Stores) -> list[tuple[str, int]]:
 
 def test_only_its_own_ports_are_open_and_only_on_loopback(stores: Stores) -> None:
     node = stores.node(NAME)
-    used = 7 if stores.config.runs_ceph else PORTS["store"]  # an OSD has spares for when it has been given up
-    own = {(node.host, port) for port in node.ports}
+    ports = node.ports[: PORTS["store"] - stores.config.runs_ceph]
+    used = len(ports) - stores.config.runs_ceph  # an OSD keeps one for when it has been given up
+    own = {(node.host, port) for port in ports}
     assert set(listening(stores)) <= own and len(listening(stores)) == used
+    for osd in stores.part(NAME, "ceph-osd"):
+        assert f"--ms-bind-port-max={ports[-1]}" in osd.cmdline()
 
 
 def own_certificate(stores: Stores) -> str:

@@ -105,6 +105,7 @@ _SETTINGS: dict[str, object] = {
     "debug_rgw": "0/0",  # or every signed URL is logged
     "debug_rocksdb": "1/1",
 }
+_LAST_OFFSET = 7  # the ninth port is the single store's alone, and firewalls need not open it
 _LINKS = ("cluster", "service", "client", "mon_cluster", "mon_service", "mon_client")
 
 
@@ -238,7 +239,8 @@ class Ceph:
             return [
                 *("ceph-osd", f"--id={self._id}", "--osd-data=data/osd", "--no-mon-config"),
                 *(f"--public-addr={self._ip}", f"--cluster-addr={self._ip}"),
-                *(f"--ms-bind-port-min={node.port + OFFSETS['osd']}", f"--ms-bind-port-max={node.ports[-1]}"),
+                f"--ms-bind-port-min={node.port + OFFSETS['osd']}",
+                f"--ms-bind-port-max={node.port + _LAST_OFFSET}",
                 f"--crush-location=root=default host={node.name}",
             ]
         secure = f"ssl_endpoint={listening} ssl_certificate=run/public.pem"
