@@ -43,3 +43,13 @@ def test_a_step_is_not_blamed_when_the_process_has_no_descriptor_left(tmp_path: 
             signal.raise_signal(signal.SIGPROF)
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def test_a_note_that_was_cut_short_does_not_keep_a_coordinator_from_starting(tmp_path):
+    (tmp_path / "running-step").write_text("job 1")
+    (tmp_path / "crash.json").symlink_to("/dev/full")
+    assert watchdog.note_crash(tmp_path, 1, out_of_memory=False)
+    (tmp_path / "crash.json").unlink()
+    for left in (b"", b'{"job_id":', bytes(80)):
+        (tmp_path / "crash.json").write_bytes(left)
+        assert watchdog.noted_crash(tmp_path) is None

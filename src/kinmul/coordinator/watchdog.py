@@ -11,7 +11,7 @@ import os
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -110,14 +110,17 @@ def note_crash(folder: Path, returncode: int, *, out_of_memory: bool) -> Crash |
         return None
     job_id, epoch = mark.split()
     crash = Crash(job_id, int(epoch), f"the coordinator's process {cause}")
-    (folder / _CRASH_FILE).write_bytes(msgspec.json.encode(crash))
+    with suppress(OSError):  # on a full disk, the coordinator must be started again all the same
+        (folder / _CRASH_FILE).write_bytes(msgspec.json.encode(crash))
     return crash
 
 
 def noted_crash(folder: Path) -> Crash | None:
     """The crash that `note_crash` recorded, for the process that was started afterwards."""
-    path = folder / _CRASH_FILE
-    return msgspec.json.decode(path.read_bytes(), type=Crash) if path.exists() else None
+    try:
+        return msgspec.json.decode((folder / _CRASH_FILE).read_bytes(), type=Crash)
+    except (FileNotFoundError, msgspec.DecodeError):  # a power cut or a full disk can leave it empty
+        return None
 
 
 def out_of_memory_kills() -> int:
