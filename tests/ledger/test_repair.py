@@ -49,6 +49,14 @@ async def test_a_repair_says_what_it_waits_for(desk: Desk, ledger: Ledger):
         )
 
 
+async def test_a_repair_prefers_a_cohort_that_the_scrub_has_not_found_damaged(desk: Desk, ledger: Ledger):
+    job_id, sound, newer = await orphaned_table(desk), await desk.cohort(), await desk.cohort()
+    await ledger.cohorts.scrubbed(newer.id, "rot")
+    assert await report(ledger, job_id, 0) is None
+    [claim] = await desk.claim()
+    assert claim.plan.a == sound
+
+
 async def test_a_repair_keeps_its_cohort_until_it_ends(desk: Desk, ledger: Ledger):
     job_id, twin = await orphaned_table(desk), await desk.cohort("bob", shared=True)
     assert await report(ledger, job_id, 0) is None

@@ -66,7 +66,7 @@ def _repair_input(side: str) -> str:
          WHERE state = 'ready' AND facts ->> 'digest' = t.plan -> '{side}' ->> 'digest'
             AND (user_name = t.user_name OR shared OR {is_shared("c.id", "t.user_name")}
                 OR EXISTS (SELECT FROM jobs WHERE table_id = t.id AND c.id IN (a, b)))
-         ORDER BY touched_at DESC, id LIMIT 1 FOR SHARE),
+         ORDER BY damage IS NOT NULL, touched_at DESC, id LIMIT 1 FOR SHARE),
         (SELECT id FROM cohorts
          WHERE (t.active OR t.tiles_unarchived > 0) AND id = coalesce(t.repair_{side}, t.{side})
             AND state <> 'collected' FOR SHARE))"""
