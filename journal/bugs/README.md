@@ -16,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 196
+## Settled: 197
 
 | | bug | found by |
 | --- | --- | --- |
@@ -158,6 +158,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N146 | [A large job never ends if the ledger was away as it ran](N146-a-large-job-never-ends-after-an-outage.md) | a tester |
 | N147 | [Large jobs take all of a coordinator's places](N147-large-jobs-take-all-of-a-coordinators-places.md) | a tester |
 | N148 | [Deleted cohorts that jobs keep escape the quota and the store's room](N148-deleted-cohorts-that-jobs-keep-escape-the-quota.md) | a tester |
+| N149 | [A job with a minimum fails because another user's data fill the store](N149-a-sparse-answer-fails-for-others-data.md) | a tester |
 | N150 | [A repair takes a damaged cohort although a sound one is there](N150-a-repair-takes-a-damaged-cohort.md) | a tester |
 | N151 | [An empty note of a crash keeps a coordinator from starting](N151-an-empty-crash-note-stops-a-coordinator.md) | a tester |
 | N163 | [A stranger's relay that is bound to an interface gets the token](N163-a-relay-bound-to-an-interface.md) | a tester |

@@ -1,7 +1,9 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from kinmul.coordinator import reports
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger, room
 from kinmul.ledger.cohorts import OPEN_UPLOADS, PackedLabels
@@ -63,6 +65,47 @@ async def test_a_sparse_answer_cannot_fill_a_store_whose_size_is_only_measured(d
         await ledger.ownership.commit(job.id, claim.epoch, TILES[3:], JobProgress(), finished=False)
     job = await ledger.jobs.get("ann", job.id)
     assert job.state == "failed" and "left of the store; raise the minimum" in job.error
+
+
+@pytest.mark.parametrize("measured", [False, True])
+async def test_a_sparse_answer_waits_for_the_room_that_others_have_taken(desk: Desk, measured: bool):
+    """Like a table that starts, it leaves a tenth of the store, in which small jobs go on."""
+    ledger = desk.open(store_bytes=0 if measured else 10_000)
+    if measured:
+        room.report(desk.server.config, 10_000, 10_000, 10_000)
+    job, tiles = await desk.job(minimum=7), [replace(tile, size=1000) for tile in TILES]
+    upload = await ledger.cohorts.begin("bob", "most of the store", 1, 1, 6500)
+    [claim] = await desk.claim(through=ledger)
+    for _ in range(2):
+        await ledger.ownership.commit(job.id, claim.epoch, tiles[:2], JobProgress(), finished=False)
+    with pytest.raises(Fenced):
+        await ledger.ownership.commit(job.id, claim.epoch, tiles[2:], JobProgress([], 9), finished=True)
+    waiting = await ledger.jobs.get("ann", job.id)
+    assert (waiting.state, waiting.tiles_committed, waiting.lapsed) == ("running", 2, False)
+    assert waiting.short_of_bytes >= 80 + 6500 + 4000 + 1000 - 10_000
+    assert "room in the store" in reports._waiting_for(waiting, 5, False, 1)
+    assert not waiting.progress.stripes_done
+    small = await desk.job(user="bob", size=10, minimum=7)
+    assert [claim.job_id for claim in await desk.claim(through=ledger)] == [small.id]
+    with pytest.raises(Fenced):  # or each could wait for the other
+        await ledger.ownership.commit(small.id, 1, tiles[:1], JobProgress(), finished=False)
+    assert (await ledger.jobs.get("bob", small.id)).state == "failed"
+
+    await ledger.cohorts.delete("bob", upload.id)
+    [claim] = await desk.claim(through=ledger)
+    assert claim.done.keys() == {0, 1} and not (await ledger.jobs.get("ann", job.id)).short_of_bytes
+    await ledger.ownership.commit(job.id, claim.epoch, tiles[2:], JobProgress(), finished=True)
+    assert (await ledger.jobs.get("ann", job.id)).state == "done"
+
+
+async def test_a_sparse_answer_that_could_never_fit_does_not_wait(desk: Desk):
+    ledger, job = desk.open(store_bytes=10_000), await desk.job(minimum=7)
+    await ledger.cohorts.begin("bob", "most of the store", 1, 1, 6500)
+    [claim] = await desk.claim(through=ledger)
+    with pytest.raises(Fenced):
+        quarter = [replace(TILES[0], size=3000)]
+        await ledger.ownership.commit(job.id, claim.epoch, quarter, JobProgress(), finished=False)
+    assert "raise the minimum" in (await ledger.jobs.get("ann", job.id)).error
 
 
 async def test_cancelling_the_job_that_filled_the_store_lets_others_start(desk: Desk, ledger: Ledger):

@@ -99,6 +99,11 @@ def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int)
     if job.state == "done" and job.repairing:
         return job.repair_waits_for
     if job.state == "running":
+        if job.short_of_bytes:
+            return (
+                f"room in the store: its answer has grown, and {job.short_of_bytes:,} more bytes must be "
+                "free; delete cohorts or jobs, or raise the minimum"
+            )
         if job.computed:
             return f"the archive: {job.tiles_unarchived:,} of its tiles are not in the store yet"
         if job.lapsed and live is not None and live < 2:  # for which its owner has let the lease go

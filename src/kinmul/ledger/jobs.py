@@ -114,9 +114,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     table_id: str
     computed: bool  # it waits only for the archive
     backlog_bytes: int  # of the whole archive, if the job is queued
-    short_of_bytes: (
-        int | None
-    )  # how many more the store must have free, if the job is queued for want of them
+    short_of_bytes: int | None  # how many more the store must have free, if the job waits for them
     held_back: bool  # the room that it would take is kept for an earlier job
     repairing: bool
     repair_waits_for: str | None = None
@@ -148,7 +146,9 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
         ELSE t.grid_rows::bigint * t.grid_columns END AS tiles_total,
     t.tiles_committed, t.tiles_decoded, t.tiles_repeated, t.tiles_unarchived, t.no_room, j.table_id,
     j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
-    CASE WHEN j.state <> 'queued' THEN NULL WHEN NOT {fits("j.table_bytes")}
+    CASE WHEN j.state = 'running' AND j.waits_for_bytes IS NOT NULL
+        THEN nullif(greatest(0, j.waits_for_bytes - (SELECT free FROM room)), 0)
+        WHEN j.state <> 'queued' THEN NULL WHEN NOT {fits("j.table_bytes")}
         THEN {needed("j.table_bytes")} - (SELECT free FROM room) END AS short_of_bytes,
     CASE j.state WHEN 'queued' THEN {held_back("j")} ELSE false END AS held_back,
     coalesce(j.active AND NOT j.computed AND j.{ABANDONED}, false) AS lapsed,

@@ -10,16 +10,16 @@ from kinmul.errors import KinmulError
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.limits import BACKLOG_BYTES, backlog_limit, outgrown
 from kinmul.ledger.room import (
-    CAPACITY,
     GRID_SIZE,
     KEPT,
-    RESERVED,
+    LARGEST_TABLE,
     RESERVING,
     ROOM,
     STORE_REFUSES,
     configured_bytes,
     fits,
     held_back,
+    needed,
 )
 from kinmul.planning.plan import Plan
 from kinmul.protocol.tiles import VerifiedTile
@@ -80,7 +80,8 @@ _CLAIM = f"""
 WITH {ROOM}, {KEPT}, startable AS (
     SELECT id, state, rank, accepted_at, lease_until, table_bytes, size_class,
         row_number() OVER (PARTITION BY user_name, size_class ORDER BY state = 'queued', rank) AS nth
-    FROM jobs WHERE active AND NOT computed AND (
+    FROM jobs WHERE active AND NOT computed
+    AND CASE WHEN waits_for_bytes > 0 THEN waits_for_bytes <= (SELECT free FROM room) END IS NOT false AND (
         state <> 'queued' OR (
             needs <= %(live_workers)s AND {BACKLOG_BYTES} <= %(backlog_limit)s AND {fits("table_bytes")}
             AND NOT {held_back("jobs")})
@@ -99,7 +100,7 @@ WITH {ROOM}, {KEPT}, startable AS (
 )
 UPDATE jobs SET owner = %(owner)s, epoch = epoch + 1, started_at = coalesce(started_at, clock_timestamp()),
     lease_until = clock_timestamp() + make_interval(secs => %(lease_s)s),
-    state = CASE state WHEN 'queued' THEN 'running' ELSE state END
+    state = CASE state WHEN 'queued' THEN 'running' ELSE state END, waits_for_bytes = NULL
 WHERE id = ANY (ARRAY(SELECT id FROM locked))
 RETURNING id, epoch
 """
@@ -201,7 +202,27 @@ _SIZE = "(SELECT sum(size_bytes) FROM tiles WHERE job_id = %(id)s)"
 _GROW = f"""
 UPDATE jobs SET table_bytes = {_SIZE} WHERE CASE WHEN {_SPARSE} THEN table_bytes < {_SIZE} END AND {_HELD};
 {FAIL} WHERE CASE WHEN {_SPARSE} THEN table_bytes = {_SIZE} END AND {_HELD}
-    AND ((%(quota)s > 0 AND stored_bytes(user_name) > %(quota)s) OR {RESERVED} > {CAPACITY})
+    AND %(quota)s > 0 AND stored_bytes(user_name) > %(quota)s
+"""
+
+# Tiles for which there is no room are not taken. The job fails if, at this rate, its answer could never fit.
+# Otherwise it waits, as it would have if its size had been known. The higher epoch ends its run.
+# Only one job waits so, since two could each hold the room that the other needs.
+_GROWN = "(SELECT bytes FROM grown)"
+_NEEDS = f"{needed(_GROWN)} - table_bytes"
+_WITH_GROWN = f"""WITH {ROOM}, grown AS MATERIALIZED (
+    SELECT coalesce({_SIZE}, 0) + coalesce(sum(size), 0) AS bytes, count(*) AS added
+    FROM json_to_recordset(%(tiles)s::json) AS given (tile int, size bigint)
+    WHERE NOT EXISTS (SELECT FROM tiles WHERE {_SAME_TILE}))"""
+_LACKS_ROOM = f"""{_HELD} AND CASE WHEN {_SPARSE} THEN
+    CASE WHEN {_GROWN} > table_bytes THEN {_NEEDS} > (SELECT free FROM room) END END"""
+_IN_THE_END = f"{_GROWN} * {GRID_SIZE} / greatest(1, tiles_committed + (SELECT added FROM grown))"
+_WAIT_FOR_ROOM = f"""
+{_WITH_GROWN} SELECT pg_advisory_xact_lock(hashtext('kinmul waiting')) FROM jobs WHERE {_LACKS_ROOM};
+{_WITH_GROWN} {FAIL} WHERE {_HELD} AND CASE WHEN {_LACKS_ROOM} THEN {_IN_THE_END} > {LARGEST_TABLE}
+    OR EXISTS (SELECT FROM jobs WHERE active AND waits_for_bytes IS NOT NULL) END;
+{_WITH_GROWN}
+UPDATE jobs SET waits_for_bytes = {_NEEDS}, epoch = epoch + 1, lease_until = NULL WHERE {_LACKS_ROOM}
 """
 
 # A part that is sent again may have grown meanwhile, and the two may arrive in either order.
@@ -215,6 +236,8 @@ ON CONFLICT (job_id, epoch, first_row) DO UPDATE SET row_count = excluded.row_co
 
 # The first statement locks the job's row, so the fence cannot move under the others.
 _COMMIT = f"""
+{LOCK_JOB}
+{_WAIT_FOR_ROOM};
 UPDATE jobs SET progress = CASE WHEN repairing THEN progress ELSE %(progress)s::json END,
     repair_waits_for = CASE WHEN repairing THEN %(waiting_for)s::text END WHERE {_HELD};
 {_ADD_TIMELINE};

@@ -76,6 +76,7 @@ KEPT = f"""expiring AS MATERIALIZED (
     WHERE expires_at <= now() + interval '{SOON_S} s' AND NOT deleted AND table_bytes > 0
     UNION ALL SELECT accepted_at, table_bytes FROM jobs
     WHERE active AND state = 'running' AND keep_s > 0 AND keep_s <= {SOON_S} AND {_HAS_WORKERS}
+        AND waits_for_bytes IS NULL
 ), kept AS MATERIALIZED (
     SELECT since,
         leaves - (SELECT coalesce(sum(table_bytes), 0) FROM expiring WHERE accepted_at > since) AS for_others
@@ -99,7 +100,8 @@ INSERT INTO store_room VALUES (true, %(disk)s, %(capacity)s, %(free)s, now()) ON
 DO UPDATE SET disk_bytes = %(disk)s, capacity_bytes = %(capacity)s, free_bytes = %(free)s, measured_at = now()
 """
 _IS_SHORT = f"""WITH {ROOM} SELECT (SELECT free < capacity / {SPARE} FROM room)
-    OR EXISTS (SELECT FROM jobs WHERE active AND state = 'queued' AND NOT {fits("table_bytes")})"""
+    OR EXISTS (SELECT FROM jobs
+        WHERE active AND (waits_for_bytes IS NOT NULL OR state = 'queued' AND NOT {fits("table_bytes")}))"""
 
 
 def configured_bytes(config: Config) -> int:
