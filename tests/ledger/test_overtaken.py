@@ -1,5 +1,7 @@
 """A change that was given up, and arrives after the thing that it meant has been replaced."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 
 from kinmul.errors import Refused
@@ -43,3 +45,22 @@ async def test_a_quarantine_is_not_lifted_by_a_change_that_is_older(ledger: Ledg
     assert await quarantined() == ["checker"]
     assert await lift(name, await ledger.users.issue_key())
     assert await quarantined() == []
+
+
+@pytest.mark.parametrize("cut_short", [False, True])
+async def test_a_deleted_groups_shares_end_in_batches_and_none_reaches_its_successor(
+    desk: Desk, ledger: Ledger, monkeypatch: pytest.MonkeyPatch, cut_short: bool
+):
+    cohort, sharing, sql = await desk.cohort(), ledger.sharing, desk.server.sql
+    await sharing.add_member("ann", "ann:lab", "bob")
+    await sharing.share("ann", cohort.id, "ann:lab")
+    sql("INSERT INTO shares SELECT n, 'ann:lab', 'ann', 'job', now() FROM generate_series(1, 4500) AS n")
+    if cut_short:
+        monkeypatch.setattr(sharing, "_end_shares_if_deleted", AsyncMock())
+    await sharing.delete_group("ann", "ann:lab")
+    assert not await ledger.cohorts.find("bob", cohort.id)
+    if not cut_short:
+        batches = sql("SELECT count(*) FROM audit WHERE action = 'unshare' GROUP BY xmin::text")
+        assert sorted(batches) == [501, 2000, 2000]
+    await sharing.add_member("ann", "ann:lab", "bob")
+    assert sql("SELECT count(*) FROM shares") == [0]

@@ -12,11 +12,10 @@ from kinmul.errors import Refused
 from kinmul.ledger.audit import LOG
 from kinmul.ledger.database import Database
 from kinmul.ledger.idempotency import ADMINISTRATORS, FRESH, IS_FRESH, change
-from kinmul.ledger.sharing import IN_TURN, dissolve
+from kinmul.ledger.sharing import IN_TURN, SHARES_PER_CALL, dissolve
 from kinmul.ledger.users import ADMIN, EXPIRED
 
 ERASED_PER_PASS = 500  # jobs, and as many cohorts, of each user
-SHARES_PER_CALL = 2000  # any number of them would not end within a call's deadline
 
 
 class StoredItem(msgspec.Struct, frozen=True):

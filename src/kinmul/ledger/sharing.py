@@ -12,6 +12,7 @@ from kinmul.ledger.database import Database
 from kinmul.ledger.idempotency import FRESH, IS_FRESH, change, overtake, slot_of
 
 GROUPS_PER_USER = 100
+SHARES_PER_CALL = 2000  # any number of them would not end within a call's deadline
 
 # Changes are rare, so they take turns. A share could otherwise outlive a group that is being deleted.
 IN_TURN = "SELECT pg_advisory_xact_lock(hashtext('kinmul sharing'));"
@@ -139,9 +140,20 @@ def dissolve(members: str, shares: str) -> str:
         logged AS ({_LOG_REMOVED}) {_LOG_ENDED};"""
 
 
+# Its members go first, which ends all access. Its shares follow in batches, and before it is made again.
 _DELETE_GROUP = f"""
 {IN_TURN}
-WITH {FRESH}, {dissolve(f"group_name = %(group)s AND {IS_FRESH}", f"recipient = %(group)s AND {IS_FRESH}")}
+WITH {FRESH}, {dissolve(f"group_name = %(group)s AND {IS_FRESH}", "false")}
+"""
+_LEFT_OVER = f"recipient = %(group)s AND {_IS_NEW}"
+_END_ALL_SHARES = f"WITH ended AS (DELETE FROM shares WHERE {_LEFT_OVER} RETURNING *) {_LOG_ENDED};"
+_END_SOME_SHARES = f"""
+{IN_TURN}
+WITH ended AS (
+    DELETE FROM shares WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM shares WHERE {_LEFT_OVER} LIMIT {SHARES_PER_CALL})) RETURNING *
+) {_LOG_ENDED};
+SELECT 1 FROM shares WHERE {_LEFT_OVER} LIMIT 1
 """
 
 
@@ -186,7 +198,8 @@ class Sharing:
         """Makes the group if need be."""
         _require_owner(user, group)
         values = {"group": group, "member": member} | _asked_by(user, key)
-        sql = IN_TURN + overtake([_made(group)], _IS_NEW) + _ADD_MEMBER
+        await self._end_shares_if_deleted(user, group)
+        sql = IN_TURN + overtake([_made(group)], _IS_NEW) + _END_ALL_SHARES + _ADD_MEMBER
         [row] = await change(self._database, user, group, sql, values)
         if not row["known"]:
             raise Refused("not-found", f"there is no user {member!r}; an administrator can add them")
@@ -206,6 +219,11 @@ class Sharing:
         """Also ends all that was shared with it."""
         _require_owner(user, group)
         await change(self._database, user, group, _DELETE_GROUP, {"group": group} | _asked_by(user, key))
+        await self._end_shares_if_deleted(user, group)
+
+    async def _end_shares_if_deleted(self, user: str, group: str) -> None:
+        while await self._database.run(_END_SOME_SHARES, {"user": user, "group": group}):
+            pass
 
 
 def owner_of(group: str) -> str:
