@@ -68,6 +68,17 @@ async def test_workers_are_missed_when_calls_to_them_neither_fail_nor_return():
     workers.set_members([])
 
 
+def started(ledger) -> OwnedJob:
+    views = pool(6)
+    sessions = {
+        view.name: Mock(member=Mock(host="h", port=1), tenants={}, backlog_s=lambda _: 0) for view in views
+    }
+    workers = Mock(sessions=sessions, views=lambda *_: views, round_trip_s=0, lag_s=0, machines={"m0", "m1"})
+    owner = OwnedJob(Claim("job", "ada", 1, PLAN, 0, {}), workers, ledger, Watchdog())
+    owner.tick()
+    return owner
+
+
 async def test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_that_meet_their_deadline():
     async def commit(_job, _epoch, batch, progress, **_):
         if len(batch) > 10_000 or len(progress.timeline) > 50_000:
@@ -77,13 +88,8 @@ async def test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_tha
         rows.extend(progress.timeline)
         assert not progress.stripes_done or tiles == made
 
-    views, tiles, rows, ledger = pool(6), [], [], Mock(ownership=Mock(commit=commit))
-    sessions = {
-        view.name: Mock(member=Mock(host="h", port=1), tenants={}, backlog_s=lambda _: 0) for view in views
-    }
-    workers = Mock(sessions=sessions, views=lambda *_: views, round_trip_s=0, lag_s=0, machines={"m0", "m1"})
-    owner = OwnedJob(Claim("job", "ada", 1, PLAN, 0, {}), workers, ledger, Watchdog())
-    owner.tick()
+    tiles, rows, ledger = [], [], Mock(ownership=Mock(commit=commit))
+    owner = started(ledger)
     made = [VerifiedTile(tile, "digest", 1, "entries", ()) for tile in range(60_001)]
     owner._verified += made
     owner._job.state.timeline += [("w", "check", number, 0, 0, "done") for number in range(150_000)]
@@ -91,3 +97,17 @@ async def test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_tha
         await owner._commit(with_timeline=True)
     owner._leave_workers()
     assert tiles == made and [row[2] for row in rows] == list(range(150_000))
+
+
+async def test_catching_up_takes_back_no_stripe_of_an_unanswered_commit_and_delays_no_quarantine():
+    owner = started(ledger := AsyncMock())
+    ledger.ownership.commit.side_effect = [Unavailable("its answer was lost"), None, None]
+    with patch.object(type(owner._job), "stripes_done", 1):
+        with pytest.raises(Unavailable):
+            await owner._commit(with_timeline=True)
+        owner._verified += [VerifiedTile(tile, "digest", 1, "entries", ()) for tile in range(3000)]
+        owner._accused.append(("w", "it miscomputes"))
+        await owner._commit(with_timeline=True)
+    owner._leave_workers()
+    assert [call.args[3].stripes_done for call in ledger.ownership.commit.call_args_list] == [1, 1, 1]
+    assert ledger.mock_calls[1][0] == "members.quarantine"

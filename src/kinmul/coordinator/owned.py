@@ -377,9 +377,6 @@ class OwnedJob:
     async def _commit(self, *, with_timeline: bool) -> bool:
         claim, job = self.claim, self._job
         await self._catch_up()
-        while self._accused:
-            await self._ledger.members.quarantine(*self._accused[0], claim.job_id)
-            self._pool.ban(self._accused.pop(0)[0])  # afresh, since the ledger may have been away for long
         if job:
             self._decide()  # so that `finished` is never true of tiles that are not in this batch
         batch, finished, failure = list(self._verified), bool(job and job.finished), job and job.failure
@@ -392,8 +389,14 @@ class OwnedJob:
             await self._ledger.ownership.fail(claim.job_id, claim.epoch, failure, claim.owner)
         return finished or bool(failure)
 
+    async def _quarantine(self) -> None:
+        while self._accused:
+            await self._ledger.members.quarantine(*self._accused[0], self.claim.job_id)
+            self._pool.ban(self._accused.pop(0)[0])  # afresh, since the ledger may have been away for long
+
     async def _catch_up(self) -> None:
-        """Commits in parts what has piled up, until the rest fits one call."""
+        """Commits in parts what has piled up, until the rest fits one call. Quarantines go first."""
+        await self._quarantine()
         while (job := self._job) and (
             len(self._verified) > TILES_PER_CALL or len(job.state.timeline) > ROWS_PER_CALL // 2
         ):
@@ -401,13 +404,14 @@ class OwnedJob:
                 return
             progress = msgspec.structs.replace(progress, stripes_done=self._stripes_recorded)
             await self._send(self._verified[:TILES_PER_CALL], progress, finished=False)
+            await self._quarantine()
 
     async def _send(self, batch: list[VerifiedTile], progress: JobProgress, *, finished: bool) -> None:
         claim, job = self.claim, self._job
+        self._stripes_recorded = progress.stripes_done  # it may take effect and not be answered
         await self._ledger.ownership.commit(
             claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner
         )
-        self._stripes_recorded = progress.stripes_done
         del self._verified[: len(batch)]
         self._on_holders |= {each.tile: each for each in batch}
         if job and progress.timeline:
