@@ -16,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 199
+## Settled: 200
 
 | | bug | found by |
 | --- | --- | --- |
@@ -163,6 +163,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N151 | [An empty note of a crash keeps a coordinator from starting](N151-an-empty-crash-note-stops-a-coordinator.md) | a tester |
 | N152 | [A group with very many shares cannot be deleted](N152-a-groups-shares-end-in-one-call.md) | a tester |
 | N153 | [Catching up after an outage takes a job's stripes back](N153-catching-up-takes-stripes-back.md) | a tester |
+| N154 | [Room is held back for as long as an earlier job runs](N154-room-is-held-back-behind-a-long-job.md) | a tester |
 | N163 | [A stranger's relay that is bound to an interface gets the token](N163-a-relay-bound-to-an-interface.md) | a tester |
 | N164 | [The single store never ends a silent connection](N164-the-single-store-keeps-silent-connections.md) | a tester |
 | N165 | [An OSD could move to a port that the firewall does not open](N165-an-osd-could-move-to-a-closed-port.md) | a tester |

@@ -98,6 +98,19 @@ async def test_no_room_is_held_back_while_the_wait_is_also_for_workers(
     assert await started(desk, live_workers=3) == [small.id]
 
 
+@pytest.mark.parametrize("long", ["started_at = now() - interval '11 min'", "forecast_s = 86400"])
+async def test_no_room_is_held_back_until_a_long_job_has_ended(desk: Desk, long: str):
+    room.report(desk.server.config, 10_000, 10_000, 10_000)
+    cohort = await desk.cohort()
+    await desk.job(cohort, size=2000, through=desk.open(keep_tables_s=60))
+    assert await started(desk)
+    await desk.job(cohort, size=8000)
+    small = await desk.job(user="bob", size=1000, rank=1)
+    assert await started(desk) == []
+    desk.server.sql(f"UPDATE jobs SET {long} WHERE state = 'running'")
+    assert await started(desk) == [small.id]
+
+
 async def test_a_burst_leaves_a_tenth_of_the_store_for_uploads(desk: Desk, ledger: Ledger):
     room.report(desk.server.config, 10_000, 10_000, 10_000)
     cohort = await desk.cohort()

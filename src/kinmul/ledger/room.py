@@ -65,6 +65,7 @@ def fits(size: str, after: str = "0") -> str:
 
 
 SOON_S = 3600  # about the longest that one waiting job keeps others from room that is free
+BRIEF_S = 600  # a job that runs for longer may be stuck, so its table is not counted on to expire
 _HAS_WORKERS = "needs <= coalesce(%(live_workers)s, needs)"
 
 # The oldest job that lacks only room, and will have it when the tables that expire soon have gone. Later
@@ -77,6 +78,7 @@ KEPT = f"""expiring AS MATERIALIZED (
     UNION ALL SELECT accepted_at, table_bytes FROM jobs
     WHERE active AND state = 'running' AND keep_s > 0 AND keep_s <= {SOON_S} AND {_HAS_WORKERS}
         AND waits_for_bytes IS NULL
+        AND started_at > now() - interval '{BRIEF_S} s' AND coalesce(forecast_s, 0) <= {BRIEF_S}
 ), kept AS MATERIALIZED (
     SELECT since,
         leaves - (SELECT coalesce(sum(table_bytes), 0) FROM expiring WHERE accepted_at > since) AS for_others
