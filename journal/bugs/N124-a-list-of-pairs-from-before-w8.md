@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** The ledger's jobs have one more column. A list that was made between W8 and [H13](H13-a-job-is-half-run-with-one-of-two-machines-lost.md) is taken for an earlier one, so a tile of it that has such a tie cannot be repaired. Jobs that have reused an earlier list since the upgrade keep it.
 
-**Test.** `ledger/test_earlier_pairs.py`, which failed without the fix.
+**Test.** `ledger/test_earlier_pairs.py`, whose case of an earlier list failed without the fix.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None.
 
-**Test.** `ops/test_clean_exits.py`.
+**Test.** `ops/test_clean_exits.py`, which failed without the fix.

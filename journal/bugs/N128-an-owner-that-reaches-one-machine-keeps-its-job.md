@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** `tolerates` can be lower than it was.
 
-**Test.** Two tests in `coordinator/test_leases.py`, and one each in `coordinator/test_owned.py` and `coordinator/test_reasons.py`.
+**Test.** Two tests in `coordinator/test_leases.py`, and one each in `coordinator/test_owned.py` and `coordinator/test_reasons.py`. All failed without the fix.
