@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** `up` forgot a removed node only if its workers had left cleanly. On loopback a Ray node stands for a machine by an ID that is new at each start, and workers that did not return kept the former one. A repair recorded no progress, and so no reason. Of a vacant folder only the cache was emptied.
 
-**Fix.** `up` forgets the workers of removed nodes however they ended, unless they are quarantined, and likewise those of Ray's former nodes. A repair records what it waits for (migration 136), and the job's `waiting_for` shows that. The workers on an operator's Ray look after the vacant folders' tiles, which go once the ledger needs them no more.
+**Fix.** `up` forgets the workers of removed nodes however they ended, unless they are quarantined. Ray's former nodes are left to `kinmul workers forget`, as `kinmul doctor` says; see [N129](N129-up-forgets-a-ray-node-that-is-only-down.md). A repair records what it waits for (migration 136), and the job's `waiting_for` shows that. The workers on an operator's Ray look after the vacant folders' tiles, which go once the ledger needs them no more.
 
 **Cost.** The ledger's jobs have one more column. A job that is done can have a `waiting_for` while it is repaired.
 

@@ -16,8 +16,9 @@ import numpy as np
 import psutil
 import pytest
 
+from kinmul.ledger import members
 from kinmul.ops import ports
-from tests import logs
+from tests import logs, matrices
 from tests.cluster import Cluster, kill_tree, running, thread_heaps, tree, wait_until
 from tests.ops.products import multiplies
 
@@ -113,7 +114,7 @@ def test_workers_that_ray_has_dropped_are_waited_for_and_keep_their_names_and_ca
             assert len(caches) == 4
 
 
-def test_fewer_workers_on_a_node_that_has_restarted_run_jobs_and_erase_what_the_others_left(tmp_path):
+def test_fewer_workers_on_a_new_node_wait_for_the_former_ones_and_erase_what_those_left(tmp_path):
     with own_ray() as ray:
         options = ["--ray", ray.address, "--set", f"external.ray_directory={tmp_path}"]
         options += ["--set", "policy.erase_within_s=10"]
@@ -128,7 +129,18 @@ def test_fewer_workers_on_a_node_that_has_restarted_run_jobs_and_erase_what_the_
             )
             ray.add()
             cluster.start(*options, "--workers", "2", env=ray.env)
-            assert multiplies(cluster)
+            client = cluster.connect()
+            job = client.submit(client.upload(calls := matrices.cohort(50, 200, 1)))
+
+            def waits() -> bool:
+                assert (report := job.report())["state"] == "queued", "one machine may check its own work"
+                return "another machine" in (report["waiting_for"] or "")
+
+            wait_until(waits, "the job to wait for a second machine")
+            gone = {each.machine for each in client.workers() if each.state == "down"}
+            for machine in {*gone, *members.machines_that_left(cluster.config)}:
+                client.forget_worker(machine)
+            assert np.array_equal(job.result(timeout=120)[:], matrices.product(calls, calls))
             wait_until(lambda: not list(tmp_path.glob("*/*/tiles/deleted.*")), "the tiles to go")
 
 

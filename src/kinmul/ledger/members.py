@@ -144,11 +144,6 @@ def machines_that_left(config: Config) -> list[str]:
         return [machine for (machine,) in connection.execute(_LEFT)]
 
 
-def all_machines(config: Config) -> list[str]:
-    with short_connection(config) as connection:
-        return [machine for (machine,) in connection.execute(_MACHINES)]
-
-
 def forget_machines(config: Config, machines: Collection[str]) -> None:
     """With their workers, which are still listed if they were killed. A quarantine is kept."""
     statement = "DELETE FROM machines WHERE machine = ANY(%s) AND worker NOT IN (SELECT name FROM members)"

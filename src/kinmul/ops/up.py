@@ -56,7 +56,7 @@ def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
             began = time.monotonic()
             cluster.start()
             former = None
-            if removed := removed | _former_ray_nodes(config, cluster.machines):
+            if removed:
                 members.forget_machines(config, removed)
             configure.write_private(directory / DESCRIPTION, json.dumps(cluster.describe(), indent=1))
             say(cluster.refusal or _welcome(config, directory, time.monotonic() - began))
@@ -75,13 +75,6 @@ def _removed_machines(config: Config, saved: Path) -> set[str]:
     """The worker nodes that the operator has taken away since the last start. Each stood for a machine."""
     before = load(saved).nodes_of("worker") if saved.exists() else ()
     return {node.name for node in before} - {node.name for node in config.nodes_of("worker")}
-
-
-def _former_ray_nodes(config: Config, running: set[str]) -> set[str]:
-    """On loopback an operator's Ray nodes stand for machines, by IDs that are new at each of their starts."""
-    if not (config.external.ray_address and running):
-        return set()
-    return {each for each in members.all_machines(config) if re.fullmatch("[0-9a-f]{8}", each)} - running
 
 
 def _hand_over_former_workers(config: Config, directory: Path) -> None:
@@ -120,7 +113,6 @@ class _Cluster:
         self._children = children
         self._started: dict[Node, Child] = {}
         self._reserved: list[socket.socket] = []
-        self.machines: set[str] = set()  # of the workers that have joined
         self.refusal = ""  # the nodes stay up, since `kinmul doctor` and `accept-loss` need them
 
     def start(self) -> None:
@@ -229,7 +221,6 @@ class _Cluster:
                 self.refusal = why and f"The nodes run, but {why}."
             return -1
         absent = ("down", "draining", "incompatible")
-        self.machines = {one["machine"] for pool in pools for one in pool if one["state"] != "down"}
         joined = ({one["name"] for one in pool if one["state"] not in absent} for pool in pools)
         return len(set.intersection(*joined))
 
