@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** The ledger's jobs have one more column. A job that is done can have a `waiting_for` while it is repaired.
 
-**Test.** One test each in `ops/test_resizing.py`, `engine/test_own_ray.py` and `ledger/test_repair.py`.
+**Test.** One test each in `ledger/test_known_machines.py`, `ledger/test_repair.py` and `engine/test_own_ray.py`. On a real cluster, a job ran after a node had been killed and taken away, in two runs of two.

@@ -16,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 200
+## Settled: 202
 
 | | bug | found by |
 | --- | --- | --- |
@@ -149,6 +149,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N126 | [Nodes that were killed and then taken away are waited for](N126-nodes-that-were-killed-and-removed-are-waited-for.md) | a tester |
 | N127 | [Five clean exits of its raylet end a worker's node](N127-five-clean-exits-of-the-raylet-end-a-node.md) | a tester |
 | N128 | [An owner that reaches only one machine keeps its job](N128-an-owner-that-reaches-one-machine-keeps-its-job.md) | a tester |
+| N129 | [`kinmul up` forgets a Ray node that is only down](N129-up-forgets-a-ray-node-that-is-only-down.md) | a tester |
+| N130 | [A list of pairs that is made during an upgrade is reused](N130-a-list-of-pairs-made-during-an-upgrade.md) | a tester |
 | N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a tester |
 | N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
 | N142 | [Counts that were given up cut a worker off from its jobs](N142-abandoned-counts-cut-a-worker-off.md) | a tester |

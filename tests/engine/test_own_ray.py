@@ -133,7 +133,8 @@ def test_fewer_workers_on_a_new_node_wait_for_the_former_ones_and_erase_what_tho
             job = client.submit(client.upload(calls := matrices.cohort(50, 200, 1)))
 
             def waits() -> bool:
-                assert (report := job.report())["state"] == "queued", "one machine may check its own work"
+                report = job.report()
+                assert report["state"] == "queued", "one machine may check its own work"
                 return "another machine" in (report["waiting_for"] or "")
 
             wait_until(waits, "the job to wait for a second machine")

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from kinmul.config import Node
-from kinmul.ledger import dump
+from kinmul.ledger import dump, members
 from kinmul.ledger.ownership import JobProgress
 from kinmul.protocol.members import Member
 from tests.ledger.desk import TILES
@@ -100,3 +100,12 @@ async def test_unfinished_jobs_do_not_push_out_the_workers_of_one_that_is_done(
     await upgrade(desk, tmp_path)
     await start(ledger, ONE_NODE, "york")
     assert await ledger.members.machines() == {"york", "earlier-machines"}
+
+
+async def test_a_node_that_is_taken_away_is_forgotten_though_its_workers_were_killed(desk, ledger):
+    for machine in "kept", "removed", "faulty":
+        await start(ledger, [f"{machine}-0"], machine)
+    await ledger.members.quarantine("faulty-0", "it miscomputed", None)
+    members.forget_machines(desk.server.config, {"removed", "faulty", "one", "two"})
+    assert await ledger.members.machines() == {"kept", "faulty"}
+    assert [each.name for each in await ledger.members.all()] == ["faulty-0", "kept-0"]

@@ -56,18 +56,6 @@ def test_a_former_workers_tile_stays_until_its_whole_table_is_released(tmp_path:
     assert not tile.exists() and not former.holdings()
 
 
-def test_a_node_that_was_killed_and_then_taken_away_is_not_waited_for():
-    calls = matrices.cohort(60, 500, 1)
-    with running(workers=2) as cluster:
-        cluster.workers[1].kill()
-        cluster.stop()
-        cluster.start("--workers", "2", "--worker-nodes", "1")
-        with cluster.connect() as client:
-            assert (
-                client.submit(client.upload(calls)).result(100)[:] == matrices.product(calls, calls)
-            ).all()
-
-
 def test_a_node_that_returns_finds_its_tiles(tmp_path: Path):
     nodes = [Node(name=f"worker-00{n}", role="worker", host="127.0.0.1", port=0) for n in range(2)]
     tile = leave(tmp_path, f"worker-001/worker-001/tiles/job.{DIGEST}")

@@ -99,7 +99,7 @@ WITH {ROOM}, {KEPT}, startable AS (
     FOR NO KEY UPDATE SKIP LOCKED
 )
 UPDATE jobs SET owner = %(owner)s, epoch = epoch + 1, started_at = coalesce(started_at, clock_timestamp()),
-    lease_until = clock_timestamp() + make_interval(secs => %(lease_s)s),
+    lease_until = clock_timestamp() + make_interval(secs => %(lease_s)s), claimed_epoch = epoch + 1,
     state = CASE state WHEN 'queued' THEN 'running' ELSE state END, waits_for_bytes = NULL
 WHERE id = ANY (ARRAY(SELECT id FROM locked))
 RETURNING id, epoch

@@ -1,0 +1,13 @@
+# N130: A list of pairs that is made during an upgrade is reused
+
+Status: fixed. Found by a tester.
+
+**How it showed.** Two coordinators were upgraded in turn. The one that still ran fe26d86 made a list with `min=0.1` after the other had migrated the ledger. A later job was given that list, which lacked the pairs at exactly 0.1.
+
+**Cause.** The fix of [N124](N124-a-list-of-pairs-from-before-w8.md) marked such lists only once, in its migration.
+
+**Fix.** A claim notes its epoch in a column that earlier versions do not know. A trigger marks a list that gains tiles under any other claim (migration 137).
+
+**Cost.** The ledger's jobs have one more column and trigger. If both versions have made tiles of one list, a tile of this version's that has such a tie cannot be repaired.
+
+**Test.** The second test in `ledger/test_earlier_pairs.py`.
