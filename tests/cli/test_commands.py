@@ -140,7 +140,7 @@ def test_a_share_or_a_group_with_a_misspelt_name_gives_nobody_anything(kinmul):
     as_eve("share", "eves", "--everyone", "fay", "gus", "nobody", status=1)
     state = json.loads(as_eve("share", "eves", "--json").stdout)
     assert (state["shared"], state["shared_with"]) == (False, ["fay"])
-    as_eve("groups", "add", "lab", "fay", "nobody", status=1)
+    assert "nobody" in as_eve("groups", "add", "lab", "eve", "fay", "nobody", status=1).stderr
     assert json.loads(as_eve("groups", "--json").stdout) == []
     as_eve("groups", "add", "lab", "fay")
     before = as_eve("groups", "--json").stdout

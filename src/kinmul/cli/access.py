@@ -113,7 +113,10 @@ def add(group: Group, members: Members, json: options.Json = False) -> None:
     had = {each.name: each.members for each in client.groups()}.get(group)
     try:
         _all_or_none(
-            members, had or (), partial(client.add_to_group, group), partial(client.remove_from_group, group)
+            members,
+            had or [client.me().name],
+            partial(client.add_to_group, group),
+            partial(client.remove_from_group, group),
         )
     except Refused:
         if had is None and group in {each.name for each in client.groups()}:
