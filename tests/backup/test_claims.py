@@ -222,6 +222,29 @@ async def test_renaming_snapshots_does_not_change_which_is_the_latest(sites: lis
     assert choose(archive, None) == "published"
 
 
+async def test_what_a_restore_has_brought_back_is_no_longer_called_damaged(sites: list[Site], tmp_path: Path):
+    (original, copy), digest = sites, chunks.digest(CHUNK)
+    rescued, gone, ledger = await original.upload(), await original.upload(), original.desk.ledger
+    await original.desk.enrol_holders()
+    facts, jobs = (await ledger.cohorts.find("admin", rescued))[rescued].facts, []
+    for _ in range(2):
+        jobs.append(job := (await original.desk.job(facts, user="admin")).id)
+        [claim], tiles = await original.desk.claim(), [verified(tile, digest) for tile in range(4)]
+        await ledger.ownership.commit(job, claim.epoch, tiles, JobProgress(), finished=True)
+        await original.store.put(keys.table_tile(job, digest), CHUNK)
+    await original.desk.archive()
+    original.desk.server.sql(
+        "UPDATE cohorts SET damage = 'lost'; UPDATE tiles SET good = tile > 0; UPDATE jobs SET error = 'lost'"
+    )
+    archive = await original.back_up(tmp_path)
+    for key in keys.cohort_chunk(gone, digest), keys.table_tile(jobs[1], digest):
+        (tmp_path / "objects" / key).unlink()
+    await transfer.restore(copy.config, archive, None, despite_damage=True, progress=lambda *_: None)
+    assert copy.desk.server.sql("SELECT id FROM cohorts WHERE damage IS NOT NULL") == [gone]
+    assert copy.desk.server.sql("SELECT id FROM jobs WHERE error IS NOT NULL") == [jobs[1]]
+    assert copy.desk.server.sql("SELECT job_id FROM tiles WHERE NOT good") == [jobs[1]]
+
+
 async def test_an_interrupted_restore_can_be_repeated(sites: list[Site], tmp_path: Path):
     def interrupt(*_: int) -> None:
         raise Unavailable("interrupted")

@@ -62,6 +62,23 @@ WHERE NOT EXISTS (SELECT FROM cohorts WHERE id = split_part(prefix, '/', 2))
 ON CONFLICT DO NOTHING
 """
 
+_SOUND_COHORTS = """
+UPDATE cohorts SET damage = NULL WHERE damage IS NOT NULL AND id IN (SELECT unnest(%s::text[]))
+"""
+_GIVEN_UP = """
+SELECT job_id, tile, digest FROM tiles JOIN jobs ON id = job_id
+WHERE NOT good AND state = 'done' AND NOT repairing
+    AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_tiles)
+"""
+_SOUND_TILES = """
+UPDATE tiles SET good = true
+WHERE (job_id, tile) IN (SELECT * FROM unnest(%(jobs)s::text[], %(tiles)s::int[]))
+"""
+_SOUND_TABLES = """
+UPDATE jobs SET error = NULL
+WHERE id = ANY (%(jobs)s::text[]) AND NOT EXISTS (SELECT FROM tiles WHERE job_id = id AND NOT good)
+"""
+
 _CONTENTS = """
 SELECT (SELECT count(*) - 1 FROM users), (SELECT count(*) FROM cohorts), (SELECT count(*) FROM jobs)
 """
@@ -151,11 +168,13 @@ def load(
     history: Sequence[str],
     left_over: Collection[str] = (),
     later: withdrawals.Withdrawals | None = None,
-    lacks_tiles: bool = False,
+    restored: Collection[str] = (),
+    lost: Collection[str] = (),
 ) -> withdrawals.Withdrawn:
     """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`.
 
     `left_over` are prefixes that an unfinished restore of another snapshot may have written to.
+    `restored` and `lost` are the keys that the new store has and lacks.
     """
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
         _fill(connection, files, migrations)
@@ -169,9 +188,21 @@ def load(
             connection.execute(_on("ANALYZE {}", table))
         connection.execute(_RENEW_PERIODS)
         connection.execute(_DISCARD_UNKNOWN, [list(left_over)])
-        if lacks_tiles:
-            connection.execute(marks.NOTE_LOSS)
+        _describe_the_new_store(connection, restored, lost)
         return withdrawals.apply(connection, later or withdrawals.Withdrawals())
+
+
+def _describe_the_new_store(connection: Connection, restored: Collection[str], lost: Collection[str]) -> None:
+    """What the former store had lost may have come from an earlier backup."""
+    if any(key.startswith("tables/") for key in lost):
+        connection.execute(marks.NOTE_LOSS)
+    lacking = {key.split("/")[1] for key in lost}
+    connection.execute(_SOUND_COHORTS, [list({key.split("/")[1] for key in restored} - lacking)])
+    given_up = connection.execute(_GIVEN_UP).fetchall()
+    found = [(job, tile) for job, tile, digest in given_up if f"tables/{job}/{digest}" in restored]
+    values = {"jobs": [job for job, _ in found], "tiles": [tile for _, tile in found]}
+    connection.execute(_SOUND_TILES, values)
+    connection.execute(_SOUND_TABLES, values)
 
 
 def _fill(connection: Connection, files: Rows, migrations: Collection[str]) -> None:

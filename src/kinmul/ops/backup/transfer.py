@@ -170,10 +170,10 @@ async def restore(
             f"hashes, such as {min(report.lost)}. The ledger is unchanged; --despite-damage restores the rest"
         )
     report.lost = sorted(report.lost + manifest.lost)
-    lacks_tiles = any(key.startswith("tables/") for key in report.lost)
+    restored = set(manifest.objects).difference(report.lost)
     later, report.unread = await asyncio.to_thread(withdrawals_since, archive, name)
     report.withdrawn = await asyncio.to_thread(
-        dump.load, config, rows, manifest.migrations, history, left_over, later, lacks_tiles
+        dump.load, config, rows, manifest.migrations, history, left_over, later, restored, report.lost
     )
     await _close(config, store)
     return report
