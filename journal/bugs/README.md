@@ -141,6 +141,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N108 | [Tiles that are stored during a slow mark are not looked for again](N108-tiles-stored-during-a-slow-mark.md) | a tester |
 | N109 | [After `accept-loss`, new jobs reuse the tables that were given up](N109-new-jobs-reuse-tables-that-were-given-up.md) | a tester |
 | N110 | [After a whole restore, `doctor` says to delete a sound cohort](N110-a-rescued-cohort-is-called-damaged.md) | a tester |
+| N111 | [`backup --verify` passes over what only earlier snapshots need](N111-verify-passes-over-earlier-snapshots.md) | a tester |
 | N120 | [The owner of a lost claim can release the winner's tiles](N120-a-lost-claim-releases-the-winners-tiles.md) | a tester |
 | N121 | [A job with most of its workers cut off takes over an hour](N121-most-workers-cut-off-take-over-an-hour.md) | a tester |
 | N122 | [Hung workers are tried again by every stripe, a few at a time](N122-hung-workers-are-tried-again-by-every-stripe.md) | a tester |

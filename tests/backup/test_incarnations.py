@@ -237,6 +237,18 @@ def test_a_renamed_snapshot_keeps_its_objects(site: Site) -> None:
     assert objects(site.folder, f"cohorts/{cohort.id}/*")
 
 
+def test_verifying_names_an_earlier_snapshot_that_has_rotted(site: Site) -> None:
+    cohort = site.cluster.connect().upload(A)
+    rotten_object = site.back_up()
+    cohort.delete()
+    rotten_rows = site.back_up()
+    assert site.run("backup", "--verify")["damaged"] == []
+    objects(site.folder, f"cohorts/{cohort.id}/*")[0].write_text("rot")
+    (site.folder / "snapshots" / rotten_rows / "users.rows").write_text("rot")
+    assert set(site.run("backup", "--verify")["damaged"]) == {rotten_object, rotten_rows}
+    assert site.run("backup", "--verify", "--keep", "1")["damaged"] == []
+
+
 def test_the_last_copy_of_a_tile_that_the_store_lost_is_not_pruned(site: Site) -> None:
     client = site.cluster.connect()
     job = client.submit(client.upload(A))

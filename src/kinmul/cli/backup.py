@@ -43,6 +43,7 @@ def backup(
     with archive.locked(writing=True), display.bar("backing up") as progress:
         report = asyncio.run(transfer.back_up(config, archive, verify=verify, progress=progress))
         others = transfer.prune(config, archive, keep) if keep and not report.lost else []
+        report.damaged = archive.damaged(report.snapshot) if verify else []
     if others:
         display.remark(
             f"kept {len(others):,} snapshots that this ledger did not write, such as {others[-1]}; restore "
@@ -104,8 +105,13 @@ def _conclude(verb: str, report: "TransferReport", json: bool, afterword: str = 
             f"\n{len(report.lost):,} objects are LOST, such as {report.lost[0]}. A table's tile is computed "
             "again when it is read; a cohort must be uploaded again"
         )
+    if report.damaged:
+        text += (
+            f"\nThese earlier snapshots are DAMAGED, in files that this cluster cannot give again: "
+            f"{', '.join(report.damaged)}. Mend them from another copy of the folder, or delete them"
+        )
     display.confirm(text + afterword, report, json)
-    raise typer.Exit(int(bool(report.lost)))
+    raise typer.Exit(int(bool(report.lost or report.damaged)))
 
 
 def _of_access(report: "TransferReport") -> str:

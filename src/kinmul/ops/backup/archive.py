@@ -144,6 +144,24 @@ class Archive:
         _require_sound(path := self._snapshots / name / file, self.manifest(name).rows[file])
         return path
 
+    def damaged(self, sound: str) -> list[str]:
+        """The other snapshots that cannot be restored whole. The objects of `sound` have just been read."""
+        checked, found = dict.fromkeys(self.manifest(sound).objects, True), []
+
+        def is_sound(key: str) -> bool:
+            if key not in checked:
+                checked[key] = self.read(key) is not None
+            return checked[key]
+
+        for name in self.names():
+            try:
+                self.rows(name)
+                if not all(map(is_sound, self.manifest(name).objects)):
+                    found.append(name)
+            except Corrupt:
+                found.append(name)
+        return found
+
     def prune(self, own: Sequence[str], keep: int) -> None:
         """Deletes all but the last `keep` snapshots of `own`, then the objects that none needs any more.
 

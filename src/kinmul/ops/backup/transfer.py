@@ -37,6 +37,7 @@ class TransferReport:
     unarchived: int = 0  # tiles of done tables that a restore would have to compute again
     withdrawn: Withdrawn = field(default_factory=Withdrawn)  # by a restore, on the word of later snapshots
     unread: list[str] = field(default_factory=list)  # their files that are damaged
+    damaged: list[str] = field(default_factory=list)  # other snapshots, as `--verify` found them
 
     def count(self, data: bytes) -> None:
         self.copied += 1
