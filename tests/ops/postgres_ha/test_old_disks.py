@@ -1,6 +1,5 @@
 """A replica that returns on an old disk neither serves nor counts before it has caught up."""
 
-import contextlib
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -109,6 +108,14 @@ def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwrit
             patch.setattr(positions, "connect", SimpleNamespace(**vars(connect) | {"with_deadline": answer}))
             return Replica._find_source(replica)
 
+    def would_copy_from_a_silent_primary() -> list[bool]:
+        try:
+            return [would_copy(ledgers.roles()[0])]
+        except Unavailable as error:
+            if "did not say how far" not in str(error):
+                raise
+            return [False]
+
     monkeypatch.setattr(copying, "has_room", lambda *_: True)
     columns = "5 stored, 4 issued, 0 recalled, NULL::int unverified_from"
     table = f"CREATE TABLE IF NOT EXISTS marks AS SELECT {columns}"
@@ -120,8 +127,7 @@ def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwrit
         "a change without the store", lambda: ledgers.ask("UPDATE marks SET issued = 6, unverified_from = 4")
     )
     assert not until("a decision", lambda: [would_copy()])[0]
-    with contextlib.suppress(Unavailable):
-        assert not would_copy(ledgers.roles()[0])
+    assert not until("a decision", would_copy_from_a_silent_primary)[0]
     until("the notes", lambda: all(note.exists() and note.read_text() == "5 6 4 0" for note in notes))
     assert not until("a decision", lambda: [would_copy(ledgers.roles()[1])])[0]
 
