@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import msgspec
 import pytest
@@ -397,7 +397,9 @@ async def test_a_job_fails_for_a_missing_input_only_if_the_right_store_lacks_it(
             await runner._claim()
         [(owner, _)] = runner._owned.values()
         runner._owned.clear()
-        owner._job = Mock(finished=False, failure=f"the store has lost a part of a cohort ({missed.value})")
+        owner._job = MagicMock(
+            finished=False, failure=f"the store has lost a part of a cohort ({missed.value})"
+        )
         owner._decide, owner._progress = Mock(), lambda _: JobProgress()
         return owner
 

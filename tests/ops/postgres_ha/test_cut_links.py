@@ -29,13 +29,16 @@ def test_a_primary_that_is_cut_off_from_the_standbys_gives_way(ledgers: BehindAF
             await_successor(ledgers, primary)
 
 
-def test_a_primary_that_is_cut_off_from_the_coordinators_gives_way(ledgers: BehindAFirewall) -> None:
+@pytest.mark.parametrize("only", ["", "tcp flags & syn == syn"], ids=["all", "new connections"])
+def test_a_primary_that_is_cut_off_from_the_coordinators_gives_way(
+    ledgers: BehindAFirewall, only: str
+) -> None:
     """Even if only new connections are dropped, as by a wrong rule in a stateful firewall."""
     await_trusted(ledgers)
     primary, *_ = ledgers.roles()
     [coordinator] = ledgers.config.nodes_of("coordinator")
     until("a heartbeat", lambda: heartbeats.heard(ledgers.config, primary, 5))
-    with ledgers.under_load(), ledgers.cut(primary, coordinator, only="tcp flags & syn == syn"):
+    with ledgers.under_load(), ledgers.cut(primary, coordinator, only=only):
         await_successor(ledgers, primary)
 
 
