@@ -60,7 +60,7 @@ One that finds the ledger behind the store notes that in the ledger, for those t
 2. **Changes to the ledger while the store can take no mark**, if the ledger then goes back to within that time or just before it, and every coordinator that saw a later number has ended and lost its folder as well.
    The store has not changed, so again all that is left is as it was. The store takes no mark while it is full, or when a round of comparing and marking has taken 6 s. This ends with the first mark after its return, which the retries' pause can put off by 2 s.
 3. **An old or a new ledger while the store is away for longer than those 6 or 20 s**, if no coordinator that has started by then remembers a later number or reaches the store. Every witness is then lost or out of reach, and the choice is between answering and stopping a sound service.
-   Nothing is deleted from the store, archived or backed up meanwhile, and the alarm comes when the store returns. What was confirmed on the old disk in between is lost if the right one is put back.
+   Nothing is deleted from the store, archived or backed up meanwhile, and the alarm comes when the store or such a coordinator returns (N112). What was confirmed on the old disk in between is lost if the right one is put back.
 4. **The time before the first mark.** A folder of fe26d86 must be on its right disks when this version first starts.
 
 ## What remains although a node could know
@@ -69,6 +69,7 @@ One that finds the ledger behind the store notes that in the ledger, for those t
 - **One request that is under way across the swap**, if the copy was also taken after the last mark: its write goes to one disk, and its mark to the other. Any earlier copy is noticed. The archiver looks for its tiles again if they may have waited over 2 s for their mark.
 - **Your own S3, or Ceph with all its disks old, is read for up to a second** before a coordinator notices, and so is the only store if it starts while the ledger is silent. Reads are held against their hashes,
   and nothing is confirmed or deleted in that time, and a job that finds its cohort missing waits for the comparison (N103).
+- **An old store beside an old ledger.** The ledger's loss is found first and hides the store's, which shows once the ledger's right disk is back. `accept-loss` gives up both, and names only the ledger's.
 - **Damage to single objects or rows** is not a disk that went back. Hashes and the scrub are for that.
 
 ## Cost

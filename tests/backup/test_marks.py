@@ -290,6 +290,35 @@ async def test_a_coordinator_remembers_neither_a_loss_that_was_accepted_nor_the_
         await mark(original)
 
 
+@pytest.mark.parametrize("disk", ["its own", "old"])
+async def test_a_coordinator_that_starts_late_knows_a_ledger_that_has_leapt_over_what_it_remembers(
+    site: Site, tmp_path: Path, disk: str
+):
+    await mark(site)
+    old = await copy_of(site, "ledger")
+    kept = memory.Memory(before := site.desk.open().marks, tmp_path)
+    await before.issue(await before.position(), agreed=False)
+    await kept._saving
+    await (old if disk == "old" else await copy_of(site, "ledger"))()
+    site.desk.server.sql("UPDATE mark_gaps SET run = 'an earlier one'")
+    await asyncio.gather(mark(site), mark(site), mark(site))
+    await marks.approve(site.desk.open().marks, site.store)
+
+    async def start_late() -> str:
+        witness = marks.Witness(late := site.desk.open().marks, site.store, memory.Memory(late, tmp_path))
+        await witness.round()
+        return late.refusal
+
+    memory.Memory((unaware := site.desk.open()).marks, tmp_path)
+    unaware.guard()
+    if disk == "old":
+        with pytest.raises(Unavailable):
+            await unaware.users.accounts()
+        assert "the ledger has gone back" in await start_late()
+        assert await marks.accept_loss(site.desk.open().marks, site.store)
+    assert not await start_late() and not await site.findings()
+
+
 async def test_a_new_ledger_waits_for_the_store_if_a_coordinator_has_known_another(
     sites: list[Site],  # noqa: F811
     tmp_path: Path,

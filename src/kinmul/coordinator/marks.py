@@ -144,6 +144,8 @@ class Witness:
             if outcome.done():
                 if failure := outcome.result():
                     raise Unavailable(failure)
+                if self._owed and self._memory:  # the store may be full
+                    await self._memory.saved()
                 return
         if self._ledger.refusal or not (at := await self._ledger.position()).compared:
             raise Unavailable(self._ledger.refusal or "the ledger has just started anew")

@@ -24,7 +24,17 @@ _STORED_DEADLINE_S = 120  # a store node does not compact while it waits
 _SCRATCH = "kinmul_restore"  # a schema that exists only inside a restore's transaction
 
 # These tables describe the running cluster, or are derived.
-_LEFT_OUT = ("machines", "marks", "members", "migrations", "snapshots", "store_room", "totals", "turns")
+_LEFT_OUT = (
+    "machines",
+    "mark_gaps",
+    "marks",
+    "members",
+    "migrations",
+    "snapshots",
+    "store_room",
+    "totals",
+    "turns",
+)
 
 _COLUMNS = """
 SELECT attname FROM pg_attribute

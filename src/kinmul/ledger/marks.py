@@ -11,7 +11,7 @@ from psycopg.errors import UndefinedTable
 from kinmul.config import Config
 from kinmul.errors import Unavailable
 from kinmul.ledger.connect import short_connection
-from kinmul.ledger.database import Connection, Database
+from kinmul.ledger.database import Connection, Database, as_json
 from kinmul.ledger.schema import LEDGER_NAME, NoTables
 
 COMPARISON_S = 3.0  # that a call waits for one, within its own deadline
@@ -29,9 +29,12 @@ def _microseconds(moment: str) -> str:
     return f"(extract(epoch FROM {moment}) * 1e6)::bigint"
 
 
+# An old ledger's first number goes by the clock, and so leaps over those that it has lost.
+_GAPS = "(SELECT low, high FROM mark_gaps ORDER BY high DESC LIMIT 16) AS gaps"
+
 _READ = f"""
 SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {_IS_COMPARED} AS compared, lacking,
-    unverified_from,
+    unverified_from, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
     coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false) AS changed
 FROM marks WHERE only_row
 """
@@ -41,9 +44,16 @@ _NEXT = f"greatest(issued + 1, {_microseconds('clock_timestamp()')})"
 _SAME_RUN = f"only_row AND {_RUN} = %(run)s"
 
 _NOT_RECALLED = f"{_SAME_RUN} AND recalled <= coalesce(unverified_from, issued)"
+# It locks first, so that it reads the very number before the new one.
 _ISSUE = f"""
-UPDATE marks SET issued = {_NEXT}, unverified_from = CASE WHEN NOT %(agreed)s THEN unverified_from END
-WHERE {_NOT_RECALLED} RETURNING issued
+SELECT FROM marks WHERE only_row FOR UPDATE;
+WITH new AS (
+    UPDATE marks SET issued = {_NEXT}, unverified_from = CASE WHEN NOT %(agreed)s THEN unverified_from END
+    WHERE {_NOT_RECALLED} RETURNING issued
+), noted AS (
+    INSERT INTO mark_gaps SELECT %(run)s, marks.issued, new.issued FROM marks, new WHERE only_row
+    ON CONFLICT DO NOTHING
+) SELECT issued FROM new
 """
 _AGREED = f"UPDATE marks SET compared = %(run)s, lacking = NULL, unverified_from = NULL WHERE {_NOT_RECALLED}"
 _VOUCH = f"""
@@ -59,6 +69,18 @@ WHERE {_SAME_RUN} AND (NOT {_IS_COMPARED} OR unverified_from IS NOT NULL) AND la
 _RECALL = f"""
 UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL
 WHERE {_SAME_RUN} RETURNING recalled
+"""
+# The gap is looked up again, since the loss may just have been accepted.
+_RECALL_GAP = f"""
+SELECT FROM marks WHERE only_row FOR UPDATE;
+UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL,
+    unverified_from = least(unverified_from, low)
+FROM {_GAPS} WHERE {_SAME_RUN} AND low < %(number)s AND %(number)s < high
+"""
+_ADMITS = f"""
+SELECT FROM marks, coalesce((%(seen)s::jsonb ->> {LEDGER_NAME})::bigint, 0) AS seen
+WHERE only_row AND {_IS_COMPARED} AND seen <= issued
+    AND NOT EXISTS (SELECT FROM {_GAPS} WHERE low < seen AND seen < high)
 """
 
 _STORED = f"""
@@ -81,6 +103,7 @@ NOTE_LOSS = "INSERT INTO accepted_losses VALUES (clock_timestamp()) ON CONFLICT 
 _ACCEPT = f"""
 UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), stored = 0, lacking = NULL,
     unverified_from = NULL WHERE only_row;
+DELETE FROM mark_gaps;
 {NOTE_LOSS};
 UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging';
 UPDATE jobs SET epoch = epoch + {EPOCHS_LOST}, lease_until = NULL WHERE active AND %(went_back)s
@@ -94,6 +117,7 @@ class Position(msgspec.Struct, frozen=True):
     stored: int
     recalled: int
     unverified_from: int | None
+    gaps: list[tuple[int, int]]
     compared: bool  # in this run
     lacking: str | None
     changed: bool  # the audit log has an entry that is later than the stored mark
@@ -119,7 +143,7 @@ class Marks:
     async def admit(self, connection: Connection | None) -> None:
         """The guard of a coordinator's other calls. A new connection may lead to an old disk."""
         deadline = time.monotonic() + COMPARISON_S
-        while not self.refusal and connection and not await _is_compared(connection):
+        while not self.refusal and connection and not await _admits(connection, self.seen):
             if time.monotonic() > deadline - COMPARISON_S / 2 and self.store_silent_s() >= AWAY_S:
                 await self._vouch()
             if time.monotonic() > deadline:
@@ -135,10 +159,10 @@ class Marks:
     async def position(self) -> Position:
         """If this coordinator has seen the ledger further on, it notes that there for all others to see."""
         seen = self.seen.copy()
-        try:
-            [at] = await self._database.read(Position, _READ)
-        except UndefinedTable:
-            raise NoTables from None
+        at = await self._read()
+        if at.recalled <= at.last_mark and any(low < seen[at.ledger] < high for low, high in at.gaps):
+            await self._database.run(_RECALL_GAP, {"run": at.run, "number": seen[at.ledger]})
+            return await self._read()
         if seen[at.ledger] > max(at.issued, at.recalled):
             await self._one(_RECALL, {"run": at.run, "number": seen[at.ledger]})
             return msgspec.structs.replace(at, recalled=seen[at.ledger])
@@ -187,6 +211,13 @@ class Marks:
         if at.ledger in self._used or self.store_silent_s() >= STARTED_S:
             await self._database.run(_VOUCH, {"run": at.run})
 
+    async def _read(self) -> Position:
+        try:
+            [at] = await self._database.read(Position, _READ)
+        except UndefinedTable:
+            raise NoTables from None
+        return at
+
     def _saw(self, ledger: str, number: int) -> None:
         self.seen[ledger] = max(self.seen[ledger], number)
         self.on_seen()
@@ -204,9 +235,10 @@ def present_run(config: Config) -> str:
     return str(run)
 
 
-async def _is_compared(connection: Connection) -> bool:
+async def _admits(connection: Connection, seen: Counter[str]) -> bool:
+    """Whoever compared it may not have known what this coordinator has seen."""
     try:
-        cursor = await connection.execute(f"SELECT FROM marks WHERE only_row AND {_IS_COMPARED}")
+        cursor = await connection.execute(_ADMITS, {"seen": as_json(dict(seen))})
     except UndefinedTable:
         return False
     return bool(cursor.rowcount)
