@@ -16,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 204
+## Settled: 205
 
 | | bug | found by |
 | --- | --- | --- |
@@ -143,6 +143,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N110 | [After a whole restore, `doctor` says to delete a sound cohort](N110-a-rescued-cohort-is-called-damaged.md) | a tester |
 | N111 | [`backup --verify` passes over what only earlier snapshots need](N111-verify-passes-over-earlier-snapshots.md) | a tester |
 | N112 | [One change on an old ledger silences the coordinator that remembers](N112-a-change-on-an-old-ledger-silences-a-coordinator.md) | a tester |
+| N113 | [A restore misses an erased user's shares, and revocations on another branch](N113-a-restore-misses-withdrawals-on-another-branch.md) | a tester |
 | N120 | [The owner of a lost claim can release the winner's tiles](N120-a-lost-claim-releases-the-winners-tiles.md) | a tester |
 | N121 | [A job with most of its workers cut off takes over an hour](N121-most-workers-cut-off-take-over-an-hour.md) | a tester |
 | N122 | [Hung workers are tried again by every stripe, a few at a time](N122-hung-workers-are-tried-again-by-every-stripe.md) | a tester |

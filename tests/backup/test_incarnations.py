@@ -162,6 +162,30 @@ def test_an_older_snapshot_gives_back_no_access_that_a_later_one_knows_to_be_wit
     assert report["unread"] == [f"{last}/users.rows"] * (latest == "damaged")
 
 
+def test_access_that_was_withdrawn_on_another_branch_stays_withdrawn(site: Site) -> None:
+    admin, connect = site.cluster.connect(), site.cluster.connect
+    tokens = {name: site.add_user(name) for name in ("ann", "bob", "eve")}
+    (cohort := connect(tokens["eve"]).upload(A)).share_with("bob")
+    first = site.back_up()
+    tokens["bob"] = admin.replace_token("bob")
+    second = site.back_up()
+    site.rebuild()
+    site.run("restore", "--snapshot", first)
+    cohort.delete()  # which ends its share without an entry in the log
+    admin.revoke_user("ann"), admin.revoke_user("eve"), admin.erase_user("eve")
+    site.back_up()
+    wait_until(lambda: not site.sql("SELECT id FROM cohorts"), "the cohort to be collected")
+    site.rebuild()
+    assert site.run("restore", "--snapshot", second)["withdrawn"] == {
+        "tokens": 2,
+        "shares": 1,
+        "erased": ["eve"],
+    }
+    assert connect(tokens["bob"]).cohorts() == []
+    with pytest.raises(Refused):
+        connect(tokens["ann"]).me()
+
+
 def test_after_a_plain_restore_the_new_ledgers_snapshots_are_the_default(site: Site) -> None:
     site.add_user("ann")
     first = site.back_up()

@@ -4,7 +4,7 @@ Nothing is deleted: an earlier snapshot is often restored just because something
 Nor is anything granted, which might be the very thing that the restore is to undo.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -12,6 +12,10 @@ from typing import Any
 import psycopg
 
 from kinmul.ledger.audit import LOG
+
+_Entry = tuple[int, str, str, str]  # of the audit log: its number, action, subject and detail
+_OF_SHARES = ("share", "unshare", "add-member", "remove-member")
+_OF_TOKENS = ("issue-token", "renew-token", "revoke-token", "erase")
 
 _REVOKE = f"""
 WITH ended AS (
@@ -21,8 +25,10 @@ WITH ended AS (
 """
 _PAIRS = "(SELECT * FROM unnest(%(subjects)s::text[], %(details)s::text[]))"
 _UNSHARE = f"""
-WITH ended AS (DELETE FROM shares WHERE (subject, recipient) IN {_PAIRS} RETURNING *)
-{LOG} SELECT NULL, 'unshare', subject, owner, recipient FROM ended
+WITH ended AS (
+    DELETE FROM shares WHERE (subject, recipient) IN {_PAIRS} OR owner = ANY (%(erased)s::text[])
+    RETURNING *
+) {LOG} SELECT NULL, 'unshare', subject, owner, recipient FROM ended
 """
 _UNPUBLISH = f"""
 WITH ended AS (
@@ -51,11 +57,22 @@ class Withdrawals:
 
     def read_audit(self, file: Path) -> None:
         """A share that ended with its cohort has no entry, and so comes back with that."""
-        last: dict[tuple[str, str], tuple[int, str]] = {}
-        for number, _, _, action, subject, _, detail, *_ in _rows(file):
-            if action in ("share", "unshare", "add-member", "remove-member"):
-                last[subject, detail] = max(last.get((subject, detail), (0, "")), (int(number), action))
-        self.ended.update(pair for pair, (_, did) in last.items() if did in ("unshare", "remove-member"))
+        self._follow(entry for entry, _ in _entries(file))
+
+    def read_fork(self, file: Path, own: Path) -> None:
+        """The log of a ledger that parted from ours. What a restore did there is not its users' will."""
+        known = {entry for entry, _ in _entries(own)}
+        since = [entry for entry, actor in _entries(file) if entry not in known and actor != r"\N"]
+        self._follow(since)
+        for _, action, subject, _ in since:
+            if action in _OF_TOKENS:
+                self.tokens.setdefault(subject, set()).add("another")
+            if action == "erase":
+                self.erased.add(subject)
+
+    def _follow(self, entries: Iterable[_Entry]) -> None:
+        last = {(subject, to): action for _, action, subject, to in sorted(entries) if action in _OF_SHARES}
+        self.ended.update(pair for pair, action in last.items() if action in ("unshare", "remove-member"))
 
 
 @dataclass(frozen=True)
@@ -79,6 +96,13 @@ def apply(connection: psycopg.Connection[Any], later: Withdrawals) -> Withdrawn:
     shares = sum(connection.execute(each, values).rowcount for each in (_UNSHARE, _UNPUBLISH, _REMOVE))
     back = "SELECT name FROM users WHERE name = ANY (%s::text[]) AND NOT erased ORDER BY name"
     return Withdrawn(tokens, shares, tuple(name for (name,) in connection.execute(back, [erased])))
+
+
+def _entries(file: Path) -> Iterator[tuple[_Entry, str]]:
+    """Those about access, each with its actor."""
+    for number, _, actor, action, subject, _, detail, *_ in _rows(file):
+        if action in _OF_SHARES + _OF_TOKENS:
+            yield (int(number), action, subject, detail), actor
 
 
 def _rows(file: Path) -> Iterator[list[str]]:

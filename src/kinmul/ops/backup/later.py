@@ -1,6 +1,8 @@
-"""What the snapshots that descend from the restored one know about access that was taken back."""
+"""What the snapshots that descend from the restored one, or forked from it, know of withdrawn access."""
 
 import contextlib
+from collections.abc import Callable
+from pathlib import Path
 
 from kinmul.errors import Corrupt
 from kinmul.ledger.withdrawals import Withdrawals
@@ -17,9 +19,23 @@ def withdrawals_since(archive: Archive, name: str) -> tuple[Withdrawals, list[st
         except Corrupt:
             damaged.append(f"{each}/manifest.json")
     later = [each for each in histories if descends(each, name, histories)]
-    for file, read in ("users.rows", found.read_users), ("audit.rows", found.read_audit):
+    forks = [
+        each
+        for each in histories.keys() - {name, *later}
+        if histories[each] & histories[name] and not descends(name, each, histories)
+    ]
+
+    def read_fork(file: Path) -> None:
+        found.read_fork(file, archive.file(name, "audit.rows"))
+
+    readings: list[tuple[list[str], str, Callable[[Path], None]]] = [
+        (later, "users.rows", found.read_users),
+        (later, "audit.rows", found.read_audit),
+        (forks, "audit.rows", read_fork),
+    ]
+    for snapshots, file, read in readings:
         heard: list[str] = []
-        for each in sorted(later, key=lambda each: -len(histories[each])):  # descendants come first
+        for each in sorted(snapshots, key=lambda each: -len(histories[each])):  # descendants come first
             if not any(descends(other, each, histories) for other in heard):
                 try:
                     with contextlib.suppress(KeyError):  # an earlier version had no audit log
