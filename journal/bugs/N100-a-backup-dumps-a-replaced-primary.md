@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** Commands read from the first server that called itself a primary, without the barrier that a coordinator's calls have.
 
-**Fix.** The dump, the list of snapshots that `--keep` goes by, the store's question before it erases, and the wait for the archive first have a write acknowledged by a standby. A dump that fails is tried again for a minute.
+**Fix.** The dump, the list of snapshots that `--keep` goes by, the store's question before it erases, and the wait for the archive first have a write acknowledged by a standby. A dump that fails is tried again for a minute from that failure.
 And a dump counts only if it has the row that this very backup wrote when it began, which also holds on an operator's PostgreSQL without synchronous standbys.
 
 **Cost.** One more commit for each of those reads. `kinmul archive` now needs a standby, as the archive itself does.

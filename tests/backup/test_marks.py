@@ -26,6 +26,7 @@ from kinmul.genotypes import chunks
 from kinmul.ledger import Ledger, dump
 from kinmul.ledger.marks import Marks, Position
 from kinmul.ledger.ownership import JobProgress
+from kinmul.ops import agreement
 from kinmul.ops.backup import transfer
 from kinmul.ops.backup.archive import Archive
 from kinmul.store import keys
@@ -505,6 +506,19 @@ async def test_a_backup_outlives_a_ledger_that_is_away_for_a_moment(
     await site.upload()
     monkeypatch.setattr(Marks, "position", every_other_time)
     assert (await site.back_up(tmp_path)).names()
+
+
+async def test_a_step_that_has_run_for_long_is_tried_again_too(monkeypatch: pytest.MonkeyPatch):
+    clock = [1.0]
+
+    async def step() -> str:
+        clock.append(3600)
+        if len(clock) == 2:
+            raise Unavailable("the ledger is unavailable")
+        return "done"
+
+    monkeypatch.setattr(agreement, "time", SimpleNamespace(monotonic=lambda: sum(clock)))
+    assert await agreement.despite_outages(step) == "done"
 
 
 async def test_a_backup_refuses_a_dump_from_before_it_began(

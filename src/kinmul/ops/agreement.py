@@ -31,11 +31,12 @@ async def patiently(step: Callable[[Marks, Store], Awaitable[T]], config: Config
 
 async def despite_outages(step: Callable[[], Awaitable[T]]) -> T:
     """For a step of long work, which a failover of the ledger should not undo."""
-    deadline = time.monotonic() + OUTAGE_S
+    deadline = None  # from the first failure, since the step itself may take longer
     while True:
         try:
             return await step()
         except Unavailable as error:
+            deadline = deadline or time.monotonic() + OUTAGE_S
             if isinstance(error, marks.Mismatch) or time.monotonic() > deadline:
                 raise
         await asyncio.sleep(0.5)
