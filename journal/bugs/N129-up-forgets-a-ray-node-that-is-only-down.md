@@ -2,7 +2,7 @@
 
 Status: fixed. Found by a tester.
 
-**How it showed.** On an operator's Ray on loopback, two nodes stood for two machines, and one of them misread its inputs. The sound one died, and `kinmul up` was started again. The other then checked its own work.
+**How it showed.** It was read in the code. On an operator's Ray on loopback, two nodes stand for two machines. If one was down when `kinmul up` started, the other could check its own work. The tester's script also gives a wrong table without that start, which is [N131](N131-moved-workers-make-a-ray-node-forgotten.md).
 
 **Cause.** The first fix of [N126](N126-nodes-that-were-killed-and-removed-are-waited-for.md) had `up` forget every Ray node on which no worker ran. But Ray gives a node a new ID at each start, so one that has restarted cannot be told from a second one.
 

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** The ledger's jobs have one more column and trigger. If both versions have made tiles of one list, a tile of this version's that has such a tie cannot be repaired.
 
-**Test.** The second test in `ledger/test_earlier_pairs.py`.
+**Test.** The second test in `ledger/test_earlier_pairs.py`, which failed without the trigger.
