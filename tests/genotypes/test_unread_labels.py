@@ -35,7 +35,17 @@ def stored_differences(*inputs):
     return labels.differences(*(labels.pack(labels_of(each), each.samples, each.markers) for each in sources))
 
 
-@pytest.mark.parametrize("names", [("a0", "a1"), ("allele_1", "allele_2"), ("ALT", "REF"), ("REF", "ALT")])
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("a0", "a1"),
+        ("allele_1", "allele_2"),
+        ("ALT", "REF"),
+        ("REF", "ALT"),
+        ("ALLELE0", "ALLELE1"),
+        ("COUNTED", "ALT"),
+    ],
+)
 @pytest.mark.parametrize("against_a_file", [False, True])
 def test_a_marker_whose_alleles_a_data_array_has_swapped_is_not_multiplied(tmp_path, names, against_a_file):
     a = write(DATA, tmp_path / "a.bed") if against_a_file else array(names)
@@ -55,7 +65,7 @@ def test_a_data_arrays_swapped_copy_of_a_marker_is_still_a_copy():
 
 @pytest.mark.parametrize("turned", [False, True])
 def test_a_data_frames_chromosomes_tell_the_autosomes(turned):
-    index = pd.MultiIndex.from_arrays([["1"] * 7 + ["X"] * 3, range(1, 11)], names=["CHROM", "POS"])
+    index = pd.MultiIndex.from_arrays([["1"] * 7 + ["X", b"X", b"Y"], range(1, 11)], names=["CHROM", "POS"])
     frame = pd.DataFrame(DATA.calls, DATA.samples, index)
     assert open_source(frame.T if turned else frame, autosomes_if_known=True).markers == 7
 

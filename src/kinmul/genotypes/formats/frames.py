@@ -30,7 +30,16 @@ _MARKER_NAME = re.compile(
 )
 _CHROMOSOME = re.compile(r"#?(variant_)?(chr|chrom|chromosome|contig)", re.I)
 _POSITION = re.compile(r"(variant_|bp_)?(pos|position|bp)", re.I)
-_ALLELES = ("a0", "a1"), ("a1", "a2"), ("allele_1", "allele_2"), ("allele1", "allele2"), ("alt", "ref")
+_ALLELES = (
+    ("a0", "a1"),
+    ("a1", "a2"),
+    ("allele_1", "allele_2"),
+    ("allele1", "allele2"),
+    ("allele0", "allele1"),
+    ("alt", "ref"),
+    ("counted", "alt"),
+    ("effect_allele", "other_allele"),
+)
 _MADE_UP_NAME = re.compile(r"(?:column_|f)?(\d{1,9})")
 _DOUBTFUL_AXIS = "site or sid"  # as the last of several levels
 _PEDIGREE_COLUMNS = {"FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"}  # of PLINK's .raw files
@@ -287,7 +296,7 @@ def _markers(
         strict=True,
     )
     return [  # beside a NaN, pandas turns chromosome 23 into 23.0
-        Marker(name, str(chromosome).removesuffix(".0"), int(str(position)), "", pair)
+        Marker(name, label_text(chromosome).removesuffix(".0"), int(str(position)), "", pair)
         for name, chromosome, position, pair in columns
     ]
 
