@@ -11,6 +11,6 @@ And a firewall that drops only new connections, or a paused postmaster, left the
 
 **Cost.** Each coordinator opens a connection to each ledger node every five seconds.
 
-**Test.** `test_a_primary_that_is_cut_off_from_the_coordinators_gives_way` now drops only new connections. The slow disk has only the rule's test in `test_succession.py`.
+**Test.** `test_a_primary_that_is_cut_off_from_the_coordinators_gives_way` now also drops only new connections. The slow disk has only the rule's test in `test_succession.py`.
 
-The test of links passed once in this form. The cases of a slow disk and of a paused postmaster have not been shown on running nodes.
+The test of links passed once in this form. A tester has since slowed a running primary's syncs to 4 s: a standby took over, and a write was confirmed after 25 s. N99 lowered the limit to 1 s. The paused postmaster has not been shown on running nodes.

@@ -1,13 +1,14 @@
 # N99: A ledger primary whose syncs take nearly 2 s stops writes, and stays
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
-**How it showed.** With syncs of 1.8 s no write was confirmed in 75 s, and no standby took over. With 4 s one does.
+**How it showed.** With syncs of 1.8 s no write was confirmed in 75 s, and no standby took over. With 4 s one did.
 
-**Cause.** N68's limit reckons with two syncs in a call's 5 s, and there can be four.
+**Cause.** N68's limit reckoned with two syncs in a call's 5 s, and there can be four.
 
-**Fix.** The limit should be halved. It was found too late to be tested with the whole suite.
+**Fix.** The limit is 1 s. The standbys must still sync in under 0.5 s for 15 s on end, so a primary on a machine that is slow for all stays. A slow disk no longer hides that no coordinator reaches the primary.
 
-**Test.** `tests/cases/primary_with_slow_syncs_stays.py`, which is expected to fail.
+**Cost.** A primary whose syncs take between 1 and 2 s is now replaced, with the usual pause.
 
-**For users.** A very slow disk under the ledger's primary can stop all changes. Stop that node, and a standby takes over.
+**Test.** `test_a_disk_is_slow_once_four_syncs_fill_a_calls_deadline` in `tests/ops/postgres_ha/test_succession.py` has only the rule. On running nodes, once each and on a very busy machine: with syncs of 0.9 s the primary stayed, and adding a user took 11 to 13 s.
+With 1.3 s on all three it stayed. With 1.3 s on the primary alone, a standby took over and a write was confirmed after 40 s. In another run, which went on from all three being slow, none had taken over after about 35 s, when that run ended; why was not traced.

@@ -3,11 +3,10 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 9
+## Open: 8
 
 | | bug | found by |
 | --- | --- | --- |
-| N99 | [A ledger primary whose syncs take nearly 2 s stops writes, and stays](N99-a-primary-with-slow-syncs-stays.md) | a tester |
 | N131 | [On loopback, a Ray node is forgotten when its workers move to another](N131-moved-workers-make-a-ray-node-forgotten.md) | a tester |
 | N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
@@ -17,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 206
+## Settled: 207
 
 | | bug | found by |
 | --- | --- | --- |
@@ -131,6 +130,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N96 | [A right ledger disk is overwritten once an old ledger has answered a change](N96-a-right-ledger-disk-is-overwritten.md) | a tester |
 | N97 | [A paused collector deletes restored cohorts if its former ledger still runs](N97-a-paused-collector-with-its-former-ledger.md) | a tester |
 | N98 | [A restore loads rows that changed after they were tested](N98-a-restore-loads-changed-rows.md) | a tester |
+| N99 | [A ledger primary whose syncs take nearly 2 s stops writes, and stays](N99-a-primary-with-slow-syncs-stays.md) | a tester |
 | N100 | [A backup dumps a primary that was replaced long before](N100-a-backup-dumps-a-replaced-primary.md) | a tester |
 | N101 | [The only store erases nameless bytes on the word of an old ledger](N101-nameless-bytes-are-erased-on-an-old-ledgers-word.md) | a tester |
 | N102 | [An old or a new ledger answers while the store is out of reach](N102-an-old-ledger-answers-while-the-store-is-out-of-reach.md) | a tester |

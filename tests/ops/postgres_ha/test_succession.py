@@ -1,11 +1,13 @@
 """To whom a holder of the leader's lock gives way, and that a primary which is only slow stays."""
 
 import time
+from unittest.mock import Mock
 
 import psutil
+import pytest
 
 from kinmul.ops.postgres_ha import losses
-from kinmul.ops.postgres_ha.health import SLOW, UNHEARD, Report, succession
+from kinmul.ops.postgres_ha.health import SLOW, UNHEARD, Health, Report, succession
 from tests.ops.ledgers import TIMELINE, Ledgers, until
 from tests.ops.sick_ledgers import await_trusted
 
@@ -34,6 +36,16 @@ def test_a_primary_that_no_coordinator_reaches_gives_way_only_to_a_standby_that_
 def test_a_primary_with_a_slow_disk_gives_way_only_to_standbys_with_quick_ones() -> None:
     assert successor(SLOW, a=sound("b"), b=sound("a")) == "a"
     assert not successor(SLOW, a=sound("b"), b=Report(False, ["a"], heard=True, quick=False))
+
+
+@pytest.mark.parametrize(
+    ("sync_s", "unheard", "trouble"), [(0.4, False, None), (1.25, False, SLOW), (3, True, UNHEARD)]
+)
+def test_a_disk_is_slow_once_four_syncs_fill_a_calls_deadline(
+    sync_s: float, unheard: bool, trouble: str | None
+) -> None:
+    health = Mock(_disk_fault=None, _polls=1, _committed_at=0, _synced_at=0, _sync_s=sync_s, _unheard=unheard)
+    assert Health._trouble(health) == trouble
 
 
 def test_after_a_power_cut_the_lock_goes_to_the_candidate_that_reaches_all() -> None:

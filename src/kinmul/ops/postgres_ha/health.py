@@ -35,8 +35,9 @@ _COMMIT_S = 0.4
 _STALLED_POLLS = 4  # without a commit, after which the holder asks
 _SLOW_DISK_POLLS = 60  # for one sync of a new file; a disk that hangs is noticed sooner, by the commits
 _MUTE_TESTS = 5  # in a row, in which the primary did not answer its own supervisor
-# A request needs two syncs or more within 5 s. So a disk that is slow gives way, but only to quick ones.
-_SLOW_SYNC_S, _QUICK_SYNC_S = 2, 0.5
+# A call that writes has 5 s for a commit and a barrier, each of which may first wait for a sync that is under
+# way. So a disk on which four syncs nearly fill that time gives way, but only to quick ones.
+_SLOW_SYNC_S, _QUICK_SYNC_S = 1, 0.5
 _FRESH_POLLS = 10  # a report takes 3 s if a peer is silent
 # For how long the trouble must last, with a successor standing by throughout.
 _PRIMARY_POLLS = 14
@@ -207,7 +208,7 @@ class Health:
             return self._disk_fault
         stalled = self._polls - self._committed_at
         if self._sync_s > _SLOW_SYNC_S and stalled <= _SLOW_POLLS:
-            return SLOW
+            return UNHEARD if self._unheard else SLOW  # that one needs no quicker successor
         if stalled > _STALLED_POLLS:
             return "it could confirm no commit"
         if self._polls - self._synced_at > _SLOW_DISK_POLLS:
