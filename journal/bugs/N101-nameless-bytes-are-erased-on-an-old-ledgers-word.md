@@ -11,3 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** One more listing, in an erasure that has found nameless bytes.
 
 **Test.** `test_no_bytes_are_erased_on_the_word_of_an_old_ledger` in `tests/store/test_vanished_names.py`.
+It failed without the fix, and has passed twice.

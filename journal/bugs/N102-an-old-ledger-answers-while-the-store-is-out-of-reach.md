@@ -2,7 +2,7 @@
 
 Status: fixed. Found by a tester.
 
-**How it showed.** With the store away, a token was revoked, and the ledger and the coordinators were restarted, the ledger on an old disk. After 20 s it answered from that disk. And a coordinator that was cut off from the store served an old ledger which another refused, as the seventh doubt of R8 had said.
+**How it showed.** With the store away, a token was revoked, and the ledger and the coordinators were restarted, the ledger on an old disk. The revoked token worked again. And in a test with a real ledger and store, a coordinator that was cut off from the store used an old ledger which another refused, as the seventh doubt of R8 had said.
 
 **Cause.** Since [N63](N63-a-restarted-ledger-waits-for-an-absent-store.md) a ledger is used when the store stays silent. The only other witnesses were the coordinators, who forgot at each restart and did not tell each other.
 
@@ -17,3 +17,4 @@ The next comparison that succeeds clears it, and such a refusal ends as soon as 
 
 **Test.** `test_restarted_coordinators_know_an_old_ledger_while_the_store_is_away` in `tests/ops/test_wrong_disks.py`, and in `tests/backup/test_marks.py` one for a new ledger, one for a coordinator that is cut off, and three against false alarms:
 a file that is old, damaged or cannot be written, a loss that was accepted, a restore, and a coordinator with the wrong bucket. `test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer` now deletes the file, so that it still tests the store's witness alone.
+Those for an old ledger, a new ledger and a coordinator that is cut off failed without the fix. Each test has passed at least twice.

@@ -11,3 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** None.
 
 **Test.** `test_renaming_snapshots_does_not_change_which_is_the_latest` in `tests/backup/test_claims.py`.
+It failed without the fix, and has passed once.

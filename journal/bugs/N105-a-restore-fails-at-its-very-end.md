@@ -11,3 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** None.
 
 **Test.** `test_a_restore_whose_ledger_goes_away_once_it_is_loaded` in `tests/backup/test_marks.py`.
+It failed without the fix, and has passed twice.

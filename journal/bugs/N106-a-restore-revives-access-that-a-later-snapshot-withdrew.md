@@ -15,3 +15,4 @@ It must let that token work in the first, since a restore gives back users with 
 **Cost.** Restoring any but the latest snapshot reads two more files. A copy that a colleague had filtered from a cohort goes when its share does, as it did the first time. `--json` has the new fields `withdrawn` and `unread`.
 
 **Test.** `test_an_older_snapshot_gives_back_no_access_that_a_later_one_knows_to_be_withdrawn` in `tests/backup/test_incarnations.py`.
+It failed without the fix, and has passed twice.

@@ -11,3 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** Migration 130 adds a column. A recomputed tile passes through the coordinator once.
 
 **Test.** `test_the_rotten_copy_of_a_recomputed_tile_does_not_pass_for_the_new_one` in `tests/backup/test_claims.py`.
+It failed without the fix, and has passed once.

@@ -11,3 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** One more request for each tile if two marks in a row, with the pause between them, take over 2 s.
 
 **Test.** `test_tiles_that_were_stored_during_a_slow_mark_are_looked_for_too` in `tests/backup/test_marks.py`.
+It failed without the fix, and has passed twice.

@@ -11,3 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** It reads the whole folder, as the documents said that it did. `--json` has the new field `damaged`.
 
 **Test.** `test_verifying_names_an_earlier_snapshot_that_has_rotted` in `tests/backup/test_incarnations.py`.
+It failed without the fix, and has passed once.

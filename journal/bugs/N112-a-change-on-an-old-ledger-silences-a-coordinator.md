@@ -12,3 +12,4 @@ A new connection is held against what its own coordinator remembers. A change be
 **Cost.** Migration 132 adds a table, with a row for each start of the ledger. Backups leave it out.
 
 **Test.** `test_a_coordinator_that_starts_late_knows_a_ledger_that_has_leapt_over_what_it_remembers` in `tests/backup/test_marks.py`, which also has the sound ledger. The wait beside a full store has no test.
+It failed without the fix, and has passed once.

@@ -11,3 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** Two more files are read for each such branch.
 
 **Test.** `test_access_that_was_withdrawn_on_another_branch_stays_withdrawn` in `tests/backup/test_incarnations.py`.
+It failed without N106 and this fix, and has passed once.

@@ -13,3 +13,4 @@ The refusal and the documents say to stop all nodes before a disk is changed, an
 **Cost.** Each ledger node makes one more query every 2 s, and one small synced write if there was a mark.
 
 **Test.** `test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwritten` in `tests/ops/postgres_ha/test_old_disks.py` now also has a change without the store, a silent primary, a silent standby and a number that only a coordinator has witnessed.
+It failed without the fix, and has passed three times as it grew; the part about the coordinator was not run without its fix. The tester's case, played once, kept the disk.
