@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** One more statement when a member is added, and one more call for a quarantine. A caller over HTTP who makes up keys is not protected.
 
-**Test.** `tests/ledger/test_overtaken.py`, which failed without the fix.
+**Test.** `tests/ledger/test_overtaken.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

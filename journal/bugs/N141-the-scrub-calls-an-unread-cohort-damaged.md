@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A cohort whose three copies on Ceph are all rotten is also only called unread, since the store's answer is the same.
 
-**Test.** `tests/ledger/test_cohort_scrub.py`, which failed without the fix.
+**Test.** `tests/ledger/test_cohort_scrub.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A frozen worker can have more calls waiting when it thaws. Their number is still bounded.
 
-**Test.** `test_calls_that_hang_on_a_worker_do_not_keep_its_assignments_from_it` in `tests/engine/test_driver.py`, which failed without the fix.
+**Test.** `test_calls_that_hang_on_a_worker_do_not_keep_its_assignments_from_it` in `tests/engine/test_driver.py`, which failed without the fix. It was not given its ten repeated runs.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** While somebody uploads, downloads and the tiles that nobody waits for now get a quarter of their streams, as was designed. That has not been timed. [The runs that compared it](../traffic-on-the-reference-pool.md) found no gain, and may have compared two arms that did not yield.
 
-**Test.** `test_an_upload_is_noticed_while_it_is_under_way` in `tests/ledger/test_archive.py`, which failed without the fix.
+**Test.** `test_an_upload_is_noticed_while_it_is_under_way` in `tests/ledger/test_archive.py`, which failed without the fix. It was not given its ten repeated runs.

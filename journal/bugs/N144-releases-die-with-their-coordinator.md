@@ -10,4 +10,4 @@ Status: fixed. Found while N77 was fixed.
 
 **Cost.** One call for each running job every ten seconds, and a second release for most tiles. A tile that was committed before a takeover, and whose release is lost after it, still stays until the job ends or changes owners again.
 
-**Test.** `test_an_owner_releases_the_tiles_that_another_coordinator_has_archived` in `tests/ledger/test_archive.py`. It tests code that the fix brought.
+**Test.** `test_an_owner_releases_the_tiles_that_another_coordinator_has_archived` in `tests/ledger/test_archive.py`. It tests code that the fix brought. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** One more request, and a row in the ledger, for such a refusal. A caller over HTTP must do the same to be protected. An earlier service takes the withdrawal for one more copy.
 
-**Test.** `test_a_late_copy_of_a_refused_submission_starts_no_job` in `tests/client/test_failures.py`, which failed without the fix.
+**Test.** `test_a_late_copy_of_a_refused_submission_starts_no_job` in `tests/client/test_failures.py`, which failed without the fix. It was not given its ten repeated runs.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None is known.
 
-**Test.** `test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_that_meet_their_deadline` in `tests/coordinator/test_owned.py`, which failed without the fix.
+**Test.** `test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_that_meet_their_deadline` in `tests/coordinator/test_owned.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A migration, `140_pinned_cohorts_count.sql`. The owner is charged also if it is a colleague's job that keeps the cohort, as for sample IDs. Deleting the cohort of a job that waits for room no longer seems to make any.
 
-**Test.** `test_a_deleted_cohort_counts_for_as_long_as_a_job_keeps_it` in `tests/ledger/test_room.py`, which failed without the fix. The recount in `test_the_running_totals_equal_a_recount_whatever_happens` left such cohorts out, and now has them.
+**Test.** `test_a_deleted_cohort_counts_for_as_long_as_a_job_keeps_it` in `tests/ledger/test_room.py`, which failed without the fix. The recount in `test_the_running_totals_equal_a_recount_whatever_happens` left such cohorts out, and now has them. The new test passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A migration, `141_answers_wait_for_room.sql`. The tiles that were under way are computed again, and lie on the workers until then. An answer that would just have fitted into the store's last tenth now waits. A waiting job keeps the room that it has, so two could wait for each other for ever. While one waits, a second that lacks room therefore still fails.
 
-**Test.** `test_a_sparse_answer_waits_for_the_room_that_others_have_taken` in `tests/ledger/test_admission.py`, which failed without the fix.
+**Test.** `test_a_sparse_answer_waits_for_the_room_that_others_have_taken` in `tests/ledger/test_admission.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None. Damage that the scrub has not come to yet still fails a repair.
 
-**Test.** `test_a_repair_prefers_a_cohort_that_the_scrub_has_not_found_damaged` in `tests/ledger/test_repair.py`, which failed without the fix.
+**Test.** `test_a_repair_prefers_a_cohort_that_the_scrub_has_not_found_damaged` in `tests/ledger/test_repair.py`, which failed without the fix. It was not given its ten repeated runs.

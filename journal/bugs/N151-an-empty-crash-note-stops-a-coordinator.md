@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** That one crash is not counted against its job.
 
-**Test.** `test_a_note_that_was_cut_short_does_not_keep_a_coordinator_from_starting` in `tests/coordinator/test_watchdog.py`, which failed without the fix.
+**Test.** `test_a_note_that_was_cut_short_does_not_keep_a_coordinator_from_starting` in `tests/coordinator/test_watchdog.py`, which failed without the fix. It was not given its ten repeated runs.

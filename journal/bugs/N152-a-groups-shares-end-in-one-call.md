@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** One more call to delete a group or to add a member. Shares that are left over give no access, but are listed until the deletion is repeated.
 
-**Test.** `test_a_deleted_groups_shares_end_in_batches_and_none_reaches_its_successor` in `tests/ledger/test_overtaken.py`, which failed without the fix.
+**Test.** `test_a_deleted_groups_shares_end_in_batches_and_none_reaches_its_successor` in `tests/ledger/test_overtaken.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

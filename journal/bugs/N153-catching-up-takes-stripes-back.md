@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None is known.
 
-**Test.** `test_catching_up_takes_back_no_stripe_of_an_unanswered_commit_and_delays_no_quarantine` in `tests/coordinator/test_owned.py`, which failed without the fix.
+**Test.** `test_catching_up_takes_back_no_stripe_of_an_unanswered_commit_and_delays_no_quarantine` in `tests/coordinator/test_owned.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

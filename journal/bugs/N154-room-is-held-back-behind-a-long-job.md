@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** Behind a job that is stuck, others still wait for those ten minutes.
 
-**Test.** `test_no_room_is_held_back_until_a_long_job_has_ended` in `tests/ledger/test_room.py`, which failed without the fix.
+**Test.** `test_no_room_is_held_back_until_a_long_job_has_ended` in `tests/ledger/test_room.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.

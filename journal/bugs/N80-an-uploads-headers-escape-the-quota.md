@@ -10,4 +10,4 @@ Status: fixed. Found while S8 was fixed.
 
 **Cost.** Up to 4 kB a chunk still count against nobody, which is as much as the smallest whole chunk. Ceph relies on its gateways' own limit of 16 kB. The test of S8 now sends its long header past the front, so that it still shows what a worker does with such a chunk on an operator's own SeaweedFS.
 
-**Test.** `test_an_uploads_headers_are_not_stored_at_any_length` in `tests/store/test_single.py`, which failed without the fix.
+**Test.** `test_an_uploads_headers_are_not_stored_at_any_length` in `tests/store/test_single.py`, which failed without the fix. It was not given its ten repeated runs.

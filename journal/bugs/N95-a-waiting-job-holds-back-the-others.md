@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** Where tables are kept for longer than an hour, later jobs can again pass a large one for as long as an hour's expiries would not make room for it. Its report says how much must be deleted. No rule can spare both: the large job fits only if the others store nothing until the old tables have gone.
 
-**Test.** `test_room_is_held_back_only_when_the_tables_in_the_way_are_about_to_expire` and `test_no_room_is_held_back_while_the_wait_is_also_for_workers` in `tests/ledger/test_room.py`. Both failed without the fix.
+**Test.** `test_room_is_held_back_only_when_the_tables_in_the_way_are_about_to_expire` and `test_no_room_is_held_back_while_the_wait_is_also_for_workers` in `tests/ledger/test_room.py`. Both failed without the fix. They passed 10 runs of 10 on a busy machine, none of them on two pinned cores.
