@@ -14,7 +14,10 @@ signature of every request before it passes on a byte of the body, which it does
 answer, and then loses its connection. The gateway's own port demands a certificate. That process and the port for reports bound anonymous connections as
 a coordinator does. The other programs' ports are [N162](N162-other-programs-ports-are-unbounded.md).
 
-**Cost.** Every byte to or from a single store passes through one more process, which also does its TLS. A store node has a ninth port, within the block that it had.
+**Cost.** Every byte to or from a single store passes through one more process, which also does its TLS. `python -m benchmarks.store` ran three times
+before and after, in turn, without TLS. In the median (and the worst run), writes went from 802 MB/s (660) to 760 (675), and reads from 667 (509) to 664 (628).
+The node's CPU for a gigabyte read rose from 4.6 s to 5.3, and a write of 50 kB from 7 ms to 8. With TLS it was not measured. A store node has a ninth port, within the block that it had.
 A request may have 16 kB of headers, and one with a body needs a signature of version 4 over the `Host` that arrives.
 
 **Test.** `tests/store/test_front.py`, and `test_strangers_at_the_port_for_reports_get_no_threads` in `tests/store/test_access.py`.
+The first case now grows the store by 0 MiB.

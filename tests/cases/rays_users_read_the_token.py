@@ -12,7 +12,7 @@ from pathlib import Path
 
 from rig import Cluster, until
 
-HOST, PORT = "127.0.0.2", 16379
+HOST, PORT = "127.0.0.2", 6399
 TASK = "import ray; ray.init({!r}); print(ray.get(ray.remote(lambda: open({!r}).read()).remote()))"
 
 
