@@ -4,9 +4,9 @@ Status: fixed. Found by a tester, in the fix of N17.
 
 **How it showed.** A signed upload that stopped half-way kept its connection, and the one to the gateway behind it.
 
-**Cause.** SeaweedFS ends a connection after 120 s of silence only on its TCP port, and [N17](N17-anonymous-connections-are-unbounded.md) moved all callers to its private socket.
+**Cause.** Nothing ended such a connection on SeaweedFS's private socket, to which [N17](N17-anonymous-connections-are-unbounded.md) moved all callers. Its TCP port has an idle timeout of 120 s, but was not seen to end one either, so this may be older than N17.
 
-**Fix.** The process before it ends a connection on which nothing has moved, in either direction, for 120 to 150 s.
+**Fix.** The process before it ends a connection on which nothing has moved, in either direction, for 150 to 180 s. That was seen only with a shorter tick, and not on a cluster.
 
 **Cost.** One timer for each connection.
 

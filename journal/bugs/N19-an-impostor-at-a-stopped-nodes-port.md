@@ -20,3 +20,4 @@ machine must meet [some conditions](../../docs/http.md#without-tls). A superviso
 
 **Test.** `tests/ops/test_impostors.py`, and `test_a_dead_nodes_port_is_kept_from_others` in `tests/ops/test_strangers.py`. Tests that call Ray or a
 driver themselves now show the pool's certificate, and the stand-in for a coordinator in `tests/net/fake_s3.py` answers the challenge.
+`test_impostors.py` passed 5 runs of 5 on a busy machine, and was not run on two pinned cores.

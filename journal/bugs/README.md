@@ -16,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 207
+## Settled: 208
 
 | | bug | found by |
 | --- | --- | --- |
@@ -175,6 +175,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N164 | [The single store never ends a silent connection](N164-the-single-store-keeps-silent-connections.md) | a tester |
 | N165 | [An OSD could move to a port that the firewall does not open](N165-an-osd-could-move-to-a-closed-port.md) | a tester |
 | N166 | [A client behind a NAT on the coordinator's machine is told a wrong cause](N166-a-relayed-client-is-told-a-wrong-cause.md) | a tester |
+| N167 | [Three slips in the fix of N19](N167-three-slips-in-the-fix-of-n19.md) | a tester |
 | N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a tester |
 | N171 | [After a full disk, the single store calls confirmed objects lost](N171-a-full-disk-tears-an-index.md) | a tester |
 | N172 | [A DataArray's alleles are ignored](N172-a-data-arrays-alleles-are-ignored.md) | a tester |

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 import kinmul
 from kinmul.client.service import ServiceConnection
+from kinmul.engine import stock
 from kinmul.errors import Refused, Unavailable
 from kinmul.net import owners, proof, tls
 from kinmul.ops import layout
@@ -165,6 +166,26 @@ def test_wrong_revoked_and_renewed_tokens_get_their_usual_answers(cluster):
         with pytest.raises(Refused, match="unknown or was revoked") as refusal:
             kinmul.connect(cluster.url, dead).jobs()
         assert refusal.value.reason == "unauthorized"
+
+
+def test_a_user_named_like_the_apis_version_can_be_asked_about(cluster):
+    with cluster.connect() as admin:
+        admin.add_user("v1")
+    with cluster.connect() as admin:
+        assert admin.user_data("v1") == []
+
+
+def test_rays_certificate_stays_when_a_driver_is_started(cluster, tmp_path):
+    seen = set()
+    for _ in range(2):
+        stock.environment(cluster.config, cluster.config.nodes_of("head")[0], tmp_path)
+        seen.add((tmp_path / "SERVER_KEY").read_text())
+    assert len(seen) == 1
+
+
+def test_a_wrong_url_that_serves_a_page_is_named():
+    with listening(agreeing([])) as url, pytest.raises(httpx.ConnectError, match="KINMUL_URL"):
+        ask_once(url, "token")
 
 
 def test_the_ports_of_a_dead_head_hear_neither_rays_token_nor_the_pools_key(cluster):

@@ -14,7 +14,7 @@ from kinmul.net.listener import Listener
 from kinmul.ops.seaweed import front
 from kinmul.store import keys
 from kinmul.store.client import Store
-from tests.cluster import local_configuration
+from tests.cluster import local_configuration, of_those_left
 from tests.store.rig import Stores, chunk
 
 NAME = "store-0"
@@ -58,10 +58,9 @@ async def test_a_forged_request_is_refused_before_its_body(stores, framing, afte
 
 async def test_half_sent_requests_leave_descriptors_for_those_with_the_key(stores):
     port, (key, data) = stores.node(NAME).port, chunk("served", 3_000_000)
+    lists = of_those_left(lambda process: (process, process.net_connections()), stores.family(NAME))
     [server] = {
-        process
-        for process in stores.family(NAME)
-        if any(one.status == "LISTEN" and one.laddr.port == port for one in process.net_connections())
+        process for process, held in lists for one in held if (one.status, one.laddr.port) == ("LISTEN", port)
     }
     limits = server.rlimit(resource.RLIMIT_NOFILE)
     with contextlib.ExitStack() as held:

@@ -77,7 +77,8 @@ def environment(config: Config, node: Node, folder: Path) -> dict[str, str]:
         "SERVER_CERT": tls.certificate,
         "SERVER_KEY": tls.key,
     }.items():
-        (folder / name).write_text(text)
+        if not (folder / name).exists():  # Ray may be reading those of an earlier call
+            (folder / name).write_text(text)
         variables[f"RAY_TLS_{name}"] = str(folder.absolute() / name)
     return variables
 

@@ -27,7 +27,10 @@ Address = tuple[str, int]
 ID_DIGITS = 16  # of a token's hash, which name it in a challenge; the other 192 bits stay secret
 _LONGEST_ANSWER = 1 << 16
 _PRIVILEGED_PORTS = 1024
-_UNPROVED = "what listens there is another program, another cluster or an earlier kinmul, so it got no token"
+_UNPROVED = (
+    "what listens there is another program, another cluster or an earlier kinmul, so it got no token; "
+    "is KINMUL_URL right?"
+)
 _RELAYED = (
     "something relays this connection, which may be an impostor or a NAT on the coordinator's machine, so it "
     "got no token; use a tunnel to another port, or a cluster with TLS"
@@ -141,7 +144,8 @@ class _Guard:
         """Also says whether the listener closes the connection after its answer."""
         target, query = request.url.target, urlencode(msgspec.structs.asdict(asked)).encode()
         origin = b"" if target.startswith(b"/") else b"http://" + self._url.netloc
-        prefix = self._url.raw_path.rpartition(b"/v1/")[0]
+        path = self._url.raw_path
+        prefix = path[: max(0, path.find(b"/v1/"))]
         kept = [
             b"%b: %b" % each for each in request.headers if each[0].lower().startswith((b"host", b"proxy-"))
         ]
