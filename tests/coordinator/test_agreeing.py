@@ -33,6 +33,9 @@ class Workers:
             for name, answer in answers.items()
         }
 
+    def send(self, name):
+        """A worker is probed if its answer is late, as it can be on a busy machine."""
+
     async def call(self, actor, method, payload):
         if self.answers[actor] in msgspec.msgpack.decode(payload, type=Derive).stage_if:
             self.staged = self.answers[actor]
