@@ -1,8 +1,8 @@
 # R8: Doubts about the latest fixes
 
-Status: open. Found by a tester.
+Status: settled. Found by a tester.
 
-**What is known.** These come from reading the code or from the simulator. None has been shown on a running cluster. The first could lose data.
+**What is known.** These came from reading the code or from the simulator. Each is now settled.
 
 1. N41 trusts the ledger without comparing marks, so an old ledger together with vanished names could have wanted bytes erased. That was shown, and is fixed as N101.
 2. After an outage of the store, a simulated job with 10 of 27 disks hung took 4,735 s instead of 9. It was shown, and is fixed as [N122](N122-hung-workers-are-tried-again-by-every-stripe.md).
@@ -12,4 +12,4 @@ Status: open. Found by a tester.
 6. Settled: a lone swapped copy of an indel counts twice (N89). Its lines are the very lines of an insertion and a deletion that share a name, so no reader can tell the two apart. kinmul counts both, as plink2 does.
 7. A coordinator that is cut off from the store may serve an old ledger which another refuses (N63). That was shown, and is fixed as N102.
 
-**Fix.** None has been tried yet.
+**Fix.** See the entries that are named above.

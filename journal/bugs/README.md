@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 8
+## Open: 7
 
 | | bug | found by |
 | --- | --- | --- |
@@ -14,9 +14,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
-| R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 
-## Settled: 208
+## Settled: 209
 
 | | bug | found by |
 | --- | --- | --- |
@@ -222,6 +221,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | the review |
 | R4 | [Cohorts are never scrubbed, and erasure's periods can clash](R4-cohorts-are-never-scrubbed-and-erasures-periods-can-clash.md) | the review |
 | R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
+| R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) (settled) | a tester |
 | T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | the review |
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |

@@ -12,4 +12,4 @@ Under CI, a mount that fails was already a failure. Now a machine with too littl
 
 **Cost.** Two tests of about eight minutes on a busy machine, beside the others. CI needs 80 GB of memory and 16 cores.
 
-**Test.** `tests/history/test_half_alive_single.py`, `tests/history/test_half_alive_replicated.py` and `tests/test_needs.py`.
+**Test.** `tests/history/test_half_alive_single.py`, `tests/history/test_half_alive_replicated.py` and `tests/test_needs.py`. The first two passed 5 runs of 5 in their first form and 3 of 3 in their last, on a busy machine but not on two pinned cores. A node that ignored SIGTERM would be killed after 20 s, and pass.
