@@ -160,3 +160,8 @@ and by the logs they ended as fast as they were submitted. The trial now uses fa
 The tester's own scripts broke P1, P6 and P35 ([N146](bugs/README.md)), P36 (N147), P7 and P33 (N103), P41 (deleted cohorts that queued jobs keep), and P33 again (a sparse answer in a store that others fill).
 A fourth run, with seed 1 on the default layout and 25 faults, broke P7, P8, P31 and P33 after `sick_disk/store/full`: see [N171](bugs/N171-a-full-disk-tears-an-index.md).
 It also called P44 broken, since an administrator had read a cohort that was shared with everybody. That rule now spares what may have been open to the administrator as a user.
+
+## The first cases again
+
+Every first case of the review was played again, and none showed its bug: W1 to W15 at b875c75, and L1 to L17, H1 to H18 and S1 to S11 at 850e11d.
+L2's script restores into the bucket that has survived, which L5's fix refuses, so a copy that restores into a new store stood in for it. Later fixes were not part of these runs.

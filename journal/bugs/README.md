@@ -3,17 +3,19 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 7
+## Open: 9
 
 | | bug | found by |
 | --- | --- | --- |
 | N131 | [On loopback, a Ray node is forgotten when its workers move to another](N131-moved-workers-make-a-ray-node-forgotten.md) | a tester |
+| N155 | [Of two jobs with a minimum that outgrow the store together, one fails](N155-a-second-sparse-job-fails-for-room.md) | a tester |
 | N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
 | N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | the review |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
+| R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
 ## Settled: 209
 

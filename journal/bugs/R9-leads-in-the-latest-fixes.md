@@ -1,0 +1,16 @@
+# R9: Leads in the latest fixes
+
+Status: open. Found by a tester.
+
+**What is known.** The last was seen once, and the others come from reading the code. None has a case yet.
+
+1. While a coordinator says that the ledger has gone back, nobody looks at the store. So `accept-loss` could give up an old store's loss while it names only the ledger's (N102).
+2. With two right ledger disks and an old one, `accept-loss` may pick the old one (N96).
+3. Changing `up --workers` renames workers, which would end a quarantine.
+4. Where tables last over an hour, later jobs can pass a large one that waits for room without end (N95).
+5. A paused checker can report a stale "coming", which discards a sound product (N123). During an upload, one slow holder can take all four of the readers' archive streams (N143).
+6. A backup that begins during a failover of the ledger fails at once. It also says of a tile on which Ceph is silent that reading it will compute it again (N181).
+7. The web page's list of pairs, and a manifest's sample IDs, rest on one coordinator's word (N179).
+8. Of 4,800 simultaneous TLS reads without retries, 810 failed at the single store, and none did before N17. The machine was very busy, and the cause is unknown.
+
+**Fix.** None has been tried yet.
