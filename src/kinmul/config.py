@@ -110,7 +110,9 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     # measured. It is off since no figure suits every site. Set it when users compete for room. See
     # journal/capacity-of-the-first-design.md.
     quota_bytes: int = 0
-    store_bytes: int = 0  # room for all users, at most; the bundled store also measures its own
+    # The room for all users, at most. With it, jobs wait for room instead of filling the store. It is off
+    # since the bundled store measures its own. Set it for your own S3. See journal/jobs-wait-for-room.md.
+    store_bytes: int = 0
     # A job is done only when its whole table is in the store, so a done table needs no worker. It is off
     # since jobs end later: 1.62 s against 1.38 for 15,000 samples, and more for large tables. Turn it on if
     # workers often lose their disks or all stop together. See journal/archiving-behind-the-job.md.

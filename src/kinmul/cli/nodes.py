@@ -42,13 +42,14 @@ def up(
     coordinators: Annotated[int | None, typer.Option(min=1, help="Default: 1, or 2 if replicated.")] = None,
     drivers: Annotated[int | None, typer.Option(min=1, help=f"{_DRIVERS} Default: as before, or 1.")] = None,
     # It outlives the loss of any one node. It is off since it needs Ceph's packages and three times the room,
-    # and one machine is still one point of failure. Turn it on to rehearse faults. See
+    # and one machine is still one point of failure. Turn it on to try out faults. See
     # journal/ceph-as-the-replicated-store.md.
     replicated: Annotated[
         bool, typer.Option("--replicated", help="Survive the loss of any one node.")
     ] = False,
     # It encrypts all traffic. It is off since `up` keeps to loopback, and a megabyte between workers took
-    # 1.80 ms of CPU against 0.88. Turn it on to try a production set-up. See journal/http-between-workers.md.
+    # 1.80 ms of CPU against 0.88. Turn it on if strangers share the machine, or to try a production set-up.
+    # See journal/http-between-workers.md.
     tls: Annotated[
         bool, typer.Option("--tls", help="Use TLS, as a cluster of several machines does.")
     ] = False,
