@@ -10,5 +10,5 @@ Status: fixed. Found by a tester.
 
 **Cost.** None. Each file is read once less.
 
-**Test.** `test_rows_that_change_on_the_disk_while_the_objects_are_copied_are_not_restored` in `tests/backup/test_claims.py`. Three helpers of other tests now pass `dump.load` the digests with the files.
+**Test.** `test_rows_that_change_on_the_disk_while_the_objects_are_copied_are_not_restored` in `tests/backup/test_claims.py`. Three functions of other tests now pass `dump.load` the digests with the files.
 It failed without the fix, and has passed twice. The tester's case, played once, ended with exit 1 and an unchanged ledger.
