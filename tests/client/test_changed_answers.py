@@ -75,6 +75,18 @@ def test_a_cutoff_may_be_numpys_but_must_be_a_number(cluster, tmp_path):
         matrix.save(tmp_path / "b", sparse=float("nan"))
 
 
+def test_a_wrong_url_that_serves_a_page_is_refused_at_once(cluster):
+    asked = []
+    with relay(cluster.url, lambda _, path, __: asked.append(path) or b"<html>") as url:
+        client = kinmul.connect(url, cluster.token)
+        for _ in range(2):
+            with pytest.raises(kinmul.Refused, match="KINMUL_URL"):
+                client.me()
+        for _ in range(8):  # the addresses are tried in a random order
+            assert kinmul.connect(f"{url},{cluster.url}", cluster.token).me().admin
+    assert all(path.startswith("/healthz?") for path in asked)
+
+
 def test_a_page_in_place_of_an_answer_is_refused(cluster):
     def meddle(method, path, answer):  # a page in place of the coordinator's proof gets no request at all
         return b"<html>" if path == "/v1/me" else answer

@@ -1,5 +1,6 @@
 """Several faults at once, with real partitions: `benchmarks/cut_off.py` at a small size."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -7,9 +8,31 @@ import sys
 import tempfile
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests import logs
+
+LIMIT_S = 400
+pytestmark = pytest.mark.timeout(LIMIT_S + 60)
+
+
+def output_of(argv: list[str]) -> str:
+    """A program that overruns is ended with all its nodes. pytest's own timeout would leave those running."""
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as run:
+        try:
+            output, errors = run.communicate(timeout=LIMIT_S)
+        except subprocess.TimeoutExpired as late:
+            for process in [root := psutil.Process(run.pid), *root.children(recursive=True)]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+            pytest.fail(
+                f"it had not ended after {LIMIT_S} s\n{(late.stderr or b'').decode(errors='replace')}"
+            )
+        finally:
+            run.kill()
+    assert run.returncode == 0, errors
+    return output
 
 
 def has_namespaces() -> bool:
@@ -26,9 +49,8 @@ def test_every_job_ends_while_a_coordinator_and_workers_stay_cut_off_and_a_store
     with tempfile.TemporaryDirectory(prefix="kinmul-test-") as scratch, logs.watched(Path(scratch)):
         Path(scratch).chmod(0o755)  # under root, PostgreSQL runs as another user
         argv = [sys.executable, "-m", "benchmarks.cut_off", *sizes.split(), "--scratch", scratch, "--keep"]
-        run = subprocess.run(argv, capture_output=True, text=True)
-    assert run.returncode == 0, run.stderr
-    assert json.loads(run.stdout)["large_owner"] == "coordinator-0"
+        output = output_of(argv)
+    assert json.loads(output)["large_owner"] == "coordinator-0"
 
 
 @pytest.mark.skipif(
@@ -36,6 +58,4 @@ def test_every_job_ends_while_a_coordinator_and_workers_stay_cut_off_and_a_store
     reason="a firewall needs root and `apt-get install iproute2 nftables`",
 )
 def test_jobs_end_while_a_machine_is_cut_off_from_its_peers_and_while_its_disk_hangs():
-    argv = ["unshare", "--net", sys.executable, "-m", "tests.coordinator.half_alive"]
-    run = subprocess.run(argv, capture_output=True, text=True)
-    assert run.returncode == 0, run.stderr
+    output_of(["unshare", "--net", sys.executable, "-m", "tests.coordinator.half_alive"])

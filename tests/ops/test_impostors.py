@@ -134,10 +134,13 @@ def test_proxies_work_unless_a_stranger_runs_them(cluster, token, monkeypatch):
 
 
 def test_a_proxy_that_the_environment_names_is_used(cluster, token, monkeypatch):
-    with relay("", lambda *passed: passed[2]) as proxy:
+    direct, carried = layout.url(cluster.config, cluster.config.nodes_of("coordinator")[0]), []
+    with relay("", lambda _, target, answer: carried.append(target) or answer) as proxy:
         monkeypatch.setenv("http_proxy", proxy)
         monkeypatch.setenv("no_proxy", "")
-        assert ask(cluster.url, token)
+        monkeypatch.setattr(owners, "account_at", lambda _: NOBODY - 1)  # whoever is named is trusted
+        assert ask(direct, token)["name"] == "ada"
+    assert carried[0].startswith(f"{direct}/healthz?") and f"{direct}/v1/me" in carried
 
 
 @pytest.mark.parametrize("device", [b"", b"lo"])

@@ -16,7 +16,7 @@ from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from kinmul.errors import Refused
 from kinmul.net.policy import Attempt, Busy, Policy, TryAgain, Unreachable
-from kinmul.net.proof import ChallengingClient
+from kinmul.net.proof import ChallengingClient, NotACoordinator
 from kinmul.protocol import models
 
 T = TypeVar("T")
@@ -114,6 +114,8 @@ class ServiceConnection:
         self._connections = Connections(self._trust)
         self._urls = _coordinators(url)
         self._token, self._ca = token, ca
+        self._possible = set(self._urls)  # those at which no other program has answered
+        self._was_reached = False
         if not (token and token.isascii() and token.isprintable() and " " not in token):
             raise Refused("unauthorized", "no usable token; set KINMUL_TOKEN to the one that you were given")
 
@@ -156,7 +158,7 @@ class ServiceConnection:
         def send(attempt: Attempt) -> T:
             tries.append(url := attempt.endpoint)
             with translating(url):
-                response = self.http.request(method, f"{url}/v1{path}", **options)
+                response = self._request(method, url, path, options)
             if not response.is_success:
                 raise _error(response, RefusedOnRepeat if len(tries) > 1 else Refused)
             try:
@@ -169,6 +171,18 @@ class ServiceConnection:
 
         timeout_s = min(timeout_s, self.timeout_s + 4 * work_s)
         return self.connections.calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s)
+
+    def _request(self, method: str, url: str, path: str, options: dict[str, Any]) -> httpx.Response:
+        """Another program at every address means a wrong URL, unless the service has been reached there."""
+        try:
+            response = self.http.request(method, f"{url}/v1{path}", **options)
+        except NotACoordinator as error:
+            self._possible.discard(url)
+            if self._possible or self._was_reached:
+                raise
+            raise Refused("bad-input", f"{address(url)} does not answer as kinmul does: {error}") from None
+        self._was_reached = True
+        return response
 
     def delete(self, path: str) -> None:
         try:

@@ -74,6 +74,10 @@ def _proof(hashed: str, asked: Challenge, view: View) -> str:
     return hmac.digest(hashed.encode(), msgspec.json.encode(["coordinator", asked, view]), "sha256").hex()
 
 
+class NotACoordinator(httpx.ConnectError):
+    """The listener took the challenge for a request that it serves, as a web server does."""
+
+
 class ChallengingClient(httpx.Client):
     """Over plain HTTP, it sends a bearer token only on a connection whose listener has proved itself.
 
@@ -159,7 +163,7 @@ class _Guard:
         try:
             given = msgspec.json.decode(body, type=Answer)
         except (msgspec.DecodeError, UnicodeError):
-            raise ConnectionError(_UNPROVED) from None
+            raise NotACoordinator(_UNPROVED) from None
         if not hmac.compare_digest(given.proof.encode(), _proof(self._hashed, asked, given.view).encode()):
             raise ConnectionError(_UNPROVED)
         return given.view, bool(response.will_close)
