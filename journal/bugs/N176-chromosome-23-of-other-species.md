@@ -8,6 +8,6 @@ Status: fixed. Found by a tester.
 
 **Fix.** `--align` takes the numbers as they are if a cohort has both 23 and X, or the like, or a chromosome beyond 28. Autosomes are not chosen from an input with such a chromosome, nor from a file whose `##chrSet` line gives another number than 22. The refusal says what to do.
 
-**Cost.** Other species need `plink2 --autosome` and `--all-chromosomes`. A `.bed` of a species with at most 28 chromosomes is read as a human one, as plink2 reads it. A variant on 23 and one on X with the same position and alleles are still refused as duplicates, since a human cohort that was merged from two spellings must be.
+**Cost.** Other species need `plink2 --autosome` and `--all-chromosomes`. [N211](N211-chromosome-23-is-still-x.md) has the cases that this fix missed, and the files that cannot be told from people's.
 
-**Test.** The last three tests in `tests/genotypes/test_unread_labels.py`.
+**Test.** `test_chromosome_23_is_x_only_if_nothing_says_otherwise` and the next two tests in `tests/genotypes/test_unread_labels.py`.

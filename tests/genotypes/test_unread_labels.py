@@ -111,6 +111,43 @@ def test_nor_from_a_file_that_declares_another_species(tmp_path, ending):
         open_source(path, autosomes_if_known=True)
 
 
+@pytest.mark.parametrize("ending", [".bed", ".vcf"])
+def test_nor_from_sheep_in_one_file_or_in_several(tmp_path, ending):
+    flock = on(1, 20, 21, 22, 23, 24, 25, 26, "X", "X")
+    parts = [write(flock.take(columns=slice(n, n + 2)), tmp_path / f"{n}{ending}") for n in range(0, 10, 2)]
+    for given in write(flock, tmp_path / f"flock{ending}"), parts:
+        assert open_source(given).markers == 10
+        with pytest.raises(Refused, match="both a chromosome 23 and X"):
+            open_source(given, autosomes_if_known=True)
+    assert open_source(parts[:-1], autosomes_if_known=True).markers == 5  # as PLINK numbers people's
+
+
+def test_nor_from_birds(tmp_path):
+    with pytest.raises(Refused, match="has a chromosome Z"):
+        open_source(write(on(*range(20, 29), "Z"), tmp_path / "hens.bed"), autosomes_if_known=True)
+
+
+@pytest.mark.parametrize("split", [False, True])
+@pytest.mark.parametrize("first", [22, 29])
+def test_variants_on_23_and_on_x_are_copies_only_in_people(tmp_path, first, split):
+    data = on(*[first] * 8, 23, "X")
+    data = replace(data, markers=[*data.markers[:9], data.markers[8]._replace(chromosome="X")])
+    parts = [slice(9), slice(9, 10)] if split else [slice(10)]
+    paths = [write(data.take(columns=part), tmp_path / f"{part.stop}.bed") for part in parts]
+    if first == 29:
+        assert open_source(paths).markers == 10
+    else:
+        with pytest.raises(Refused, match="would count twice"):
+            open_source(paths)
+
+
+@pytest.mark.parametrize(("last", "kept"), [(22, 6), (29, 9)])
+def test_dosages_on_chromosome_23_are_left_out_only_for_people(tmp_path, last, kept):
+    records = [(marker, "DS", list("0121")) for marker in on(*[1] * 5, 23, "chr24", 26, "X", last).markers]
+    (path := tmp_path / "a.vcf").write_text(vcf_text(DATA.samples, records))
+    assert open_source(path, drop_unusable=True).markers == kept
+
+
 def test_people_who_are_indexed_by_their_site_too_are_no_markers():
     index = pd.MultiIndex.from_arrays([DATA.samples, list("aabb")], names=["eid", "site"])
     frame = pd.DataFrame(DATA.calls, index, [f"AX-{number}" for number in range(10)])

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Hashable, Iterator, Sequence
 
 from kinmul.errors import Refused
-from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels
+from kinmul.genotypes.labels import UNNAMED, Marker, SourceLabels, spelling
 
 _OTHER_STRAND = str.maketrans("ACGT", "TGCA")
 
@@ -28,11 +28,13 @@ def refuse_repeated_markers(name: str, markers: Sequence[Marker]) -> None:
     known = [marker for marker in markers if marker.position or marker.name != UNNAMED]
     alike = Counter((marker.name, marker.position) for marker in known)  # so that few need be normalised
     variants: dict[Hashable, list[Marker]] = {}
+    spelt = spelling(markers)
     for marker in known:
         if alike[marker.name, marker.position] > 1:
             # A/AT and AT/A are an insertion and a deletion, to which dbSNP often gives one name.
             alleles = marker.alleles if len(set(map(len, marker.alleles))) > 1 else _either_way(marker)
-            variants.setdefault((marker.name, *marker.place, *alleles), []).append(marker)
+            key = marker.name, spelt(marker.chromosome), marker.position, *alleles
+            variants.setdefault(key, []).append(marker)
     if repeated := [copies[0] for copies in variants.values() if copies[1:]]:
         distinct = len(known) - sum(len(copies) - 1 for copies in variants.values())
         raise Refused(
@@ -47,9 +49,11 @@ def refuse_overlap(files: Sequence[tuple[str, Sequence[Marker]]]) -> None:
     """`files` are the names and markers of one cohort's files. No variant may be in two of them."""
     homes: dict[Hashable, int] = {}
     repeated: list[tuple[Marker, str, str]] = []
+    spelt = spelling(marker for _, markers in files for marker in markers)
     for number, (name, markers) in enumerate(files):
         for marker in markers:
-            earliest = min([number, *(homes.setdefault(key, number) for key in _identities(marker))])
+            keys = _identities(marker, spelt(marker.chromosome))
+            earliest = min([number, *(homes.setdefault(key, number) for key in keys)])
             if earliest != number:
                 repeated.append((marker, files[earliest][0], name))
     if repeated:
@@ -67,10 +71,10 @@ def _either_way(marker: Marker) -> list[str]:
     return min(sorted(marker.alleles), sorted(each.translate(_OTHER_STRAND) for each in marker.alleles))
 
 
-def _identities(marker: Marker) -> Iterator[Hashable]:
+def _identities(marker: Marker, chromosome: str) -> Iterator[Hashable]:
     """A copy may have been renamed or moved to another genome build, and its alleles swapped or flipped."""
     alleles = _either_way(marker)
     if marker.position:
-        yield (*marker.place, *alleles)
+        yield (chromosome, marker.position, *alleles)
     if marker.name != UNNAMED:
-        yield (marker.place[0], marker.name, *alleles)
+        yield (chromosome, marker.name, *alleles)

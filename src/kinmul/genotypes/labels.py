@@ -164,8 +164,19 @@ def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
 
 
 def is_not_human(chromosome: str) -> bool:
-    """Whether its number is beyond 28, PLINK's last for people."""
-    return (bare := _bare(chromosome)).isdecimal() and len(bare) < 10 and int(bare) > 28
+    """Whether it is a bird's Z or W, or its number is beyond 28, PLINK's last for people."""
+    bare = _bare(chromosome)
+    return bare in ("Z", "W") or (bare.isdecimal() and len(bare) < 10 and int(bare) > 28)
+
+
+def numbered_past_22(chromosomes: Iterable[str]) -> bool:
+    """Whether 23 follows 22 although X has its letter, as in sheep."""
+    return {"22", "23", "X"} <= set(map(_bare, chromosomes))
+
+
+def spelling(markers: Iterable[Marker]) -> Callable[[str], str]:
+    """What normalises one cohort's chromosomes. 23 beside X is X, unless the cohort cannot be of people."""
+    return _bare if any(map(is_not_human, {marker.chromosome for marker in markers})) else _normalised
 
 
 def places(*sides: Sequence[Marker]) -> list[list[tuple[str, int | str]]]:

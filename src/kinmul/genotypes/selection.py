@@ -86,6 +86,7 @@ class Selection:
         self.files: list[tuple[str, list[Marker]]] = []  # the same markers, by the file that gave them
         self.left_out: Counter[str] = Counter()
         self.seen = 0  # markers, whether kept or not
+        self._chromosomes: set[str] = set()  # of all those markers
         self._reading, self._autosomes = reading, reading.autosomes or reading.autosomes_if_known
         self._keep, self._names = _listed(reading.keep), _listed(reading.extract)
         self._extract = {name for line in self._names.lines for name in line} if self._names else None
@@ -160,8 +161,9 @@ class Selection:
 
     def choose_markers(self, markers: list[Marker], flaws: dict[int, Flaw], path: Path | str) -> list[int]:
         """The places of those to keep among a source's next markers."""
-        if self._autosomes:
-            species.refuse_other_chromosomes(path, {marker.chromosome for marker in markers})
+        if self._autosomes and (new := {marker.chromosome for marker in markers} - self._chromosomes):
+            self._chromosomes |= new
+            species.refuse_other_chromosomes(path, self._chromosomes)
         reasons = [self._reason(marker, flaws.get(row), path) for row, marker in enumerate(markers)]
         self.left_out.update(f"dropped_{reason}" for reason in reasons if reason)
         rows = [row for row, reason in enumerate(reasons) if not reason]

@@ -4,26 +4,33 @@ import contextlib
 import gzip
 import re
 import zlib
-from collections.abc import Iterable
+from collections.abc import Collection
 from pathlib import Path
 from typing import IO
 
 import zstandard
 
 from kinmul.genotypes.formats.panel import bad_file
-from kinmul.genotypes.labels import is_not_human
+from kinmul.genotypes.labels import is_not_human, numbered_past_22
 
 _HEAD_BYTES = 1 << 20
 _DECLARATION = re.compile(rb"^##chrSet=<[^>\n]*(autosomePairCt|haploidAutosomeCt)=(\d+)", re.MULTILINE)
+_CONTIG = re.compile(rb"^##contig=<ID=(\w+)[,>]", re.MULTILINE)
 _REMEDY = (
     "kinmul knows the autosomes only of people. Choose them first (`plink2 --autosome`), leave out "
     "--autosomes, and give kinship and grm --all-chromosomes"
 )
 
 
-def refuse_other_chromosomes(path: Path | str, chromosomes: Iterable[str]) -> None:
+def refuse_other_chromosomes(path: Path | str, chromosomes: Collection[str]) -> None:
     if strange := sorted(filter(is_not_human, chromosomes)):
         raise bad_file(path, f"has a chromosome {strange[0]}, and {_REMEDY}")
+    if numbered_past_22(chromosomes):
+        raise bad_file(
+            path,
+            "brings the cohort both a chromosome 23 and X. If both are X, give them one name "
+            f"(`plink2 --output-chr MT`). If not, {_REMEDY}",
+        )
 
 
 def refuse_other_declaration(path: Path) -> None:
@@ -32,6 +39,11 @@ def refuse_other_declaration(path: Path) -> None:
     for file in filter(Path.is_file, headed):
         if (found := _DECLARATION.search(_head(file))) and int(found[2]) != 22:
             raise bad_file(file, f"says that there are {int(found[2])} autosomes, and {_REMEDY}")
+
+
+def lists_other_chromosomes(path: Path) -> bool:
+    """Whether the header of a VCF or BCF file has a chromosome that people lack."""
+    return any(is_not_human(name.decode()) for name in _CONTIG.findall(_head(path)))
 
 
 def _head(path: Path) -> bytes:

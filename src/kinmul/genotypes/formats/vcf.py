@@ -5,7 +5,8 @@ This reader goes through a file from its start, and its verdict stands. `vcf_par
 
 import gzip
 import re
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
+from functools import cache
 from itertools import islice
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import cyvcf2
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.genotypes import species
 from kinmul.genotypes.formats.calls import NO_COPY, from_alleles, from_dosages
 from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file
 from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker, is_autosome
@@ -89,13 +91,18 @@ def is_damaged(line: bytes) -> bool:
 def slabs_of(
     path: Path, records: Iterator[cyvcf2.Variant], samples: int, hard_calls: bool
 ) -> Generator[Slab, None, None]:
+    other_species = cache(lambda: species.lists_other_chromosomes(path))
+
+    def is_diploid(chromosome: str) -> bool:
+        return is_autosome(chromosome) or (chromosome[-2:].isdecimal() and other_species())
+
     while some := list(islice(records, max(1, min(1024, _STEP_CALLS // samples)))):
         markers = [marker_of(record) for record in some]
         codes = np.zeros((len(some), samples), np.uint8)
         flaws: dict[int, Flaw] = {}
         for row, record in enumerate(some):
             try:
-                calls = _calls(record, hard_calls)
+                calls = _calls(record, hard_calls, is_diploid)
             except ValueError as error:
                 raise bad_file(path, f"{markers[row]} {error}") from error
             if isinstance(calls, str):
@@ -111,7 +118,9 @@ def marker_of(record: cyvcf2.Variant) -> Marker:
     )
 
 
-def _calls(record: cyvcf2.Variant, hard_calls: bool) -> NDArray[np.uint8] | Flaw:
+def _calls(
+    record: cyvcf2.Variant, hard_calls: bool, is_diploid: Callable[[str], bool]
+) -> NDArray[np.uint8] | Flaw:
     if len(record.ALT) > 1:
         return "multi_allelic"
     fields = record.FORMAT
@@ -125,7 +134,7 @@ def _calls(record: cyvcf2.Variant, hard_calls: bool) -> NDArray[np.uint8] | Flaw
         if fractional[0]:
             return "fractional"
         if "GT" not in fields:
-            return np.asarray(codes[0]) if is_autosome(record.CHROM) else "unscaled"
+            return np.asarray(codes[0]) if is_diploid(record.CHROM) else "unscaled"
     if "GT" not in fields:
         raise ValueError("has neither GT nor DS")
     if "HDS" in fields and not hard_calls and _has_fractions(record.format("HDS")):
