@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 211
+## Settled: 212
 
 | | bug | found by |
 | --- | --- | --- |
@@ -192,6 +192,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N182 | [A stale Zarr index, unread column names, and plink2's plain matrix](N182-three-leads-about-files.md) | a tester |
 | N210 | [A wrong URL that serves a web page is retried for 75 seconds](N210-a-wrong-url-is-retried.md) | the review |
 | N211 | [Chromosome 23 of other species is still X in three places](N211-chromosome-23-is-still-x.md) | a tester |
+| N212 | [A stored cohort forgets its species](N212-a-stored-cohort-forgets-its-species.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

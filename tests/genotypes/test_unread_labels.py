@@ -2,6 +2,7 @@
 
 import gzip
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
@@ -11,10 +12,12 @@ import zarr
 import zstandard
 
 from kinmul.client import grm
+from kinmul.client.deriving import open_stored
 from kinmul.client.upload import labels_of
 from kinmul.coordinator import labels
 from kinmul.errors import Refused
-from kinmul.genotypes.sources import open_source
+from kinmul.genotypes.reading import Reading
+from kinmul.genotypes.sources import open_source, read_source
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.writers import codes, study, vcf_text, write
 
@@ -109,6 +112,22 @@ def test_nor_from_a_file_that_declares_another_species(tmp_path, ending):
     assert open_source(path).markers == 10
     with pytest.raises(Refused, match="19 autosomes"):
         open_source(path, autosomes_if_known=True)
+
+
+def test_nor_from_what_was_stored_of_such_a_file(tmp_path):
+    path = write(on(*range(11, 21)), tmp_path / "pigs.pgen")
+    contigs = "".join(f"##contig=<ID=scaffold{number}>\n" for number in range(60_000))
+    pvar = path.with_suffix(".pvar")
+    pvar.write_text(f"{contigs}##chrSet=<autosomePairCt=18>\n{pvar.read_text()}")
+    packed = labels.pack(labels_of(open_source(path)), 4, 10)
+    assert labels.not_autosomal(packed) == 2
+    service = SimpleNamespace(call=lambda model, *_, **__: model.model_validate_json(labels.as_json(packed)))
+    info = SimpleNamespace(id="c", name="pigs", digest="", samples=4, markers=10, label_digests={})
+    stored = open_stored(service, info, "refuse")
+    assert read_source(stored, Reading(extract=["rs1", "rs2"])).markers == 2
+    for option in "autosomes", "autosomes_if_known":
+        with pytest.raises(Refused, match="18 autosomes"):
+            read_source(stored, Reading(**{option: True}))
 
 
 @pytest.mark.parametrize("ending", [".bed", ".vcf"])

@@ -257,7 +257,7 @@ async def _refuse_sex_chromosomes(service: Service, user: str, cohort: CohortRec
         return
     if (packed := await service.ledger.cohorts.labels(user, cohort.facts.id)) is None:
         raise not_found("cohort", cohort.facts.id)
-    size = labels.json_bytes(packed.marker_labels)
+    size = labels.json_bytes(packed.marker_labels, packed.sample_labels)
     if count := await service.offload.run(user, size, labels.not_autosomal, packed):
         raise Refused(
             "bad-input",

@@ -16,10 +16,13 @@ from kinmul.genotypes.chunks import digest
 from kinmul.genotypes.labels import (
     UNKNOWN_ALLELE,
     Marker,
+    Step,
     are_a_frames,
     comparable,
     is_autosome,
+    is_beyond,
     marker_differences,
+    recorded_autosomes,
     refuse_control_characters,
 )
 from kinmul.ledger.cohorts import PackedLabels
@@ -108,9 +111,10 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
 
 
 def not_autosomal(packed: PackedLabels) -> int:
-    """How many markers lie on X, Y or MT."""
+    """How many markers lie on X, Y or MT, or beyond the autosomes that the cohort's files declared."""
     counts = Counter(_markers(packed).chromosomes or ())
-    return sum(count for chromosome, count in counts.items() if not is_autosome(chromosome))
+    declared = recorded_autosomes(Step(**dict(step)) for step in without_markers(packed.sample_labels).steps)
+    return sum(n for name, n in counts.items() if not is_autosome(name) or is_beyond(name, declared))
 
 
 def _markers(packed: PackedLabels) -> models.Markers:

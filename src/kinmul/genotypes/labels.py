@@ -10,6 +10,7 @@ from kinmul.errors import Refused
 
 UNKNOWN_ALLELE = "."
 UNNAMED = "."  # as VCF writes it
+DECLARED = "chr-set"  # the step that records a file's number of autosomes, unless that is 22
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
 _CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT"}  # PLINK 1 writes numbers
 # Human X, Y and MT in RefSeq and in GenBank: of GRCh37 and GRCh38, and then of T2T-CHM13.
@@ -165,8 +166,18 @@ def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
 
 def is_not_human(chromosome: str) -> bool:
     """Whether it is a bird's Z or W, or its number is beyond 28, PLINK's last for people."""
+    return _bare(chromosome) in ("Z", "W") or is_beyond(chromosome, 28)
+
+
+def is_beyond(chromosome: str, last: int | None) -> bool:
     bare = _bare(chromosome)
-    return bare in ("Z", "W") or (bare.isdecimal() and len(bare) < 10 and int(bare) > 28)
+    return last is not None and bare.isdecimal() and len(bare) < 10 and int(bare) > last
+
+
+def recorded_autosomes(steps: Iterable[Step]) -> int | None:
+    """What the files declared that a source came from, also if it has been stored since."""
+    values = (step.value for step in steps if step.step == DECLARED)
+    return next((int(value) for value in values if isinstance(value, int | float)), None)
 
 
 def numbered_past_22(chromosomes: Iterable[str]) -> bool:

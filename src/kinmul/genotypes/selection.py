@@ -23,7 +23,7 @@ from kinmul.genotypes.formats.panel import (
     read_text,
     split,
 )
-from kinmul.genotypes.labels import Marker, SourceLabels, Step, is_autosome, label_text
+from kinmul.genotypes.labels import DECLARED, Marker, SourceLabels, Step, is_autosome, label_text
 from kinmul.genotypes.reading import NameList, Names, Reading
 from kinmul.genotypes.transposing import Transposed
 from kinmul.kernel import Packed
@@ -72,7 +72,10 @@ def read_panels(
     counts = {what: count for what in _ON_READING if (count := selection.left_out[what])}
     markers = selection.seen - counts.get("dropped_negative_position", 0)
     read = Step("read", short_name(paths), len(first.samples), markers, counts)
-    return by_sample, labels, [read, *selection.steps(read.samples, read.markers)]
+    steps = [read]
+    if selection.declared_autosomes:
+        steps.append(Step(DECLARED, selection.declared_autosomes, read.samples, markers, {}))
+    return by_sample, labels, [*steps, *selection.steps(read.samples, read.markers)]
 
 
 def short_name(paths: Sequence[Path]) -> str:
@@ -87,6 +90,7 @@ class Selection:
         self.left_out: Counter[str] = Counter()
         self.seen = 0  # markers, whether kept or not
         self._chromosomes: set[str] = set()  # of all those markers
+        self.declared_autosomes: int | None = None
         self._reading, self._autosomes = reading, reading.autosomes or reading.autosomes_if_known
         self._keep, self._names = _listed(reading.keep), _listed(reading.extract)
         self._extract = {name for line in self._names.lines for name in line} if self._names else None
@@ -121,8 +125,9 @@ class Selection:
             with closing(panel.slabs):
                 if panel.samples != first.samples or panel.families not in (None, families):
                     raise bad_file(path, "does not list the samples of the files before it in the same order")
+                self.declared_autosomes = self.declared_autosomes or species.declared_autosomes(path)
                 if self._autosomes:
-                    species.refuse_other_declaration(path)
+                    species.refuse_other_declaration(path, self.declared_autosomes)
                 start, seen = len(self.markers), self.seen
                 yield from (self._filter(slab, path) for slab in panel.slabs)
             if paths[1:] and self.seen == seen:

@@ -11,13 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.errors import Refused
-from kinmul.genotypes import duplicates, files
+from kinmul.genotypes import duplicates, files, species
 from kinmul.genotypes.chunks import MAX_MARKERS, chunk_rows
 from kinmul.genotypes.formats import frames, npy
 from kinmul.genotypes.formats.arrays import ArrayRows, Matrix, in_memory
 from kinmul.genotypes.formats.panel import Versions
 from kinmul.genotypes.frequencies import filter_markers
-from kinmul.genotypes.labels import SourceLabels, Step, refuse_control_characters
+from kinmul.genotypes.labels import SourceLabels, Step, recorded_autosomes, refuse_control_characters
 from kinmul.genotypes.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
 from kinmul.genotypes.reading import Location, Missing, Reading
 from kinmul.genotypes.selection import Selection, read_panels, short_name
@@ -240,6 +240,8 @@ def _select(source: Source, reading: Reading) -> Source:
             raise Refused("bad-input", f"{option} needs {needed}, and {source.name} names none; slice it")
     if not reading.filters:
         return source
+    if reading.autosomes or reading.autosomes_if_known:
+        species.refuse_other_declaration(source.name, recorded_autosomes(source.steps))
     selection = Selection(reading)
     rows = selection.choose_samples(samples, source.labels.families, source.name) if samples else None
     columns = selection.choose_markers(markers, {}, source.name)

@@ -13,8 +13,9 @@ import zstandard
 from kinmul.genotypes.formats.panel import bad_file
 from kinmul.genotypes.labels import is_not_human, numbered_past_22
 
-_HEAD_BYTES = 1 << 20
-_DECLARATION = re.compile(rb"^##chrSet=<[^>\n]*(autosomePairCt|haploidAutosomeCt)=(\d+)", re.MULTILINE)
+_BLOCK_BYTES = 1 << 20
+_HEAD_BLOCKS = 64  # the declaration follows the contigs, of which a draft genome has very many
+_DECLARATION = re.compile(rb"^##chrSet=<[^>\n]*(autosomePairCt|haploidAutosomeCt)=(\d{1,9})", re.MULTILINE)
 _CONTIG = re.compile(rb"^##contig=<ID=(\w+)[,>]", re.MULTILINE)
 _REMEDY = (
     "kinmul knows the autosomes only of people. Choose them first (`plink2 --autosome`), leave out "
@@ -33,12 +34,18 @@ def refuse_other_chromosomes(path: Path | str, chromosomes: Collection[str]) -> 
         )
 
 
-def refuse_other_declaration(path: Path) -> None:
-    """plink2 writes the species into a .pvar, VCF or BCF file."""
+def declared_autosomes(path: Path) -> int | None:
+    """plink2 writes the species into a .pvar, VCF or BCF file. None is people, or no declaration."""
     headed = map(path.with_suffix, (".pvar", ".pvar.zst")) if path.suffix == ".pgen" else [path]
     for file in filter(Path.is_file, headed):
         if (found := _DECLARATION.search(_head(file))) and int(found[2]) != 22:
-            raise bad_file(file, f"says that there are {int(found[2])} autosomes, and {_REMEDY}")
+            return int(found[2])
+    return None
+
+
+def refuse_other_declaration(name: Path | str, autosomes: int | None) -> None:
+    if autosomes is not None:
+        raise bad_file(name, f"says that there are {autosomes} autosomes, and {_REMEDY}")
 
 
 def lists_other_chromosomes(path: Path) -> bool:
@@ -53,5 +60,8 @@ def _head(path: Path) -> bytes:
             stream = zstandard.ZstdDecompressor().stream_reader(file, read_across_frames=True)
         elif file.peek(2).startswith(b"\x1f\x8b"):
             stream = gzip.GzipFile(fileobj=file)
-        return stream.read(_HEAD_BYTES)
+        blocks = [stream.read(_BLOCK_BYTES)]
+        while b"\n##" in blocks[-1] and b"\n#CHROM" not in blocks[-1] and len(blocks) < _HEAD_BLOCKS:
+            blocks.append(stream.read(_BLOCK_BYTES))
+        return b"".join(blocks)
     return b""  # the file's reader says what is wrong with it
