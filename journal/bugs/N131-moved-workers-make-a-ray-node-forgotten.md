@@ -1,13 +1,13 @@
 # N131: On loopback, a Ray node is forgotten when its workers move to another
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** Under `up --ray` on one host, two Ray nodes stood for two machines, and one ran the drill `misread`. The sound one was killed. The next job was done with 2,775 wrong entries, in one run, without any restart of `up`.
 
 **Cause.** This is from reading the code. Those nodes share one host's folders, so the lost node's workers start again on the other under the same names. The ledger keeps one machine for each name, and so then knows only one, which may check its own work. Beyond loopback a name belongs to its machine, and does not move.
 
-**Fix.** None has been tried. The ledger would have to remember which nodes have run side by side, since it cannot otherwise tell this from a node that has restarted under a new ID ([N129](N129-up-forgets-a-ray-node-that-is-only-down.md)).
+**Fix.** Two Ray nodes that have workers running at the same moment cannot be one node that has restarted. The ledger then records each under its own ID, in a row that no worker takes along. A single node that restarts is never seen beside itself, and goes on as before. The tester's script now ends with a job that waits for a second machine, with and without a restart of `up`.
 
-**Test.** `tests/cases/moved_workers_make_a_machine_forgotten.py` shows the ledger's part.
+**Cost.** On such a Ray, jobs wait once only one node is left, until `kinmul workers forget` has been given the ID of every former one. `kinmul doctor` names them. A backup does not hold these rows, so a cluster that is restored onto one Ray node takes that for its whole pool.
 
-**For users.** With `kinmul up --ray`, several Ray nodes on one host are still one machine. Once only one of them is left, its processes check each other, and a fault that they share can give a wrong table.
+**Test.** `test_workers_that_ray_has_dropped_are_waited_for_and_keep_their_names_and_caches` in `tests/engine/test_own_ray.py`. It replaced two nodes by one and expected the job to run, which was the bug. It now does that with one node as well, and with two it demands the wait first. That case fails without the fix.

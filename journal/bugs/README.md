@@ -3,11 +3,10 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 9
+## Open: 8
 
 | | bug | found by |
 | --- | --- | --- |
-| N131 | [On loopback, a Ray node is forgotten when its workers move to another](N131-moved-workers-make-a-ray-node-forgotten.md) | a tester |
 | N155 | [Of two jobs with a minimum that outgrow the store together, one fails](N155-a-second-sparse-job-fails-for-room.md) | a tester |
 | N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
@@ -17,7 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 212
+## Settled: 214
 
 | | bug | found by |
 | --- | --- | --- |
@@ -157,6 +156,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N128 | [An owner that reaches only one machine keeps its job](N128-an-owner-that-reaches-one-machine-keeps-its-job.md) | a tester |
 | N129 | [`kinmul up` forgets a Ray node that is only down](N129-up-forgets-a-ray-node-that-is-only-down.md) | a tester |
 | N130 | [A list of pairs that is made during an upgrade is reused](N130-a-list-of-pairs-made-during-an-upgrade.md) | a tester |
+| N131 | [On loopback, a Ray node is forgotten when its workers move to another](N131-moved-workers-make-a-ray-node-forgotten.md) | a tester |
 | N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a tester |
 | N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
 | N142 | [Counts that were given up cut a worker off from its jobs](N142-abandoned-counts-cut-a-worker-off.md) | a tester |
@@ -193,6 +193,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N210 | [A wrong URL that serves a web page is retried for 75 seconds](N210-a-wrong-url-is-retried.md) | the review |
 | N211 | [Chromosome 23 of other species is still X in three places](N211-chromosome-23-is-still-x.md) | a tester |
 | N212 | [A stored cohort forgets its species](N212-a-stored-cohort-forgets-its-species.md) | a tester |
+| N230 | [A worker that is renamed leaves its quarantine behind](N230-a-renamed-worker-leaves-its-quarantine.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

@@ -63,12 +63,13 @@ class Ray:
 
 
 @contextlib.contextmanager
-def own_ray() -> Iterator[Ray]:
+def own_ray(nodes: int = 2) -> Iterator[Ray]:
     folder = Path(tempfile.mkdtemp(prefix="ray-"))  # pytest's own path is too long for Ray's sockets
     started = Ray(folder)
     try:
         with logs.watched(folder):
-            started.add(), started.add()
+            for _ in range(nodes):
+                started.add()
             yield started
     finally:
         for node in started.nodes:
@@ -91,8 +92,16 @@ def live_by_node(cluster: Cluster, ray: Ray) -> list[int] | None:
     return [hosted[index] for index in range(len(ray.nodes))] if settled else None
 
 
-def test_workers_that_ray_has_dropped_are_waited_for_and_keep_their_names_and_caches(tmp_path):
-    with own_ray() as ray:
+def waits_for_a_second_machine(job) -> bool:
+    report = job.report()
+    assert report["state"] == "queued", "one machine may check its own work"
+    return "another machine" in (report["waiting_for"] or "")
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_workers_that_ray_has_dropped_are_waited_for_and_keep_their_names_and_caches(tmp_path, nodes):
+    """A single node has only restarted, though under a new ID. One that follows two is not both."""
+    with own_ray(nodes) as ray:
         options = ["--ray", ray.address, "--set", f"external.ray_directory={tmp_path}"]
         with running(workers=4, options=options, env=ray.env) as cluster:
             client = cluster.connect()
@@ -107,8 +116,15 @@ def test_workers_that_ray_has_dropped_are_waited_for_and_keep_their_names_and_ca
             job = client.submit(cohort, p=1, q=2, workers=4)
 
             ray.add()
+            hosted = [0] * (nodes + 1) + [4]
+            if nodes > 1:
+                wait_until(lambda: live_by_node(cluster, ray) == hosted, "the workers to move")
+                wait_until(lambda: len(members.machines_that_left(cluster.config)) == 2, "both to count")
+                wait_until(lambda: waits_for_a_second_machine(job), "the job to wait for a second machine")
+                for machine in members.machines_that_left(cluster.config):
+                    client.forget_worker(machine)
             assert np.array_equal(job.result(timeout=120)[:], genotypes.astype(np.int64) @ genotypes.T)
-            wait_until(lambda: live_by_node(cluster, ray) == [0, 0, 0, 4], "the workers to be back")
+            wait_until(lambda: live_by_node(cluster, ray) == hosted, "the workers to be back")
             assert {each.name for each in client.workers()} == names
             assert set(tmp_path.glob("*/*/cache")) == caches
             assert len(caches) == 4
@@ -131,13 +147,7 @@ def test_fewer_workers_on_a_new_node_wait_for_the_former_ones_and_erase_what_tho
             cluster.start(*options, "--workers", "2", env=ray.env)
             client = cluster.connect()
             job = client.submit(client.upload(calls := matrices.cohort(50, 200, 1)))
-
-            def waits() -> bool:
-                report = job.report()
-                assert report["state"] == "queued", "one machine may check its own work"
-                return "another machine" in (report["waiting_for"] or "")
-
-            wait_until(waits, "the job to wait for a second machine")
+            wait_until(lambda: waits_for_a_second_machine(job), "the job to wait for a second machine")
             gone = {each.machine for each in client.workers() if each.state == "down"}
             for machine in {*gone, *members.machines_that_left(cluster.config)}:
                 client.forget_worker(machine)

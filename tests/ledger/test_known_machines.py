@@ -109,3 +109,19 @@ async def test_a_node_that_is_taken_away_is_forgotten_though_its_workers_were_ki
     members.forget_machines(desk.server.config, {"removed", "faulty", "one", "two"})
     assert await ledger.members.machines() == {"kept", "faulty"}
     assert [each.name for each in await ledger.members.all()] == ["faulty-0", "kept-0"]
+
+
+@pytest.mark.parametrize(("old", "new"), [("york", "york-0"), ("york-0", "york")])
+async def test_a_quarantine_follows_a_worker_that_is_renamed_with_its_nodes_count(ledger, old, new):
+    async def reasons():
+        return {each.name: each.quarantined for each in await ledger.members.all() if each.machine == "york"}
+
+    await start(ledger, [old], "york")
+    await ledger.members.quarantine(old, "it miscomputed", None)
+    await start(ledger, [old, new], "york")  # while both run, they are two workers
+    assert await reasons() == {old: "it miscomputed", new: None}
+    await start(ledger, [new], "york")
+    assert await reasons() == {new: "it miscomputed"}
+    assert await ledger.members.release(new)
+    await start(ledger, [new], "york")
+    assert await reasons() == {new: None}

@@ -158,7 +158,7 @@ class Runner:
         if new := [
             each for each in running if each.actor not in self._registered or each.name not in recorded
         ]:
-            await ledger.register(new)
+            await ledger.register(new, running)
         self._registered = actors
         if gone := [each.actor for each in self._engine.departed(recorded.values()) if not each.quarantined]:
             await ledger.remove(gone)

@@ -18,14 +18,25 @@ from kinmul.protocol.members import Member
 
 _ALL = "SELECT * FROM members ORDER BY name"
 _TOLD = [name for name in Member.__struct_fields__ if name not in ("quarantined", "draining")]
+# A node's first worker is NODE while it is the only one, and else NODE-0. Its quarantine goes with it.
 _REGISTER = f"""
-INSERT INTO members ({", ".join(_TOLD)})
-SELECT {", ".join(_TOLD)} FROM json_populate_recordset(NULL::members, %(members)s::json) ORDER BY name
+WITH told AS (SELECT * FROM json_populate_recordset(NULL::members, %(members)s::json)),
+renamed AS (
+    DELETE FROM members AS former USING told
+    WHERE former.quarantined IS NOT NULL AND former.machine = told.machine
+        AND former.name <> ALL (%(running)s)
+        AND (told.name = former.name || '-0' OR former.name = told.name || '-0')
+    RETURNING told.name, former.quarantined)
+INSERT INTO members ({", ".join(_TOLD)}, quarantined)
+SELECT {", ".join(_TOLD)}, (SELECT min(quarantined) FROM renamed WHERE name = told.name)
+FROM told ORDER BY name
 ON CONFLICT (name) DO UPDATE
 SET {", ".join(f"{name} = excluded.{name}" for name in _TOLD)}, registered_at = now(),
+    quarantined = coalesce(members.quarantined, excluded.quarantined),
     draining = members.draining AND members.node_start = excluded.node_start;
 INSERT INTO machines
-SELECT name, machine FROM json_populate_recordset(NULL::members, %(members)s::json) ORDER BY name
+SELECT name, machine FROM json_populate_recordset(NULL::members, %(members)s::json)
+UNION SELECT machine, machine FROM unnest(%(apart)s::text[]) AS machine ORDER BY 1
 ON CONFLICT (worker) DO UPDATE SET machine = excluded.machine
 """
 _MACHINES = "SELECT DISTINCT machine FROM machines"
@@ -91,9 +102,19 @@ class Members:
         """All that the pool has had, except those whose workers an administrator has forgotten."""
         return {row["machine"] for row in await self._database.run(_MACHINES, confirm=False)}
 
-    async def register(self, members: Sequence[Member]) -> None:
-        """Restarting a worker's node ends its draining, but never its quarantine."""
-        await self._database.run(_REGISTER, {"members": msgspec.json.encode(members).decode()})
+    async def register(self, members: Sequence[Member], running: Collection[Member] = ()) -> None:
+        """Restarting a worker's node ends its draining, but never its quarantine.
+
+        On an operator's Ray on loopback a machine is one start of a Ray node, and workers move between them.
+        Those that have workers `running` at once are not one that has restarted, so each is remembered.
+        """
+        starts = {each.machine for each in running if each.machine == each.node_start}
+        values = {
+            "members": msgspec.json.encode(members).decode(),
+            "running": [each.name for each in (*members, *running)],
+            "apart": list(starts) if len(starts) > 1 else [],
+        }
+        await self._database.run(_REGISTER, values)
 
     async def remove(self, actors: list[str]) -> None:
         statement = "DELETE FROM members WHERE actor = ANY(%(actors)s) AND quarantined IS NULL"
