@@ -7,16 +7,16 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N155 | [Of two jobs with a minimum that outgrow the store together, one fails](N155-a-second-sparse-job-fails-for-room.md) | a tester |
 | N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
 | N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | the review |
+| N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 214
+## Settled: 215
 
 | | bug | found by |
 | --- | --- | --- |
@@ -172,6 +172,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N152 | [A group with very many shares cannot be deleted](N152-a-groups-shares-end-in-one-call.md) | a tester |
 | N153 | [Catching up after an outage takes a job's stripes back](N153-catching-up-takes-stripes-back.md) | a tester |
 | N154 | [Room is held back for as long as an earlier job runs](N154-room-is-held-back-behind-a-long-job.md) | a tester |
+| N155 | [Of two jobs with a minimum that outgrow the store together, one fails](N155-a-second-sparse-job-fails-for-room.md) | a tester |
 | N163 | [A stranger's relay that is bound to an interface gets the token](N163-a-relay-bound-to-an-interface.md) | a tester |
 | N164 | [The single store never ends a silent connection](N164-the-single-store-keeps-silent-connections.md) | a tester |
 | N165 | [An OSD could move to a port that the firewall does not open](N165-an-osd-could-move-to-a-closed-port.md) | a tester |

@@ -87,9 +87,12 @@ async def test_a_sparse_answer_waits_for_the_room_that_others_have_taken(desk: D
     assert not waiting.progress.stripes_done
     small = await desk.job(user="bob", size=10, minimum=7)
     assert [claim.job_id for claim in await desk.claim(through=ledger)] == [small.id]
-    with pytest.raises(Fenced):  # or each could wait for the other
+    with pytest.raises(Fenced):
         await ledger.ownership.commit(small.id, 1, tiles[:1], JobProgress(), finished=False)
-    assert (await ledger.jobs.get("bob", small.id)).state == "failed"
+    second = await ledger.jobs.get("bob", small.id)
+    assert (second.state, second.tiles_committed) == ("running", 0) and second.short_of_bytes
+    assert await desk.claim(through=ledger) == []
+    await ledger.jobs.cancel("bob", small.id)
 
     await ledger.cohorts.delete("bob", upload.id)
     [claim] = await desk.claim(through=ledger)

@@ -10,12 +10,14 @@ from kinmul.errors import KinmulError
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.limits import BACKLOG_BYTES, backlog_limit, outgrown
 from kinmul.ledger.room import (
+    CAPACITY,
     GRID_SIZE,
     KEPT,
     LARGEST_TABLE,
     RESERVING,
     ROOM,
     STORE_REFUSES,
+    UNWRITTEN,
     configured_bytes,
     fits,
     held_back,
@@ -71,6 +73,11 @@ ABANDONED = f"lease_until < now() - interval '{GIVE_WAY_S} s'"
 _LAPSED_JOBS = f"""SELECT id, owner FROM jobs WHERE active AND NOT computed AND {_LAPSED}
     AND (%(has_workers)s OR {ABANDONED} OR lease_until > clock_timestamp())"""
 
+_MAY_GROW = "active AND state = 'running' AND NOT computed AND yields_to IS NULL"
+_STILL_WAITS = f"""CASE WHEN waits_for_bytes > 0 THEN waits_for_bytes > (SELECT free FROM room) AND (
+    yields_to IS NULL OR EXISTS (SELECT FROM jobs AS rival WHERE id = jobs.yields_to AND {_MAY_GROW} OFFSET 0)
+) END"""
+
 # The lock makes coordinators count a user's running jobs one after another. Jobs already begun come first,
 # and are taken over whatever the pool looks like, so that somebody says what they wait for. Arrays
 # stand in for joins, which turn quadratic when a burst arrives while the statistics show nothing active.
@@ -80,8 +87,7 @@ _CLAIM = f"""
 WITH {ROOM}, {KEPT}, startable AS (
     SELECT id, state, rank, accepted_at, lease_until, table_bytes, size_class,
         row_number() OVER (PARTITION BY user_name, size_class ORDER BY state = 'queued', rank) AS nth
-    FROM jobs WHERE active AND NOT computed
-    AND CASE WHEN waits_for_bytes > 0 THEN waits_for_bytes <= (SELECT free FROM room) END IS NOT false AND (
+    FROM jobs WHERE active AND NOT computed AND {_STILL_WAITS} IS NOT true AND (
         state <> 'queued' OR (
             needs <= %(live_workers)s AND {BACKLOG_BYTES} <= %(backlog_limit)s AND {fits("table_bytes")}
             AND NOT {held_back("jobs")})
@@ -100,7 +106,7 @@ WITH {ROOM}, {KEPT}, startable AS (
 )
 UPDATE jobs SET owner = %(owner)s, epoch = epoch + 1, started_at = coalesce(started_at, clock_timestamp()),
     lease_until = clock_timestamp() + make_interval(secs => %(lease_s)s), claimed_epoch = epoch + 1,
-    state = CASE state WHEN 'queued' THEN 'running' ELSE state END, waits_for_bytes = NULL
+    state = CASE state WHEN 'queued' THEN 'running' ELSE state END, waits_for_bytes = NULL, yields_to = NULL
 WHERE id = ANY (ARRAY(SELECT id FROM locked))
 RETURNING id, epoch
 """
@@ -197,7 +203,8 @@ UPDATE jobs SET state = CASE WHEN repairing THEN state ELSE 'failed' END, repair
 
 # The size of a sparse answer is not known when it is accepted. Its reservation grows with it, while
 # there is room.
-_SPARSE = f"{_HELD} AND state = 'running' AND plan -> 'reducer' ->> 'minimum' IS NOT NULL"
+_HAS_MINIMUM = "plan -> 'reducer' ->> 'minimum' IS NOT NULL"
+_SPARSE = f"{_HELD} AND state = 'running' AND {_HAS_MINIMUM}"
 _SIZE = "(SELECT sum(size_bytes) FROM tiles WHERE job_id = %(id)s)"
 _GROW = f"""
 UPDATE jobs SET table_bytes = {_SIZE} WHERE CASE WHEN {_SPARSE} THEN table_bytes < {_SIZE} END AND {_HELD};
@@ -207,22 +214,61 @@ UPDATE jobs SET table_bytes = {_SIZE} WHERE CASE WHEN {_SPARSE} THEN table_bytes
 
 # Tiles for which there is no room are not taken. The job fails if, at this rate, its answer could never fit.
 # Otherwise it waits, as it would have if its size had been known. The higher epoch ends its run.
-# Only one job waits so, since two could each hold the room that the other needs.
-_GROWN = "(SELECT bytes FROM grown)"
-_NEEDS = f"{needed(_GROWN)} - table_bytes"
+_GROWN, _IN_THE_END = "(SELECT bytes FROM grown)", "(SELECT in_the_end FROM grown)"
 _WITH_GROWN = f"""WITH {ROOM}, grown AS MATERIALIZED (
-    SELECT coalesce({_SIZE}, 0) + coalesce(sum(size), 0) AS bytes, count(*) AS added
-    FROM json_to_recordset(%(tiles)s::json) AS given (tile int, size bigint)
-    WHERE NOT EXISTS (SELECT FROM tiles WHERE {_SAME_TILE}))"""
-_LACKS_ROOM = f"""{_HELD} AND CASE WHEN {_SPARSE} THEN
-    CASE WHEN {_GROWN} > table_bytes THEN {_NEEDS} > (SELECT free FROM room) END END"""
-_IN_THE_END = f"{_GROWN} * {GRID_SIZE} / greatest(1, tiles_committed + (SELECT added FROM grown))"
+    SELECT held, bytes, div(bytes * {GRID_SIZE}, greatest(1, tiles_committed + added)) AS in_the_end
+    FROM jobs, (SELECT coalesce({_SIZE}, 0) AS held OFFSET 0) AS committed, LATERAL (
+        SELECT held + coalesce(sum(size), 0) AS bytes, count(*) AS added
+        FROM json_to_recordset(%(tiles)s::json) AS given (tile int, size bigint)
+        WHERE NOT EXISTS (SELECT FROM tiles WHERE {_SAME_TILE})) AS with_these
+    WHERE id = %(id)s)"""
+
+
+def _needs(size: str) -> str:
+    return f"{needed(size)} - table_bytes"
+
+
+def _lacks_room(size: str) -> str:
+    return f"""{_HELD} AND CASE WHEN {_SPARSE} THEN
+        CASE WHEN {size} > table_bytes THEN {_needs(size)} > (SELECT free FROM room) END END"""
+
+
+# A job keeps its tiles while it waits, so two could each hold the room that the other needs. So one that will
+# not fit at its rate so far stops at once if it has a rival: another growing answer that will fit, is larger
+# by now, or waits for room. It keeps only its tiles' room, and goes on when it fits or the rival has ended.
+_RIVAL = f"""rival AS MATERIALIZED (
+    SELECT id AS name FROM jobs, LATERAL (
+        SELECT sum(size_bytes) AS held, sum(size_bytes) * {GRID_SIZE} / count(*) AS in_the_end
+        FROM tiles WHERE job_id = jobs.id) AS answer
+    WHERE {_MAY_GROW} AND {_HAS_MINIMUM} AND id <> %(id)s AND (
+        waits_for_bytes IS NOT NULL OR in_the_end > table_bytes
+        AND (held >= (SELECT held FROM grown) OR {_needs("in_the_end")} <= (SELECT free FROM room)))
+    ORDER BY held DESC NULLS LAST LIMIT 1)"""
+
+# The first tiles may mislead. If the jobs that wait then leave one of them too little even of an otherwise
+# empty store, this one fails, provided that it has a part in that.
+_DEADLOCKED = f"""EXISTS (
+    WITH waiting AS (SELECT * FROM jobs WHERE active AND waits_for_bytes IS NOT NULL)
+    SELECT FROM waiting AS first
+    WHERE yields_to IS NULL AND (first.id = jobs.id OR jobs.table_bytes > 0)
+        AND EXISTS (SELECT FROM waiting WHERE id <> first.id AND table_bytes > 0)
+        AND waits_for_bytes + (SELECT sum(table_bytes + {UNWRITTEN}) FROM waiting) + (
+            SELECT sum(size_bytes) FROM cohorts
+            WHERE id = ANY (ARRAY(SELECT unnest(ARRAY[a, b]) FROM waiting))) > {CAPACITY})"""
+
+_STOP = "epoch = epoch + 1, lease_until = NULL"
 _WAIT_FOR_ROOM = f"""
-{_WITH_GROWN} SELECT pg_advisory_xact_lock(hashtext('kinmul waiting')) FROM jobs WHERE {_LACKS_ROOM};
-{_WITH_GROWN} {FAIL} WHERE {_HELD} AND CASE WHEN {_LACKS_ROOM} THEN {_IN_THE_END} > {LARGEST_TABLE}
-    OR EXISTS (SELECT FROM jobs WHERE active AND waits_for_bytes IS NOT NULL) END;
 {_WITH_GROWN}
-UPDATE jobs SET waits_for_bytes = {_NEEDS}, epoch = epoch + 1, lease_until = NULL WHERE {_LACKS_ROOM}
+SELECT pg_advisory_xact_lock(hashtext('kinmul waiting')) FROM jobs WHERE {_lacks_room(_IN_THE_END)};
+{_WITH_GROWN}
+{FAIL} WHERE {_HELD} AND CASE WHEN {_lacks_room(_GROWN)} THEN {_IN_THE_END} > {LARGEST_TABLE} END;
+{_WITH_GROWN}, {_RIVAL}
+UPDATE jobs SET yields_to = (SELECT name FROM rival), table_bytes = (SELECT held FROM grown),
+    waits_for_bytes = {needed(_IN_THE_END)} - (SELECT held FROM grown), {_STOP}
+WHERE {_HELD} AND CASE WHEN {_lacks_room(_IN_THE_END)} THEN EXISTS (SELECT FROM rival) END;
+{_WITH_GROWN} UPDATE jobs SET waits_for_bytes = {_needs(_GROWN)}, {_STOP} WHERE {_lacks_room(_GROWN)};
+{FAIL} WHERE id = %(id)s AND epoch = %(epoch)s + 1 AND active
+    AND CASE WHEN waits_for_bytes IS NOT NULL THEN {_DEADLOCKED} END
 """
 
 # A part that is sent again may have grown meanwhile, and the two may arrive in either order.

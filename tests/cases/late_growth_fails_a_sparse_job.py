@@ -1,0 +1,41 @@
+"""Two jobs with a minimum run at once. Each answer alone would fit, and most of it is in its last tile.
+
+Expected (P33): both jobs end, one after the other.
+What happens: one fails for want of room. This plays just the ledger's part, which takes seconds.
+"""
+
+import asyncio
+import sys
+import tempfile
+import traceback
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[2]))
+from tests.ledger.desk import Desk, Server
+from tests.ledger.test_growing_answers import Growing
+
+
+async def shows(desk):
+    await desk.furnish()
+    await desk.enrol_holders()
+    growing = Growing(desk)
+    for _ in range(2):
+        job = await growing.start(800, 800, 800, 5000)
+        for _ in range(3):
+            assert await growing.commit(job)
+    print("the jobs are", ends := await growing.run())
+    return ends != ["done", "done"]
+
+
+with tempfile.TemporaryDirectory() as root:
+    server = Server(Path(root))
+    try:
+        server.start()
+        status = int(asyncio.run(shows(desk := Desk(server))))
+        desk.close()
+    except Exception:
+        traceback.print_exc()
+        status = 2
+    finally:
+        server.stop()
+sys.exit(status)

@@ -1,0 +1,105 @@
+"""Jobs with a minimum whose answers grow side by side, in a store of 10,000 bytes. Each has four tiles."""
+
+import contextlib
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from kinmul.ledger.ownership import Fenced, JobProgress
+from tests.ledger.desk import TILES, Desk
+
+
+class Growing:
+    """Plays the owner of every job."""
+
+    def __init__(self, desk: Desk) -> None:
+        self.desk, self.ledger = desk, desk.open(store_bytes=10_000)
+        self.sizes: dict[str, list[int]] = {}
+        self.running: dict[str, int] = {}
+
+    async def start(self, *sizes: int, reserved: int = 256) -> str:
+        job = await self.desk.job(minimum=7, size=reserved)
+        self.sizes[job.id] = list(sizes)
+        await self.claim()
+        return job.id
+
+    async def claim(self) -> list[str]:
+        claims = await self.desk.claim(through=self.ledger)
+        self.running |= {claim.job_id: claim.epoch for claim in claims}
+        return [claim.job_id for claim in claims]
+
+    async def commit(self, job: str) -> bool:
+        """Whether the job's next tile was taken."""
+        number, epoch = (await self.ledger.jobs.get("ann", job)).tiles_committed, self.running.pop(job)
+        tile = replace(TILES[number], size=self.sizes[job][number])
+        with contextlib.suppress(Fenced):
+            await self.ledger.ownership.commit(job, epoch, [tile], JobProgress(), finished=number == 3)
+            if number < 3:
+                self.running[job] = epoch
+            return True
+        return False
+
+    async def run(self, seed: int = 0) -> list[str]:
+        """Goes on in a random order until no job can. A table expires as soon as it is done."""
+        draw, ends = random.Random(seed), {}
+        for _ in range(100):
+            await self.claim()
+            if not self.running:
+                return [ends.get(job) for job in self.sizes]
+            await self.commit(job := draw.choice([each for each in self.sizes if each in self.running]))
+            await self.desk.archive()
+            ends[job] = (await self.ledger.jobs.get("ann", job)).state
+            if ends[job] != "running":
+                await self.ledger.jobs.delete("ann", job)
+                await self.ledger.garbage.collect()
+        raise AssertionError("the jobs stop and start without end")
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize(("jobs", "tile", "reserved"), [(2, 1800, 2000), (3, 1500, 256), (4, 1000, 1200)])
+async def test_answers_that_fit_only_one_at_a_time_all_end(
+    desk: Desk, jobs: int, tile: int, reserved: int, seed: int
+):
+    growing = Growing(desk)
+    for _ in range(jobs):
+        await growing.start(*[tile] * 4, reserved=reserved)
+    assert await growing.run(seed) == ["done"] * jobs
+
+
+async def test_a_small_answer_passes_those_that_wait(desk: Desk):
+    growing = Growing(desk)
+    first, second = [await growing.start(*[1800] * 4) for _ in range(2)]
+    assert await growing.commit(first) and not await growing.commit(second)
+    assert await growing.claim() == [] and (await growing.ledger.jobs.get("ann", second)).short_of_bytes
+    small = await growing.start(*[100] * 4)
+    assert [await growing.commit(small) for _ in range(4)] == [True] * 4
+    await growing.ledger.jobs.cancel("ann", first)
+    assert await growing.claim() == [second]
+
+
+async def test_an_answer_that_began_densely_waits_only_until_its_rival_has_ended(desk: Desk):
+    growing = Growing(desk)
+    first, second = await growing.start(*[500] * 4), await growing.start(3000, 10, 10, 10)
+    assert await growing.commit(first) and not await growing.commit(second)
+    assert [await growing.commit(first) for _ in range(3)] == [True] * 3
+    assert await growing.claim() == [second]
+    assert [await growing.commit(second) for _ in range(4)] == [True] * 4
+
+
+async def test_two_answers_that_wait_for_an_upload_both_end(desk: Desk):
+    growing = Growing(desk)
+    for _ in range(2):
+        assert await growing.commit(await growing.start(*[1000] * 4))
+    upload = await growing.ledger.cohorts.begin("bob", "most of the store", 1, 1, 6500)
+    assert await growing.run() == ["running"] * 2
+    await growing.ledger.cohorts.delete("bob", upload.id)
+    assert await growing.run() == ["done"] * 2
+
+
+async def test_answers_that_grow_only_at_their_ends_do_not_wait_for_each_other_for_ever(desk: Desk):
+    growing = Growing(desk)
+    for _ in range(2):
+        job = await growing.start(800, 800, 800, 5000)
+        assert [await growing.commit(job) for _ in range(3)] == [True] * 3
+    assert sorted(await growing.run()) == ["done", "failed"]
