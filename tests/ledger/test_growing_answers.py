@@ -103,3 +103,16 @@ async def test_answers_that_grow_only_at_their_ends_do_not_wait_for_each_other_f
         job = await growing.start(800, 800, 800, 5000)
         assert [await growing.commit(job) for _ in range(3)] == [True] * 3
     assert sorted(await growing.run()) == ["done", "failed"]
+
+
+async def test_workers_need_not_keep_the_refused_tiles_of_a_job_that_waits(desk: Desk):
+    growing = Growing(desk)
+    job = await growing.start(*[1000] * 4)
+    assert await growing.commit(job)
+    upload = await growing.ledger.cohorts.begin("bob", "most of the store", 1, 1, 7500)
+    assert not await growing.commit(job)
+    assert await growing.ledger.archive.needed([job]) == {job}, "its first tile is not archived yet"
+    await desk.archive()
+    assert await growing.ledger.archive.needed([job]) == set()
+    await growing.ledger.cohorts.delete("bob", upload.id)
+    assert await growing.claim() == [job] and await growing.ledger.archive.needed([job]) == {job}

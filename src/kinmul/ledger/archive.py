@@ -100,8 +100,12 @@ class Archive:
         await self._database.run(_REFUSED, {"id": table_id, "reason": reason})
 
     async def needed(self, table_ids: Collection[str]) -> set[str]:
-        """Those of the tables whose tiles the workers must keep."""
-        sql = f"SELECT id FROM jobs WHERE id = ANY (%(ids)s::text[]) AND (active OR {_BEHIND})"
+        """Those of the tables whose tiles the workers must keep.
+
+        A job that waits for room has no use for those that it did not commit, and no owner to release them.
+        """
+        sql = f"""SELECT id FROM jobs
+            WHERE id = ANY (%(ids)s::text[]) AND (active AND waits_for_bytes IS NULL OR {_BEHIND})"""
         return {row["id"] for row in await self._database.run(sql, {"ids": list(table_ids)})}
 
     async def digests_held(self, job_id: str, epoch: int, holders: Collection[str]) -> dict[str, list[str]]:
