@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
-from kinmul.protocol.tasks import Fault, Outcome
+from kinmul.protocol.tasks import Fault, Multiply, Outcome
 from kinmul.scheduling.job import JobScheduler
 from kinmul.scheduling.lateness import HUNG_S
 from kinmul.worker.peers import TRICKLE_TIMEOUTS
@@ -164,6 +164,24 @@ def test_a_product_that_is_rightly_long_in_coming_counts_against_nobody():
     world, strikes = Slow(0, None, machines=4, each=1, sick=0, p=1, q=2, basis="grid", stripes=1), []
     world.at(99, lambda: strikes.append(len(world.owners[-1].job.state.stripes[0].strikes)))
     assert ends(world) and strikes == [0]
+
+
+def test_a_late_report_that_a_product_was_coming_counts_against_nobody():
+    class Held(Calm):
+        """The product is made at 45 s. Every checker's report is held up until 70 s."""
+
+        def multiply(self, *arguments):
+            return super().multiply(*arguments) if self.now > 45 else None
+
+        def hear(self, worker, outcome):
+            until = 70 if outcome.faults else 71
+            if self.now < until and not isinstance(worker.tasks.get(outcome.task), Multiply):
+                return self.at(until - self.now + 0.001, self.hear, worker, outcome)
+            return super().hear(worker, outcome)
+
+    world, stripes = Held(0, None, machines=4, each=1, sick=0, p=1, q=2, basis="grid", stripes=1), []
+    world.at(39, lambda: stripes.append(world.owners[-1].job.state.stripes[0]))
+    assert ends(world) and world.now > 70 and not stripes[0].strikes
 
 
 def test_the_machine_that_a_dispute_needs_is_not_left_out_for_ever():

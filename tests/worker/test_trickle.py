@@ -64,3 +64,21 @@ async def test_a_probe_reaches_only_those_that_send_a_whole_sample(monkeypatch):
         assert await others.reach([Address("slow", *server.sockets[0].getsockname())]) == [False]
         monkeypatch.setattr(tasks, "PROBE_S", 60)
         assert await others.reach([Address("dead", "127.0.0.1", 1), sound]) == [False, True]
+
+
+async def test_a_reader_that_was_paused_asks_again_before_it_says_that_a_piece_is_coming(monkeypatch):
+    clock, answers = [0.0], iter([None, []])
+
+    async def then_gone(_):
+        clock[0] += 2 * tasks.COMING_S  # the reader sleeps while the answer is on its way
+        return next(answers)
+
+    monkeypatch.setattr(peers, "time", Mock(monotonic=lambda: clock[0]))
+    server = http.HttpServer("key", None, peers.routes(AsyncMock(), then_gone, Mock()))
+    others = peers.Peers(http.HttpClient("key", None))
+    try:
+        peer = Address("peer", "127.0.0.1", await server.start("127.0.0.1", 0))
+        assert await others.piece(peer, Tag("job", "plan", 1, 0, 0, 0, 0), 30) == []
+    finally:
+        await others.close()
+        await server.close()

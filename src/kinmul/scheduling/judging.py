@@ -71,11 +71,15 @@ class Judging:
             self._audited(tile, candidate, run.slot, outcome)
 
     def _without_waits(self, run: Run, outcome: Outcome) -> Outcome:
-        """A piece may rightly be long in coming. But one that was made long ago is as good as gone."""
+        """A piece may rightly be long in coming. But one that was made long ago is as good as gone.
+
+        The report may have been held up. All that is sure is that the reader still asked `COMING_S` after
+        it was given the task.
+        """
         state, faults = self._state, [fault for fault in outcome.faults if fault.kind != "coming"]
         coming = {fault.task for fault in outcome.faults if fault.kind == "coming"}
         for source in (*run.needs, *(reply for each in run.needs for reply in each.needs)):
-            if source.task.id in coming and source.finished_at < state.now - COMING_S / 2:
+            if source.task.id in coming and source.finished_at < run.issued_at + COMING_S / 2:
                 faults.append(Fault(source.task.id, "gone"))
                 state.fail(source, hung=True)
         return replace(outcome, faults=tuple(faults))

@@ -116,6 +116,7 @@ class Run:
     attempt: int  # how many other runs were already doing the same
     needs: tuple["Run", ...] = ()  # whose results it fetches
     state: RunState = RunState.WAITING
+    issued_at: float = 0
     since: float | None = None  # when nothing was left for it to wait for
     finished_at: float = math.inf
     excused_until: float = 0  # its worker was doing more urgent jobs
@@ -333,7 +334,7 @@ class JobState:
 
         It goes out after the worker's next report, or else when it is time for it to start.
         """
-        slot = run.slot
+        slot, run.issued_at = run.slot, self.now
         if not (can_wait and (slot.products or slot.tile_tasks)):
             self.instructions.send.add(slot.name)
         _unfinished_like(run)[run.task.id], slot.newest = run, run.task.id

@@ -168,12 +168,14 @@ class Peers:
             return room
 
         async def send(attempt: Attempt) -> http.Reply:
+            overdue = False  # when it asked: this process may have been paused before it read the answer
             while (
                 reply := await self._waiting.request(attempt, "GET", target, has_room=begins)
             ).status == HTTPStatus.ACCEPTED:
                 attempt.progress(postpone_backup=True)
-                if time.monotonic() > waits_until:
+                if overdue:
                     return reply
+                overdue = time.monotonic() > waits_until
             if reply.status not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND, HTTPStatus.INSUFFICIENT_STORAGE):
                 raise Unreachable(f"HTTP {reply.status}")
             return reply
