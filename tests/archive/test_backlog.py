@@ -142,3 +142,13 @@ def test_holders_that_keep_failing_leave_the_streams_to_the_others_until_they_re
     assert [call.holder for call in calls if call.holder != "w7"] == ["w0"] and len(calls) > 1
     answer(backlog, calls, 8.2)
     assert "w0" in [call.holder for call in calls_at(backlog, 8.2)][1:]
+
+
+def test_during_an_upload_slow_holders_do_not_keep_a_reader_from_the_other_copies():
+    backlog = backlog_of(streams=16)
+    backlog.want([tile(number, holders=("w0", f"w{1 + number % 7}")) for number in range(40)], 0)
+    backlog.yielding = True
+    assert [call.holder for call in calls_at(backlog, 0)] == ["w0"] * 4
+    others = calls_at(backlog, 0.5)
+    assert len(others) == 4 and "w0" not in {call.holder for call in others}
+    assert calls_at(backlog, 0.51) == []

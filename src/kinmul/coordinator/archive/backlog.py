@@ -140,6 +140,8 @@ class Backlog:
         failing = self._failing_calls()
         streams = Counter(call.for_reader for call in counted) - failing
         at_holder = Counter((call.holder, call.for_reader) for call in counted)
+        # Late calls do not count towards a smaller share, or one slow holder could take all of that.
+        late = Counter(c.for_reader for c in counted if now > c.late_at and c.holder not in self._failing)
         started, passed = [], []
         while self._planned and (self._planned[0].for_reader or streams.total() < self._streams):
             call = self._planned.popleft()
@@ -147,6 +149,7 @@ class Backlog:
             hurried = self._hurried_until.get(call.entries[0].tile.table_id, 0) > now
             call.awaited = call.for_reader or hurried
             most = self._streams * (YIELDING_SHARE if self.yielding and not hurried else 1)
+            most = min(self._streams, most + (late[True] if call.for_reader else late.total()))
             count = failing if call.holder in self._failing else streams
             if (
                 (streams[True] if call.for_reader else streams.total()) >= most
