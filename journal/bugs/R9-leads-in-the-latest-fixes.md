@@ -7,7 +7,7 @@ Status: open. Found by a tester.
 1. While a coordinator says that the ledger has gone back, nobody looks at the store. So `accept-loss` could give up an old store's loss while it names only the ledger's (N102).
 2. With two right ledger disks and an old one, `accept-loss` may pick the old one (N96).
 3. Changing `up --workers` renames workers, which ended a quarantine. That is shown and fixed as [N230](N230-a-renamed-worker-leaves-its-quarantine.md).
-4. Where tables last over an hour, later jobs can pass a large one that waits for room without end (N95).
+4. Where tables last over an hour, later jobs can pass a large one that waits for room without end (N95). This was shown, and is open as [N204](N204-a-large-job-is-passed-for-room-without-end.md).
 5. A paused checker can report a stale "coming", which discards a sound product (N123). During an upload, one slow holder can take all four of the readers' archive streams (N143). Both were shown, and are fixed as [N201](N201-a-stale-coming-discards-a-product.md) and [N202](N202-one-slow-holder-takes-the-readers-streams.md).
 6. A backup that begins during a failover of the ledger fails at once. It also says of a tile on which Ceph is silent that reading it will compute it again (N181).
 7. The web page's list of pairs, and a manifest's sample IDs, rest on one coordinator's word (N179).
