@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 218
+## Settled: 219
 
 | | bug | found by |
 | --- | --- | --- |
@@ -195,6 +195,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N200 | [The refused tiles of a job that waits for room stay on the workers](N200-a-waiting-jobs-refused-tiles-fill-the-workers.md) | the review |
 | N201 | [A stale report that a product is coming discards it](N201-a-stale-coming-discards-a-product.md) | a tester |
 | N202 | [During an upload, one slow holder takes all of the readers' archive streams](N202-one-slow-holder-takes-the-readers-streams.md) | a tester |
+| N205 | [Researchers who run one job after another pass a large one many times over](N205-researchers-pass-a-large-job-without-limit.md) | a tester |
 | N210 | [A wrong URL that serves a web page is retried for 75 seconds](N210-a-wrong-url-is-retried.md) | the review |
 | N211 | [Chromosome 23 of other species is still X in three places](N211-chromosome-23-is-still-x.md) | a tester |
 | N212 | [A stored cohort forgets its species](N212-a-stored-cohort-forgets-its-species.md) | a tester |

@@ -77,7 +77,7 @@ class Precedents(msgspec.Struct, frozen=True):
     stored: list[StoredTable]
     unfinished: list[float]  # multiply-adds of each
     in_service: tuple[float, float] | None  # the rank and multiply-adds of anybody's most urgent running job
-    served: list[tuple[float, float]]  # the same of the user's latest that came after that one, and are done
+    served: list[tuple[float, float]]  # the same of the user's latest done jobs that passed one still running
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -171,18 +171,24 @@ _REUSABLE = """
         AND j.accepted_at > (SELECT coalesce(max(at), '-infinity') FROM accepted_losses)
 """
 
+
+def _latest_own(deleted: str) -> str:
+    """The user's jobs that may have passed one which still runs. Deleted ones have an index of their own."""
+    return f"""(SELECT rank, work, state FROM jobs WHERE user_name = %(user)s AND {deleted}
+        AND accepted_at > (SELECT min(accepted_at) FROM running) ORDER BY accepted_at DESC LIMIT 20)"""
+
+
 # A popular table has thousands of jobs, so only the newest few with each content are looked at.
 _PRECEDENTS = f"""
-WITH first AS (
-    SELECT rank, work, accepted_at FROM jobs WHERE active AND state = 'running' AND NOT computed
-    ORDER BY rank LIMIT 1)
+WITH running AS MATERIALIZED (
+    SELECT rank, work, accepted_at FROM jobs
+    WHERE active AND state = 'running' AND NOT computed AND waits_for_bytes IS NULL)
 SELECT {_KEY_TAKEN} AS key_taken,
     (SELECT coalesce(json_agg(work), '[]') {_UNFINISHED}) AS unfinished,
-    (SELECT json_build_array(rank, work) FROM first) AS in_service,
+    (SELECT json_build_array(rank, work) FROM running ORDER BY rank LIMIT 1) AS in_service,
     (SELECT coalesce(json_agg(json_build_array(rank, work)), '[]') FROM (
-        SELECT rank, work, state FROM jobs WHERE user_name = %(user)s AND NOT deleted
-            AND accepted_at > (SELECT accepted_at FROM first)
-        ORDER BY accepted_at DESC LIMIT 20) AS latest WHERE state = 'done') AS served,
+        {_latest_own("NOT deleted")} UNION ALL {_latest_own("deleted")}) AS latest
+        WHERE state = 'done') AS served,
     (SELECT coalesce(json_agg(found), '[]') FROM (
         SELECT DISTINCT ON (table_id) recent.* FROM unnest(%(contents)s::text[]) AS wanted, LATERAL (
             SELECT j.id, j.table_id, t.content, t.plan, t.table_bytes {_REUSABLE} AND j.content = wanted

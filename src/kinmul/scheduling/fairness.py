@@ -29,7 +29,8 @@ def rank(
 ) -> float:
     """Seconds since 1970; lower goes first. Work is in multiply-adds, and the rate in those a second.
 
-    `in_service` is the most urgent running job, and `own_served` are this researcher's that have passed it.
+    `in_service` is the most urgent running job, and `own_served` are this researcher's finished jobs
+    that have passed any which still runs.
     """
     work_s = RESEARCHERS / max(pool_rate, 1e9)
     starts = [now, *(its_rank for its_rank, other in own_served if other <= SAME_SIZE * work)]
