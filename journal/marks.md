@@ -69,7 +69,7 @@ One that finds the ledger behind the store notes that in the ledger, for those t
 - **One request that is under way across the swap**, if the copy was also taken after the last mark: its write goes to one disk, and its mark to the other. Any earlier copy is noticed. The archiver looks for its tiles again if they may have waited over 2 s for their mark.
 - **Your own S3, or Ceph with all its disks old, is read for up to a second** before a coordinator notices, and so is the only store if it starts while the ledger is silent. Reads are held against their hashes,
   and nothing is confirmed or deleted in that time, and a job that finds its cohort missing waits for the comparison (N103).
-- **An old store beside an old ledger.** The ledger's loss is found first and hides the store's, which shows once the ledger's right disk is back. `accept-loss` gives up both, and names only the ledger's.
+- **An old store beside an old ledger.** A coordinator's refusal names only the ledger's loss. `doctor` and `accept-loss` name both, and the latter gives up both (N190).
 - **Damage to single objects or rows** is not a disk that went back. Hashes and the scrub are for that.
 
 ## Cost

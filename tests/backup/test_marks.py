@@ -114,6 +114,51 @@ async def test_once_the_loss_is_accepted_the_other_disk_is_the_wrong_one(site: S
     assert "accept-loss" in await site.findings()
 
 
+async def both_go_back(site: Site, folder: Path) -> tuple[str, GoBack]:
+    """Only the coordinator with this folder knows of the ledger's loss. The store lacks the cohort too."""
+    await mark(site)
+    old_store = await copy_of(site, "store")
+    cohort = await site.upload()
+    await mark(site)
+    old_ledger = await copy_of(site, "ledger")
+    await remember(site, folder)
+    right_store = await copy_of(site, "store")
+    await old_ledger()
+    await old_store()
+    site.desk.server.sql("UPDATE mark_gaps SET run = 'an earlier one'")
+    return cohort, right_store
+
+
+async def refusal_after_a_start(site: Site, folder: Path) -> str:
+    await marks.Witness(ledger := site.desk.open().marks, site.store, memory.Memory(ledger, folder)).round()
+    return ledger.refusal
+
+
+@pytest.mark.parametrize("store", ["old", "right"])
+async def test_an_old_ledger_does_not_hide_an_old_store_from_the_operator(
+    site: Site, tmp_path: Path, store: str
+):
+    cohort, right_store = await both_go_back(site, tmp_path)
+    if store == "right":
+        await right_store()
+        await site.store.delete(sorted(await site.store.keys(keys.MARKS))[:-1])  # as coordinators do
+    assert "the ledger has gone back" in await refusal_after_a_start(site, tmp_path)
+    by_doctor, by_up = await site.findings(), await asyncio.to_thread(agreement.mismatch, site.config)
+    for said in by_doctor, by_up, await asyncio.to_thread(agreement.accept_loss, site.config):
+        assert "the ledger has gone back" in said
+        assert ("the store is behind" in said) == (cohort in said) == (store == "old")
+    assert not await refusal_after_a_start(site, tmp_path) and not await site.findings()
+
+
+async def test_accepting_the_loss_of_a_store_gives_up_nothing_of_the_ledgers(site: Site, tmp_path: Path):
+    """The coordinator that knows of the ledger's loss starts only afterwards."""
+    await both_go_back(site, tmp_path)
+    assert "gone back" not in await marks.accept_loss(site.desk.open().marks, site.store)
+    assert "the ledger has gone back" in await refusal_after_a_start(site, tmp_path)
+    assert "gone back" in await marks.accept_loss(site.desk.open().marks, site.store)
+    assert not await refusal_after_a_start(site, tmp_path) and not await site.findings()
+
+
 @pytest.mark.parametrize("lost_by", ["ledger", "store", "backup"])
 async def test_no_table_from_before_an_accepted_loss_is_reused(
     sites: list[Site],  # noqa: F811

@@ -80,6 +80,21 @@ async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
     return at, held
 
 
+async def in_full(ledger: Marks, store: Store, found: Mismatch) -> str:
+    """For the operator. A comparison ends at the ledger's loss, though the store may have one too."""
+    if isinstance(found, StoreBehind):
+        return str(found)
+    at = await ledger.position()
+    held = await _held(store, at)
+    # A store that is further on than this ledger has deleted the mark that it recorded, and rightly so.
+    further_on = any(each.number > max(at.last_mark, at.stored) for each in held)
+    if not at.stored or further_on or await _has(store, held, at):
+        return str(found)
+    of_ledger, _, advice = str(found).partition(". ")
+    of_store = (await _store_lacks(ledger, at, held)).partition(". ")[0]
+    return f"{of_ledger}; and {of_store}. If you have the store's newest disk, put that back first. {advice}"
+
+
 async def approve(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
     """Compares, and lets the coordinators use the ledger until its server next starts."""
     try:
@@ -105,7 +120,7 @@ async def accept_loss(ledger: Marks, store: Store) -> str:
         await compare(ledger, store)
         return ""
     except Mismatch as error:
-        lost = str(error)
+        lost = await in_full(ledger, store, error)
     except Unavailable:
         if not (at.lacking and at.lacking.startswith(_STORE_IS_BEHIND)):
             raise

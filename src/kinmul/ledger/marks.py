@@ -100,10 +100,12 @@ SELECT ARRAY(SELECT id FROM cohorts WHERE state = 'ready' AND touched_at >= to_t
 NOTE_LOSS = "INSERT INTO accepted_losses VALUES (clock_timestamp()) ON CONFLICT DO NOTHING"
 
 # Uploads that were completed in the lost time get their whole period for being run again.
+# If only the store's loss is known, the numbers stay, so that a loss of the ledger's can still be noticed.
 _ACCEPT = f"""
-UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), stored = 0, lacking = NULL,
-    unverified_from = NULL WHERE only_row;
-DELETE FROM mark_gaps;
+UPDATE marks SET stored = 0, lacking = NULL WHERE only_row;
+UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), unverified_from = NULL
+WHERE only_row AND %(went_back)s;
+DELETE FROM mark_gaps WHERE %(went_back)s;
 {NOTE_LOSS};
 UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging';
 UPDATE jobs SET epoch = epoch + {EPOCHS_LOST}, lease_until = NULL WHERE active AND %(went_back)s

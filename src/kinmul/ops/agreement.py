@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TypeVar
 
 from kinmul.config import Config, Node
@@ -43,12 +44,19 @@ async def despite_outages(step: Callable[[], Awaitable[T]]) -> T:
 
 
 def mismatch(config: Config) -> str:
-    """What one of the two lacks. It is empty if they agree, or one does not answer."""
+    """What the two lack. It is empty if they agree, or one does not answer."""
     try:
         asyncio.run(run(marks.compare, config))
     except Unavailable as error:
-        return str(error) if isinstance(error, marks.Mismatch) else ""
+        return in_full(config, error) if isinstance(error, marks.Mismatch) else ""
     return ""
+
+
+def in_full(config: Config, found: marks.Mismatch) -> str:
+    """With the store's loss beside the ledger's, if it has one and answers."""
+    with contextlib.suppress(Unavailable):
+        return asyncio.run(run(partial(marks.in_full, found=found), config))
+    return str(found)
 
 
 def accept_loss(config: Config) -> str:

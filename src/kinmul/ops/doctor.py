@@ -27,7 +27,7 @@ from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger, connect, members, positions
 from kinmul.ledger import durability as ledger_durability
 from kinmul.ledger.cohorts import OUT_OF_REACH
-from kinmul.ops import layout, ports
+from kinmul.ops import agreement, layout, ports
 from kinmul.ops.admin import admin_client
 from kinmul.ops.ceph import reports, rules
 from kinmul.ops.postgres_ha import losses, promotion
@@ -139,8 +139,10 @@ def _bucket(config: Config) -> list[str]:
 
     try:
         asyncio.run(check())
-    except (ForeignBucket, marks.Mismatch) as error:
+    except ForeignBucket as error:
         return [str(error)]
+    except marks.Mismatch as error:
+        return [agreement.in_full(config, error)]
     return []
 
 
