@@ -15,7 +15,9 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 
 import msgspec
 import pytest
+import typer
 
+from kinmul.cli import backup
 from kinmul.coordinator import maintenance, marks, memory
 from kinmul.coordinator.archive import archiver
 from kinmul.coordinator.examiner import Examiner
@@ -551,6 +553,47 @@ async def test_a_backup_outlives_a_ledger_that_is_away_for_a_moment(
     await site.upload()
     monkeypatch.setattr(Marks, "position", every_other_time)
     assert (await site.back_up(tmp_path)).names()
+
+
+@pytest.mark.parametrize("step", ["begin_snapshot", "own_snapshots"])
+async def test_a_backup_that_begins_or_prunes_during_a_failover_waits_for_the_ledger(
+    site: Site, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, step: str
+):
+    """The first attempt takes effect, and only its confirmation is lost."""
+    real, attempts = getattr(dump, step), itertools.count()
+
+    def unconfirmed_at_first(*arguments: object) -> object:
+        answer = real(*arguments)
+        if not next(attempts):
+            raise Unavailable("the ledger did not answer")
+        return answer
+
+    monkeypatch.setattr(dump, step, unconfirmed_at_first)
+    archive = await site.back_up(tmp_path)
+    assert await asyncio.to_thread(transfer.prune, site.config, archive, 1) == []
+    assert len(archive.names()) == 1 and next(attempts) == 2
+
+
+@pytest.mark.parametrize("silent", [False, True])
+async def test_a_backup_promises_no_new_tile_for_one_on_which_the_store_is_silent(
+    site: Site,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    capsys: pytest.CaptureFixture[str],
+    silent: bool,
+):
+    await site.unarchived_table()
+    await site.desk.archive()  # the store has none of these tiles
+    site.desk.server.sql("UPDATE cohorts SET state = 'deleted'")
+    if silent:
+        monkeypatch.setattr(Store, "get_checked", AsyncMock(side_effect=Unavailable("no answer")))
+    with (archive := Archive(tmp_path)).locked(writing=True):
+        report = await transfer.back_up(site.config, archive, verify=False, progress=Mock())
+    with pytest.raises(typer.Exit) as ended:
+        backup._conclude("wrote", report, json=False)
+    said = " ".join("".join(capsys.readouterr()).split())
+    assert ended.value.exit_code == 1 and report.lost[0] in said
+    assert ("computed again when it is read" in said) != silent and ("unfound" in said) == silent
 
 
 async def test_a_step_that_has_run_for_long_is_tried_again_too(monkeypatch: pytest.MonkeyPatch):

@@ -100,10 +100,17 @@ def _conclude(verb: str, report: "TransferReport", json: bool, afterword: str = 
             f"\n{report.unarchived:,} tiles could not be archived first, so the snapshot lacks them. It has "
             "their cohorts, and a restored cluster would compute them again"
         )
-    if report.lost:
+    if gone := sorted(set(report.lost) - set(report.unanswered)):
         text += (
-            f"\n{len(report.lost):,} objects are LOST, such as {report.lost[0]}. A table's tile is computed "
-            "again when it is read; a cohort must be uploaded again"
+            f"\n{len(gone):,} objects are LOST, such as {gone[0]}. A table's tile is computed again when it "
+            "is read; a cohort must be uploaded again"
+        )
+    if report.unanswered:
+        text += (
+            f"\n{len(report.unanswered):,} objects may be LOST, such as {report.unanswered[0]}: the store "
+            "serves others but is silent on these, so the snapshot lacks them and reading them fails. Bring "
+            "back every store node and back up again. If `kinmul doctor` still calls them unfound, give them "
+            "up as docs/store.md says"
         )
     if report.damaged:
         text += (

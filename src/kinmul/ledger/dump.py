@@ -118,7 +118,9 @@ def begin_snapshot(config: Config, name: str) -> None:
                 "the cluster runs another version of kinmul, or is still starting; back it up with the "
                 "version that it runs",
             )
-        connection.execute("INSERT INTO snapshots (name, own) VALUES (%s, true)", [name])
+        connection.execute(
+            "INSERT INTO snapshots (name, own) VALUES (%s, true) ON CONFLICT DO NOTHING", [name]
+        )
         barrier(config, connection)
 
 

@@ -34,6 +34,7 @@ class TransferReport:
     copied: int = 0
     copied_bytes: int = 0
     lost: list[str] = field(default_factory=list)
+    unanswered: list[str] = field(default_factory=list)  # those of `lost` on which the store is silent
     unarchived: int = 0  # tiles of done tables that a restore would have to compute again
     withdrawn: Withdrawn = field(default_factory=Withdrawn)  # by a restore, on the word of later snapshots
     unread: list[str] = field(default_factory=list)  # their files that are damaged
@@ -51,7 +52,7 @@ async def back_up(config: Config, archive: Archive, *, verify: bool, progress: P
     that is missing was missing the time before too, and so is truly lost.
     """
     fetcher, name = _Fetcher(store := Store(config), archive, verify), new_name()
-    await asyncio.to_thread(dump.begin_snapshot, config, name)
+    await agreement.despite_outages(partial(asyncio.to_thread, dump.begin_snapshot, config, name))
     await agreement.patiently(marks.compare, config, store)
     fetcher.report.unarchived = await agreement.despite_outages(
         partial(asyncio.to_thread, drain_archive, config, _ARCHIVE_STALLED_S, progress)
@@ -84,12 +85,13 @@ async def back_up(config: Config, archive: Archive, *, verify: bool, progress: P
     archive.commit(draft, name, manifest)
     report = fetcher.report
     report.snapshot, report.objects, report.lost = name, len(wanted), manifest.lost
+    report.unanswered = sorted(lost & fetcher.unanswered)
     return report
 
 
 def prune(config: Config, archive: Archive, keep: int) -> list[str]:
     """Retires all but the last `keep` snapshots of this very ledger. Returns those that are not its own."""
-    own = dump.own_snapshots(config)
+    own = asyncio.run(agreement.despite_outages(partial(asyncio.to_thread, dump.own_snapshots, config)))
     archive.prune(own, keep)
     return sorted(set(archive.names()) - set(own))
 
@@ -99,6 +101,7 @@ class _Fetcher:
         self._store, self._archive = store, archive
         self._present = archive.read if verify else archive.has
         self.held: set[str] = set()
+        self.unanswered: set[str] = set()  # at the last attempt
         self.report = TransferReport()
 
     async def fetch_all(self, dumped: dump.Dump, progress: Progress) -> set[str]:
@@ -122,12 +125,14 @@ class _Fetcher:
             self.held.add(key)
 
     async def _copy(self, key: str) -> bytes | None:
+        self.unanswered.discard(key)
         try:
             data = await self._store.get_checked(key, key.rpartition("/")[2])
         except Corrupt:
             return None
         except Unavailable:  # Ceph is silent on an object whose copies have all rotted
             if await self._store.serves_others():
+                self.unanswered.add(key)
                 return None
             raise
         await asyncio.to_thread(self._archive.write, key, data)
