@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** A standby that cannot follow took the primary's data without asking which of the two holds more.
 
-**Fix.** A standby that has recorded a mark which the primary never issued is not overwritten, and its log says why. `kinmul accept-loss` ends that.
+**Fix.** A standby that has recorded a mark which the primary never issued is not overwritten, and its log says why. `kinmul accept-loss` ended that, until N192.
 
 **Cost.** Two queries before a copy.
 

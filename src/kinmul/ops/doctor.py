@@ -107,10 +107,15 @@ def _failover(config: Config) -> Iterator[str]:
     """Whether the standbys alone could prove that they hold every commit."""
     if not connect.is_replicated(config):
         return
+    loss = None
     with contextlib.suppress(Unavailable):  # only ledger machines need to reach etcd
-        if loss := promotion.awaited_loss(config, losses.operators_etcd(config)):
-            yield f"the ledger has no primary, since {loss}; {losses.REMEDY}"
-            return
+        loss = promotion.awaited_loss(config, losses.operators_etcd(config))
+    if choice := promotion.better_disks(config, election_waits=bool(loss)):
+        yield choice
+        return
+    if loss:
+        yield f"the ledger has no primary, since {loss}; {losses.REMEDY}"
+        return
     nodes = config.nodes_of("ledger")
     standbys = {node.name: standby for node in nodes if (standby := positions.standby(config, node))}
     if promotion.is_quorum(standbys.values(), len(nodes)):

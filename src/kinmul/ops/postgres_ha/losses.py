@@ -77,6 +77,10 @@ def holds_more(server: Server, primary: Node) -> bool:
         return False
     if (theirs := positions.marks(server.config, primary)) is None:
         raise Unavailable(f"{primary.name} did not say how far it has come")
+    return is_beyond(own, theirs)
+
+
+def is_beyond(own: positions.MarksOf, theirs: positions.MarksOf) -> bool:
     return max(own.stored, min(own.issued, theirs.recalled)) > theirs.last_mark
 
 

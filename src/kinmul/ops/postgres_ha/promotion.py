@@ -16,7 +16,7 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 
 from kinmul.config import Config, Node, load
-from kinmul.errors import Unavailable
+from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import connect, positions
 from kinmul.ledger.positions import Position, Standby
 from kinmul.ops.configure import write_private
@@ -58,6 +58,34 @@ def awaited_loss(config: Config, etcd: Etcd) -> str | None:
     return losses.possible_loss(voters, [node.name for node in nodes], reached)
 
 
+def better_disks(config: Config, *, election_waits: bool) -> str | None:
+    """What to do if the primary, or the node that would be elected, lacks changes that another one holds."""
+    nodes = config.nodes_of("ledger")
+    standbys = {node: standby for node in nodes if (standby := positions.standby(config, node))}
+    if election_waits:
+        standbys = {node: standby for node, standby in standbys.items() if standby.idle}
+        leader = max(standbys, key=lambda node: standbys[node].position, default=None)
+    else:
+        leader = next((node for node in nodes if node not in standbys and positions.size(config, node)), None)
+    held = {node.name: own for node in standbys if node != leader and (own := positions.marks(config, node))}
+    if not leader or not (theirs := positions.marks(config, leader)):  # last, since it may be moving on
+        return None
+    better = [
+        name
+        for name, own in held.items()
+        if losses.is_beyond(own, theirs) and (own.stored > theirs.stored or own.issued > theirs.issued)
+    ]  # a follower's numbers are never beyond its primary's own
+    if not better:
+        return None
+    names = " and ".join(better)
+    return (
+        f"{leader.name} leads the ledger, as an old disk does once it has served, but it lacks confirmed "
+        f"changes that are on {names}. To keep those, stop {leader.name} and any other node that is on an "
+        f"old disk, move their folders away, and start them. To give them up, do that with {names} instead. "
+        "Then run `kinmul accept-loss` if `kinmul doctor` asks for it"
+    )
+
+
 def accept_loss(config: Config) -> str | None:
     """The loss that was accepted, if an election waited for that. Returns once the ledger serves."""
     if not connect.is_replicated(config):
@@ -66,7 +94,9 @@ def accept_loss(config: Config) -> str | None:
     try:
         reached, loss = losses.confirmed(etcd), awaited_loss(config, etcd)
     except Unavailable:  # only ledger machines need to reach etcd, and the loss may be the store's
-        return None
+        reached, loss = (0, 0), None
+    if choice := better_disks(config, election_waits=bool(loss)):
+        raise Refused("bad-input", f"nothing was accepted: {choice}")
     if loss:
         losses.accept(etcd)
         losses.await_commit(etcd, reached)

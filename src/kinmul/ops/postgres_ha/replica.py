@@ -232,8 +232,8 @@ class Replica:
         elif losses.holds_more(self._server, self._nodes[leader]):
             log.error(
                 "this disk has confirmed commits that the primary, %s, lacks, so it is not overwritten. Stop "
-                "all ledger nodes, put their right disks back, and start them; or give those commits up with "
-                "`kinmul accept-loss`",
+                "all ledger nodes, put their right disks back, empty the folders that are still old, and "
+                "start them; or give those commits up: empty this folder, and run `kinmul accept-loss`",
                 leader,
             )
             self._retry_in = {leader: _RETRY_POLLS}
