@@ -69,6 +69,14 @@ def test_secrets_are_never_overwritten(tmp_path):
     assert (tmp_path / "c").read_text() == before
 
 
+def test_another_name_with_the_same_stem_overwrites_neither_the_pools_file_nor_the_authority(tmp_path):
+    init(tmp_path / "cluster.toml", "--host", "a")
+    before = {file: file.read_bytes() for file in tmp_path.iterdir()}
+    done = init(tmp_path / "cluster.new", "--host", "a")
+    assert {file: file.read_bytes() for file in tmp_path.iterdir()} == before
+    assert done.returncode == 1 and "cluster.pool.toml" in done.stderr
+
+
 @pytest.mark.parametrize("secure", [False, True], ids=["plain", "tls"])
 def test_nodes_started_in_any_order_on_several_addresses_run_a_job(tmp_path, secure):
     if secure and not HAS_TLS_POSTGRES:

@@ -97,6 +97,12 @@ def init(
         raise KinmulError(
             f"{out} exists, and a cluster's data is lost with its secrets; choose another --out"
         )
+    pool, authority = configure.pool_path(out), out.with_suffix(".ca.pem")
+    if taken := [str(file) for file in (pool, authority) if file.exists()]:
+        raise KinmulError(
+            f"this would overwrite {' and '.join(taken)}; choose an --out with another name before its "
+            "suffix, or delete what no cluster uses any more"
+        )
     given: dict[Role, list[str] | None] = {
         "coordinator": coordinator,
         "head": head,
@@ -109,7 +115,6 @@ def init(
         addresses, host, drivers=drivers, tls=tls, names=api_name or [], settings=settings or []
     )
     configure.save_with_pool(config, out)
-    pool = configure.pool_path(out)
     _say(f"Both {out} and {pool} are secret. Give each machine only the file that it needs, and run")
     for one in config.nodes:
         file = pool if one.role == "head" else out
@@ -118,7 +123,6 @@ def init(
         _say(f"  on the others: kinmul node worker --config {pool} --dir DIR")
     _say(f"Users need KINMUL_URL={','.join(layout.urls(config))}; the first token is admin_token in {out}.")
     if config.tls:
-        authority = out.with_suffix(".ca.pem")
         authority.write_text(config.tls.authority)
         _say(f"They also need KINMUL_CA={authority}, which is not secret.")
 
