@@ -186,6 +186,43 @@ def test_access_that_was_withdrawn_on_another_branch_stays_withdrawn(site: Site)
         connect(tokens["ann"]).me()
 
 
+@pytest.mark.parametrize("withdrawal", ["unshare", "erase"])
+@pytest.mark.parametrize("latest", ["grant", "withdrawal"])
+def test_another_branch_does_not_take_back_what_was_granted_after_its_withdrawal(
+    site: Site, withdrawal: str, latest: str
+) -> None:
+    admin, connect = site.cluster.connect(), site.cluster.connect
+    bob = connect(site.add_user("bob"))
+    ann = connect(site.add_user("ann"))
+    again, once = ann.upload(A), ann.upload(genotypes(2))
+    again.share_with("bob"), once.share_with("bob")
+    first, tokens, snapshots = site.back_up(), {}, {}
+    for step in sorted(["grant", "withdrawal"], key=lambda step: step == latest):
+        tokens[step] = admin.replace_token("ann")
+        ann = connect(tokens[step])
+        if step == "grant":
+            ann.cohort(again.id).stop_sharing_with("bob")
+            ann.cohort(again.id).share_with("bob")
+        elif withdrawal == "erase":
+            admin.revoke_user("ann"), admin.erase_user("ann")
+        else:
+            for cohort in again, once:
+                ann.cohort(cohort.id).share_with("bob")
+                ann.cohort(cohort.id).stop_sharing_with("bob")
+        snapshots[step] = site.back_up()
+        wait_until(lambda: not site.sql("SELECT id FROM cohorts WHERE state = 'deleted'"), "the collector")
+        site.rebuild()
+        report = site.run("restore", "--snapshot", snapshots["grant"] if step == latest else first)
+
+    assert {cohort.id for cohort in bob.cohorts()} == ({again.id} if latest == "grant" else set())
+    assert report["withdrawn"]["erased"] == ["ann"] * (withdrawal == "erase" and latest != "grant")
+    if latest == "grant":
+        assert connect(tokens["grant"]).me()
+    else:
+        with pytest.raises(Refused):
+            connect(tokens["grant"]).me()
+
+
 def test_after_a_plain_restore_the_new_ledgers_snapshots_are_the_default(site: Site) -> None:
     site.add_user("ann")
     first = site.back_up()

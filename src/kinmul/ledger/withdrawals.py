@@ -6,8 +6,9 @@ Nor is anything granted, which might be the very thing that the restore is to un
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from datetime import datetime
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import psycopg
 
@@ -16,6 +17,7 @@ from kinmul.ledger.audit import LOG
 _Entry = tuple[int, str, str, str]  # of the audit log: its number, action, subject and detail
 _OF_SHARES = ("share", "unshare", "add-member", "remove-member")
 _OF_TOKENS = ("issue-token", "renew-token", "revoke-token", "erase")
+_GRANTS = ("share", "add-member", "issue-token")  # a renewal may be by the very token that was revoked
 
 _REVOKE = f"""
 WITH ended AS (
@@ -42,6 +44,18 @@ WITH ended AS (DELETE FROM group_members WHERE (group_name, user_name) IN {_PAIR
 """
 
 
+class _Line(NamedTuple):
+    entry: _Entry
+    at: datetime | None  # unless an earlier version dumped it in another style
+    actor: str
+    owner: str
+
+    @property
+    def access(self) -> tuple[str, str]:
+        """A pair as in `Withdrawals.ended`, or for a token its user and a null."""
+        return self.entry[2:]
+
+
 @dataclass
 class Withdrawals:
     tokens: dict[str, set[str]] = field(default_factory=dict)  # by user; ledgers that forked may differ
@@ -57,18 +71,35 @@ class Withdrawals:
 
     def read_audit(self, file: Path) -> None:
         """A share that ended with its cohort has no entry, and so comes back with that."""
-        self._follow(entry for entry, _ in _entries(file))
+        self._follow(line.entry for line in _entries(file))
 
     def read_fork(self, file: Path, own: Path) -> None:
-        """The log of a ledger that parted from ours. What a restore did there is not its users' will."""
-        known = {entry for entry, _ in _entries(own)}
-        since = [entry for entry, actor in _entries(file) if entry not in known and actor != r"\N"]
-        self._follow(since)
-        for _, action, subject, _ in since:
-            if action in _OF_TOKENS:
-                self.tokens.setdefault(subject, set()).add("another")
-            if action == "erase":
-                self.erased.add(subject)
+        """The log of a ledger that parted from ours. What a restore did there is not its users' will.
+
+        Nor does a withdrawal count against a grant that ours made later. Only the clocks order two branches.
+        """
+        ours, theirs = list(_entries(own)), list(_entries(file))
+        known, common = {line.entry for line in ours}, {(line.entry, line.at) for line in theirs}
+        granted = {
+            line.access: line.at
+            for line in sorted(ours, key=lambda line: line.entry)
+            if line.entry[1] in _GRANTS and (line.entry, line.at) not in common
+        }
+
+        def is_overruled(access: tuple[str, str], at: datetime | None) -> bool:
+            return bool(at and (again := granted.get(access)) and again > at)
+
+        since = [line for line in theirs if line.entry not in known and line.actor != r"\N"]
+        self._follow(line.entry for line in since if not is_overruled(line.access, line.at))
+        for line in since:
+            _, action, user, _ = line.entry
+            if action in _OF_TOKENS and not is_overruled(line.access, line.at):
+                self.tokens.setdefault(user, set()).add("another")
+                if action == "erase":
+                    self.erased.add(user)
+            elif action == "erase":  # the user was let in again, but has not shared everything again
+                shared = (each.access for each in ours if (each.entry[1], each.owner) == ("share", user))
+                self.ended.update(access for access in shared if not is_overruled(access, line.at))
 
     def _follow(self, entries: Iterable[_Entry]) -> None:
         last = {(subject, to): action for _, action, subject, to in sorted(entries) if action in _OF_SHARES}
@@ -98,11 +129,18 @@ def apply(connection: psycopg.Connection[Any], later: Withdrawals) -> Withdrawn:
     return Withdrawn(tokens, shares, tuple(name for (name,) in connection.execute(back, [erased])))
 
 
-def _entries(file: Path) -> Iterator[tuple[_Entry, str]]:
-    """Those about access, each with its actor."""
-    for number, _, actor, action, subject, _, detail, *_ in _rows(file):
+def _entries(file: Path) -> Iterator[_Line]:
+    """Those about access."""
+    for number, at, actor, action, subject, owner, detail, *_ in _rows(file):
         if action in _OF_SHARES + _OF_TOKENS:
-            yield (int(number), action, subject, detail), actor
+            yield _Line((int(number), action, subject, detail), _moment(at), actor, owner)
+
+
+def _moment(text: str) -> datetime | None:
+    try:
+        return datetime.fromisoformat(text)
+    except ValueError:
+        return None
 
 
 def _rows(file: Path) -> Iterator[list[str]]:
