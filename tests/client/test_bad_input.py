@@ -1,5 +1,7 @@
 """Bad input is refused before anything is accepted, with where and why, and harms nothing that is stored."""
 
+import threading
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,7 @@ import kinmul
 from kinmul.genotypes.chunks import MAX_MARKERS
 from tests import matrices
 from tests.client.support import MISSING, write_bed
+from tests.cluster import wait_until
 
 GOOD = matrices.cohort(40, 30, seed=1)
 
@@ -138,3 +141,44 @@ def test_what_is_not_there_or_not_yours(cluster, client, refused, stored):
         refused(action, reason="not-found")
     refused(lambda: cluster.connect("guessed").jobs(), reason="unauthorized")
     refused(lambda: stranger.add_user("accomplice"), reason="unauthorized")
+
+
+@pytest.mark.parametrize(
+    ("options", "word"),
+    [({"p": 0}, "p=0"), ({"p": 2, "q": 2, "workers": 3}, "workers"), ({"above": 1, "p": 0}, "p=0")],
+)
+def test_a_refused_call_leaves_none_of_its_uploads(client, refused, options, word):
+    refused(lambda: kinmul.multiply(GOOD, GOOD[:9], client, **options), word)
+    refused(lambda: kinmul.multiply(GOOD, "york", client, **options), word)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("finished", [False, True])
+def test_nor_does_one_whose_other_cohort_is_refused(cluster, monkeypatch, order, finished):
+    admin, name = cluster.connect(), f"thrifty{order}{finished}"
+    client, upload = cluster.connect(admin.add_user(name)), kinmul.Client.upload
+    ready = threading.Event()
+
+    def in_turn(self, source, progress):
+        if source.samples == 9:
+            assert ready.wait(120)
+            raise kinmul.Refused("no-room", "the quota is used up")
+
+        def held(*counts):  # with its chunks in the store, until the refusal stops it
+            ready.set()
+            wait_until(lambda: progress(*counts), "the refusal")
+
+        cohort = upload(self, source, progress=progress if finished else held)
+        ready.set()
+        return cohort
+
+    monkeypatch.setattr(kinmul.Client, "upload", in_turn)
+    with pytest.raises(kinmul.Refused, match="used up"):
+        kinmul.multiply(*(GOOD, GOOD[:9])[::order], client)
+    assert admin.user_data(name) == []
+
+
+def test_a_refused_call_keeps_the_filtered_cohort_that_it_found(client, stored, refused):
+    kept = client.cohort("york").filter(keep=["york1", "york2"])
+    refused(lambda: kinmul.multiply("york", client=client, keep=["york1", "york2"], p=0), "p=0")
+    kept.delete()

@@ -13,7 +13,7 @@ from kinmul.client.connection import connect
 from kinmul.client.export import check_apart
 from kinmul.client.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.job import Job
-from kinmul.client.requests import Computing, request_grm
+from kinmul.client.requests import Computing, deleted_if_refused, request_grm
 from kinmul.genotypes.patterns import in_pattern_order
 from kinmul.genotypes.reading import Reading
 from kinmul.reducers.grm import Method
@@ -87,7 +87,8 @@ def grm(
             cohort = request.client.cohort(request.submission.a)
             labels = cohort.labels()
             ids = matrices.id_lines(cohort.shape[0], labels.samples, labels.families)
-            matrices.check_prefix(paths, cohort.info.digest, method, ids)
+            with deleted_if_refused(request.uploaded):
+                matrices.check_prefix(paths, cohort.info.digest, method, ids)
         download_matrix(request.submit(), out, format, json)
     else:
         show_dry_run(request.dry_run(), json)

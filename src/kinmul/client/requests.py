@@ -1,9 +1,9 @@
 """Turns a user's inputs into a job request, for Python's functions and the command line alike."""
 
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
 from typing import Generic, cast
 
@@ -18,7 +18,7 @@ from kinmul.client.service import validated
 from kinmul.client.sparse import SparseTable
 from kinmul.client.table import Table
 from kinmul.client.transfer import Progress
-from kinmul.errors import Refused
+from kinmul.errors import KinmulError, Refused
 from kinmul.genotypes import files
 from kinmul.genotypes.chunks import chunk_count
 from kinmul.genotypes.reading import Reading
@@ -59,13 +59,34 @@ class PreparedJob(Generic[ResultT]):
 
     client: Client
     submission: models.Submission
+    uploaded: Sequence[Cohort] = ()  # for this job alone
 
     def submit(self, key: str | None = None) -> Job[ResultT]:
-        submission = validated(models.Submission, **self.submission.model_dump() | {"key": key})
-        return cast(Job[ResultT], self.client.submit_request(submission))
+        with deleted_if_refused(self.uploaded):
+            submission = validated(models.Submission, **self.submission.model_dump() | {"key": key})
+            return cast(Job[ResultT], self.client.submit_request(submission))
 
     def dry_run(self) -> models.DryRun:
-        return self.client.dry_run_request(self.submission)
+        with deleted_if_refused(self.uploaded):
+            return self.client.dry_run_request(self.submission)
+
+
+@dataclass(frozen=True)
+class _Stored:
+    cohorts: Sequence[Cohort]
+    uploaded: Sequence[Cohort]  # without the filtered ones, which other commands may have been given too
+
+
+@contextmanager
+def deleted_if_refused(uploaded: Sequence[Cohort]) -> Iterator[None]:
+    """A refusal changes nothing. After any other error a job may exist, so its cohorts stay."""
+    try:
+        yield
+    except Refused:
+        for cohort in uploaded:
+            with suppress(KinmulError):
+                cohort.delete()
+        raise
 
 
 def request_table(
@@ -129,14 +150,15 @@ def request_grm(
 
 
 def _request(
-    client: Client, cohorts: Sequence[Cohort], reading: Reading, computing: Computing, **fields: object
+    client: Client, stored: _Stored, reading: Reading, computing: Computing, **fields: object
 ) -> PreparedJob[ResultT]:
     fields |= vars(computing) | {"missing": reading.missing}
-    second = cohorts[1].id if len(cohorts) == 2 else None
-    return PreparedJob(client, validated(models.Submission, a=cohorts[0].id, b=second, **fields))
+    ids = {side: cohort.id for side, cohort in zip("ab", stored.cohorts, strict=False)}
+    with deleted_if_refused(stored.uploaded):
+        return PreparedJob(client, validated(models.Submission, **ids, **fields), stored.uploaded)
 
 
-def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor: Monitor) -> list[Cohort]:
+def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor: Monitor) -> _Stored:
     client.me()  # a wrong address or token should show before the files are read
     a, b = _resolve(client, a), None if b is None else _resolve(client, b)
     given = [a] if b is None else [a, b]
@@ -147,15 +169,19 @@ def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor:
         if reading.keep is not None and (note := mostly_not_found(sources)):
             monitor.note(note)
         sides = [_unchanged(client, source) or source for source in sources]
-    uploaded = iter(_upload(client, [side for side in sides if not isinstance(side, Cohort)], monitor))
-    cohorts = [side if isinstance(side, Cohort) else next(uploaded) for side in sides]
+    uploaded: list[Cohort] = []
+    with deleted_if_refused(uploaded):
+        new = iter(
+            _upload(client, [side for side in sides if not isinstance(side, Cohort)], monitor, uploaded)
+        )
+    cohorts = [side if isinstance(side, Cohort) else next(new) for side in sides]
     if cohorts[0].info.has_marker_labels != cohorts[-1].info.has_marker_labels:
         labelled, bare = ("A", "B") if cohorts[0].info.has_marker_labels else ("B", "A")
         monitor.note(
             f"{labelled} has marker labels and {bare} has none, so their columns are paired by position. "
             "Nothing checks that they are the same markers, or that they count the same alleles."
         )
-    return cohorts
+    return _Stored(cohorts, uploaded)
 
 
 def _unchanged(client: Client, source: Source) -> Cohort | None:
@@ -167,15 +193,24 @@ def _unchanged(client: Client, source: Source) -> Cohort | None:
     )
 
 
-def _upload(client: Client, sources: Sequence[Source], monitor: Monitor) -> list[Cohort]:
-    """Uploads them at once. If one fails or is interrupted, the other stops too, and both can be resumed."""
+def _upload(
+    client: Client, sources: Sequence[Source], monitor: Monitor, uploaded: list[Cohort]
+) -> list[Cohort]:
+    """Uploads them at once. If one fails or is interrupted, the other stops too, and both can be resumed.
+
+    If one is refused, the other is given up. Each joins `uploaded` once it is whole, unless it is filtered.
+    """
     if not sources:
         return []
     done, total = [0] * len(sources), sum(chunk_count(each.samples, each.markers) for each in sources)
     failures: list[BaseException] = []
 
     def upload(side: int) -> Cohort:
+        is_own = not isinstance(sources[side], StoredSource)
+
         def advance(chunks: int, _: int) -> None:
+            if is_own and failures and isinstance(failures[0], Refused):
+                raise Refused(failures[0].reason, failures[0].message)
             if failures:
                 raise InterruptedError
             done[side] = chunks
@@ -183,10 +218,13 @@ def _upload(client: Client, sources: Sequence[Source], monitor: Monitor) -> list
                 progress(sum(done), total)
 
         try:
-            return client.upload(sources[side], progress=advance)
+            cohort = client.upload(sources[side], progress=advance)
         except BaseException as error:
             failures.append(error)
             raise
+        if is_own:
+            uploaded.append(cohort)
+        return cohort
 
     helper = ThreadPoolExecutor(1)
     with monitor.uploading(*sources) as progress:
@@ -197,7 +235,7 @@ def _upload(client: Client, sources: Sequence[Source], monitor: Monitor) -> list
             failures.append(error)
             raise failures[0] from failures[0].__cause__
         finally:
-            helper.shutdown(wait=False)
+            helper.shutdown(wait=bool(failures) and isinstance(failures[0], Refused))
 
 
 def _resolve(client: Client, named: Input) -> Input:
