@@ -10,7 +10,7 @@ Status: open. Found by a tester.
 4. Where tables last over an hour, later jobs can pass a large one that waits for room without end (N95). This was shown, and is open as [N204](N204-a-large-job-is-passed-for-room-without-end.md).
 5. A paused checker can report a stale "coming", which discards a sound product (N123). During an upload, one slow holder can take all four of the readers' archive streams (N143). Both were shown, and are fixed as [N201](N201-a-stale-coming-discards-a-product.md) and [N202](N202-one-slow-holder-takes-the-readers-streams.md).
 6. A backup that begins during a failover of the ledger fails at once. It also says of a tile on which Ceph is silent that reading it will compute it again (N181).
-7. The web page's list of pairs, and a manifest's sample IDs, rest on one coordinator's word (N179).
+7. The web page's list of pairs, and a manifest's sample IDs, rested on one coordinator's word. That was shown, and is fixed: see [N214](N214-labels-on-one-coordinators-word.md).
 8. Of 4,800 simultaneous TLS reads without retries, 810 failed at the single store, and none did before N17. The machine was very busy, and the cause is unknown.
 
 **Fix.** None has been tried yet.

@@ -215,6 +215,25 @@ def test_a_tile_with_other_entries_is_never_downloaded(page: Page, cluster: Clus
     expect(page.locator("#downloads .error")).to_contain_text("it fails its hash")
 
 
+def test_neither_pairs_nor_sample_ids_are_shown_on_a_coordinators_word(page: Page, ann: Caller, tmp_path):
+    client = ann.cluster.connect(ann.token)
+    york = client.upload(write_bed(tmp_path / "york.bed", relatives()), missing="pairwise")
+    closest = client.kinship(york, missing="pairwise").result(120).to_pandas().nlargest(1, "KINSHIP")
+
+    def flipping(route):
+        answer = route.fetch()
+        route.fulfill(response=answer, body=answer.body().replace(b'"york0"', b'"york1"'))
+
+    page.route("**/pairs", flipping)
+    sign_in(page, ann.token)
+    assert closest["IID1"].item() == "york0" or closest["IID2"].item() == "york0"
+    expect(page.locator(".pairs tbody tr").first).to_contain_text("york0")
+    page.route("**/manifest", flipping)
+    page.reload()
+    expect(page.locator("#table .error")).to_contain_text("arrived damaged")
+    expect(page.locator("#downloads")).to_have_count(0)
+
+
 def test_kinship_from_the_form_to_the_plot_and_the_file(page: Page, cluster: Cluster, ann: Caller, tmp_path):
     client = cluster.connect(ann.token)
     york = client.upload(write_bed(tmp_path / "york.bed", relatives()), missing="pairwise")

@@ -9,9 +9,12 @@ import numpy as np
 import pytest
 
 import kinmul
+from kinmul.client.deriving import TRIES
+from kinmul.client.stored import READS
 from kinmul.client.table import Table
 from tests import matrices
 from tests.client.relay import relay
+from tests.client.support import write_bed
 from tests.client.test_failures import TALL, interrupt
 
 SMALL = matrices.cohort(30, 200, seed=1)
@@ -60,6 +63,62 @@ def test_a_result_with_another_cutoff_than_was_asked_for_is_refused(cluster, mon
     monkeypatch.setattr(client._service, "call", flipping)
     with pytest.raises(kinmul.Corrupt, match=r"0\.05.*0\.45"):
         kinmul.grm(SMALL, sparse=0.05, client=client)
+
+
+@pytest.fixture(scope="module")
+def york(cluster, tmp_path_factory):
+    return write_bed(tmp_path_factory.mktemp("york") / "york.bed", SMALL)
+
+
+def changing(ending, before, after, times):
+    left = iter(range(times))
+
+    def meddle(_, path, answer):
+        if path.partition("?")[0].endswith(ending) and next(left, None) is not None:
+            assert before in answer
+            return answer.replace(before, after, 1)
+        return answer
+
+    return meddle
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [(b'"york2"', b'"york3"'), (b'"chunks":{"0"', b'"chunks":{"1"'), (b'"shape":[30', b'"shape":[20')],
+)
+def test_a_manifest_that_a_coordinator_changed_is_fetched_again_or_refused(cluster, york, before, after):
+    right = kinmul.kinship(york, client=cluster.connect()).manifest
+    with relay(cluster.url, changing("/manifest", before, after, READS + 1)) as url:
+        job = kinmul.connect(url, cluster.token).job(right.job)
+        with pytest.raises(kinmul.Corrupt, match="manifest"):
+            job.result()
+        assert job.result().manifest == right
+
+
+@pytest.mark.parametrize(("before", "after"), [(b'"york2"', b'"york3"'), (b'"rs2"', b'"rs3"')])
+def test_so_are_the_labels_of_a_stored_cohort(cluster, york, before, after):
+    right = cluster.connect().upload(york)
+    with relay(cluster.url, changing("/labels", before, after, TRIES + 1)) as url:
+        cohort = kinmul.connect(url, cluster.token).cohort(right.id)
+        with pytest.raises(kinmul.Corrupt, match="labels"):
+            cohort.filter(maf=0.1)
+        assert cohort.labels() == right.labels()
+
+
+@pytest.mark.parametrize("filtered", [False, True])
+def test_a_cohort_whose_ids_changed_on_their_way_in_is_not_kept(cluster, york, monkeypatch, filtered):
+    client = cluster.connect()
+    source, call = client.upload(york) if filtered else york, client._service.call
+
+    def flipping(answer, method, path, body=None, **options):
+        if path.endswith("/complete"):
+            body = body.model_validate_json(body.model_dump_json().replace('"york2"', '"xork2"'))
+        return call(answer, method, path, body, **options)
+
+    monkeypatch.setattr(client._service, "call", flipping)
+    with pytest.raises(kinmul.Corrupt, match=r"other labels.*deleted"):
+        source.filter("changed", maf=0.1) if filtered else client.upload(source, "changed")
+    assert "changed" not in [each.name for each in client.cohorts()]
 
 
 def test_a_table_outlives_its_client(cluster):

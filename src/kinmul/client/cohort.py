@@ -48,7 +48,7 @@ class Cohort:
 
     def labels(self) -> models.Labels:
         """Fetches the sample IDs and marker labels. Those that its source lacked are None."""
-        return self._service.call(models.Labels, "GET", f"/cohorts/{self.id}/labels", work_s=1)
+        return deriving.fetch_labels(self._service, self.info)
 
     def counts(self) -> NDArray[np.int64]:
         """For each marker, how many samples have 0, 1 or 2 copies, and how many have no call."""

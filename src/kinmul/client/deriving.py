@@ -11,9 +11,9 @@ from functools import cache, partial
 
 import numpy as np
 
-from kinmul.client.service import ServiceConnection, earlier_version, validated
+from kinmul.client.service import FAULTY_COORDINATOR, ServiceConnection, earlier_version, validated
 from kinmul.client.transfer import Progress
-from kinmul.client.upload import CONFIRMED_BYTES_S, abandon, labels_of
+from kinmul.client.upload import CONFIRMED_BYTES_S, abandon, has_labels, labels_of, with_labels
 from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes import chunks
 from kinmul.genotypes.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
@@ -59,8 +59,16 @@ class StoredSource(Source):
         return np.where(self.swapped[:, None], counts[:, [2, 1, 0, MISSING]], counts)
 
 
+def fetch_labels(service: ServiceConnection, cohort: models.CohortInfo) -> models.Labels:
+    for _ in range(TRIES):
+        labels = service.call(models.Labels, "GET", f"/cohorts/{cohort.id}/labels", work_s=1)
+        if has_labels(cohort, labels):
+            return labels
+    raise Corrupt(f"the labels of cohort {cohort.id} are not those that were uploaded; {FAULTY_COORDINATOR}")
+
+
 def open_stored(service: ServiceConnection, cohort: models.CohortInfo, missing: Missing) -> StoredSource:
-    labels = service.call(models.Labels, "GET", f"/cohorts/{cohort.id}/labels", work_s=1)
+    labels = fetch_labels(service, cohort)
     earlier = (Step(**dict(step)) for step in labels.steps)
     stored = Step("stored", f"{cohort.id} (BLAKE3 {cohort.digest})", cohort.samples, cohort.markers, {})
     counter = partial(count_calls, service, cohort)
@@ -121,7 +129,7 @@ def derive(
         parent=source.parent.id,
     )
     tries = 0
-    while not (upload := service.call(models.Upload, "POST", "/uploads", request)).cohort:
+    while not (cohort := (upload := service.call(models.Upload, "POST", "/uploads", request)).cohort):
         tries += 1
         try:
             digests = _make_chunks(service, source, upload, progress)
@@ -130,7 +138,7 @@ def derive(
             path = f"/uploads/{upload.id}/complete"
             cohort = service.call(models.CohortInfo, "POST", path, body, work_s=work_s)
             if name or shared or not cohort.revision:  # or else a faster run may have named it since
-                return cohort
+                break
         except Refused as refusal:
             if models.NAME_GIVEN_SINCE in refusal.message:  # this caller still waits, so it is not late
                 tries -= 1
@@ -140,7 +148,7 @@ def derive(
         except Corrupt:
             abandon(service, upload)
             raise
-    return upload.cohort
+    return with_labels(service, cohort, completion.labels, is_own=bool(name or shared))
 
 
 def _make_chunks(

@@ -5,11 +5,11 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar, cast
 
 from kinmul.client.records import Provenance
-from kinmul.client.service import ServiceConnection
+from kinmul.client.service import FAULTY_COORDINATOR, ServiceConnection
 from kinmul.client.transfer import Progress, Transfer, Unreadable, in_parallel, intact
 from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes.labels import refuse_control_characters
-from kinmul.protocol import models
+from kinmul.protocol import label_digests, models
 
 R = TypeVar("R")
 
@@ -157,4 +157,30 @@ class StoredResult:
 
 def fetch_manifest(service: ServiceConnection, job_id: str) -> models.Manifest:
     path, query = f"/jobs/{job_id}/manifest", {"compact": True}
-    return service.call(models.Manifest, "GET", path, query=query, work_s=1).expanded()
+    for _ in range(READS):
+        manifest = service.call(models.Manifest, "GET", path, query=query, work_s=1).expanded()
+        if not (fault := _fault_of(manifest)):
+            return manifest
+    raise Corrupt(f"the manifest of job {job_id} {fault}; {FAULTY_COORDINATOR}")
+
+
+def _fault_of(manifest: models.Manifest) -> str | None:
+    """One coordinator has put it together, from parts that the ledger keeps apart."""
+    for samples, families, digest in (
+        (manifest.row_samples, manifest.row_families, manifest.row_digest),
+        (manifest.column_samples, manifest.column_families, manifest.column_digest),
+    ):
+        if digest and label_digests.of_ids(samples, families) != digest:
+            return "has other sample IDs than were uploaded"
+    inputs = cast(Provenance, manifest.provenance)["inputs"][:: -1 if manifest.transposed else 1]
+    if [(each["samples"], each["markers"]) for each in inputs] != [
+        (n, manifest.markers) for n in manifest.shape
+    ]:
+        return "has another shape than its cohorts"
+    down, across = (-(-size // step) for size, step in zip(manifest.shape, manifest.chunk_shape, strict=True))
+    tiles = {
+        row * across + column for row in range(down) for column in range(row * manifest.symmetric, across)
+    }
+    if manifest.grid != (down, across) or manifest.chunks.keys() != tiles:
+        return "does not list the tiles of its table"
+    return None

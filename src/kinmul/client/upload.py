@@ -13,12 +13,12 @@ from pathlib import Path
 
 import filelock
 
-from kinmul.client.service import ServiceConnection, validated
+from kinmul.client.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transfer import Progress, Transfer, in_parallel
-from kinmul.errors import KinmulError, Refused, Unavailable
+from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.genotypes import chunks
 from kinmul.genotypes.sources import Source
-from kinmul.protocol import models
+from kinmul.protocol import label_digests, models
 
 WORTH_RESUMING = 8  # chunks
 CONFIRMED_BYTES_S = 50e6  # a cautious guess, which only decides when another coordinator is asked as well
@@ -33,7 +33,27 @@ def upload(
     # Made first, so that a bad name is refused before any chunk is sent.
     completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
     with _key(source, completion) as key:
-        return _Upload(service, source, key).run(completion, progress)
+        cohort = _Upload(service, source, key).run(completion, progress)
+    return with_labels(service, cohort, completion.labels, is_own=True)
+
+
+def has_labels(cohort: models.CohortInfo, labels: models.Labels) -> bool:
+    """An earlier service gives no digests."""
+    return not cohort.label_digests or cohort.label_digests == label_digests.of_labels(labels)
+
+
+def with_labels(
+    service: ServiceConnection, cohort: models.CohortInfo, sent: models.Labels, *, is_own: bool
+) -> models.CohortInfo:
+    """The cohort, if the service has stored what was sent. `is_own` says that no other call was given it."""
+    if has_labels(cohort, sent):
+        return cohort
+    remedy = "delete it, "
+    if is_own:
+        with suppress(KinmulError):
+            service.delete(f"/cohorts/{cohort.id}")
+            remedy = "it was deleted, so "
+    raise Corrupt(f"cohort {cohort.id} has other labels than were sent; {remedy}{FAULTY_COORDINATOR}")
 
 
 def abandon(service: ServiceConnection, upload: models.Upload) -> None:

@@ -6,13 +6,11 @@ from collections.abc import Iterator
 from itertools import repeat
 from typing import Any
 
-import msgspec
 from pydantic_core import PydanticSerializationError
 
 from kinmul.config import MIB
 from kinmul.coordinator.http.offload import INLINE_BYTES
 from kinmul.errors import Refused
-from kinmul.genotypes.chunks import digest
 from kinmul.genotypes.labels import (
     UNKNOWN_ALLELE,
     Marker,
@@ -26,7 +24,7 @@ from kinmul.genotypes.labels import (
     refuse_control_characters,
 )
 from kinmul.ledger.cohorts import PackedLabels
-from kinmul.protocol import models
+from kinmul.protocol import label_digests, models
 
 NOTES_BYTES = MIB  # of the alignment report and the file names, which every manifest repeats
 # Compressed. They pass through the event loop on their way to and from the ledger.
@@ -55,9 +53,7 @@ def pack(labels: models.Labels, samples: int, markers: int) -> PackedLabels:
         raise Refused("bad-input", "the labels hold broken Unicode, or are nested too deeply") from None
     if notes > NOTES_BYTES or _depth(labels.alignment) > 16:
         raise notes_too_large()
-    digests = {"samples": digest(msgspec.json.encode([labels.samples, labels.families]))}
-    if labels.markers != models.Markers():
-        digests["markers"] = digest(of_markers)
+    digests = label_digests.of_labels(labels, of_markers)
     packed = PackedLabels(digests, zlib.compress(of_samples, 1), zlib.compress(of_markers, 1))
     if (size := len(packed.sample_labels) + len(packed.marker_labels)) > PACKED_BYTES:
         raise Refused(

@@ -25,6 +25,8 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     b: str
     row_labels: bytes
     column_labels: bytes
+    row_digest: str | None = None
+    column_digest: str | None = None
 
 
 class StoredTile(msgspec.Struct, frozen=True):
@@ -48,6 +50,7 @@ _TABLE = f"""
 {_LOGGED}
 SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j.a, j.b,
     a.sample_labels AS row_labels, b.sample_labels AS column_labels,
+    a.label_digests ->> 'samples' AS row_digest, b.label_digests ->> 'samples' AS column_digest,
     (SELECT json_object_agg(tile, digest ORDER BY tile) FROM tiles WHERE job_id = j.table_id) AS tiles
 FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN cohorts a ON a.id = j.a JOIN cohorts b ON b.id = j.b
 WHERE {_READABLE}

@@ -220,6 +220,7 @@ class CohortInfo(ResponseBody):
     created_at: datetime
     revision: int  # counts changes of name and sharing
     has_marker_labels: bool = False
+    label_digests: dict[str, str] = {}  # as `protocol/label_digests.py` defines them
     parent: str | None = None  # the cohort that it was derived from
     borrowed_from: str | None = None  # its original, if that is another user's; it goes with that share
 
@@ -480,6 +481,8 @@ class Manifest(ResponseBody):
     column_samples: list[str] | None
     column_families: list[str] | None
     provenance: dict[str, object]
+    row_digest: str | None = None  # of the rows' IDs, from when they were uploaded
+    column_digest: str | None = None
     same_as: dict[str, str] = {}  # in a compact manifest: for each list of IDs that is left out, an equal one
 
     def compacted(self) -> "Manifest":

@@ -328,4 +328,5 @@ def _info(cohort: CohortRecord) -> models.CohortInfo:
         parent=cohort.parent,
         borrowed_from=cohort.borrowed_from,
         has_marker_labels="markers" in cohort.label_digests,
+        label_digests=cohort.label_digests,
     )

@@ -165,5 +165,7 @@ def _manifest(job_id: str, table: TableRecord) -> models.Manifest:
         row_families=rows.families,
         column_samples=columns.samples,
         column_families=columns.families,
+        row_digest=table.row_digest,
+        column_digest=table.column_digest,
         provenance=provenance(job_id, table, rows, columns),
     )

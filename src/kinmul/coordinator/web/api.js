@@ -8,12 +8,11 @@ export class Problem extends Error {
 }
 
 export async function call(path, body, method = body ? "POST" : "GET") {
-  const slow = body || path.includes("/pairs"); // a tile may have to be archived first
   const answer = await fetch(`v1/${path}`, {
     method,
     headers: { Authorization: `Bearer ${sessionStorage.token}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(slow ? 75_000 : 15_000),
+    signal: AbortSignal.timeout(body ? 75_000 : 15_000), // a tile may have to be archived first
   });
   if (!answer.ok) throw new Problem(await answer.json());
   return answer.status === 204 ? null : answer.json();

@@ -95,18 +95,26 @@ function sixDigits(value) {
   return digits(Number.isFinite(rounded) ? rounded : value, 6);
 }
 
-async function kin0(manifest, options) {
+export function pairsOf(manifest, options) {
   const sides = manifest.transposed ? ["column", "row"] : ["row", "column"];
-  const pairs = await records(manifest, integers(...sides, "nsnp", "hethet", "ibs0", "het1", "het2"), options);
+  return records(manifest, integers(...sides, "nsnp", "hethet", "ibs0", "het1", "het2"), options);
+}
+
+export function relatedness({ hethet, ibs0, het1, het2 }) {
+  const fewerHet = Math.min(het1, het2);
+  const distance = 4 * ibs0 + het1 + het2 - 2 * hethet;
+  const kinship = (2 * fewerHet - distance) / (4 * fewerHet);
+  return { kinship, asPlink2: 0.5 - distance / (4 * fewerHet), degree: degree(kinship, ibs0, fewerHet) };
+}
+
+async function kin0(manifest, options) {
+  const pairs = await pairsOf(manifest, options);
   const withFamilies = Boolean(manifest.row_families ?? manifest.column_families);
   const [first, second] = ["row", "column"].map((side) => identities(manifest, side, withFamilies));
-  const line = ({ row, column, nsnp, hethet, ibs0, het1, het2 }) => {
-    const fewerHet = Math.min(het1, het2);
-    const distance = 4 * ibs0 + het1 + het2 - 2 * hethet;
-    const kinship = (2 * fewerHet - distance) / (4 * fewerHet);
-    const asPlink2 = 0.5 - distance / (4 * fewerHet);
-    const found = [nsnp, hethet, ibs0, sixDigits(asPlink2), degree(kinship, ibs0, fewerHet)];
-    return `${[first[row], second[column], ...found].join("\t")}\n`;
+  const line = (pair) => {
+    const { asPlink2, degree } = relatedness(pair);
+    const found = [pair.nsnp, pair.hethet, pair.ibs0, sixDigits(asPlink2), degree];
+    return `${[first[pair.row], second[pair.column], ...found].join("\t")}\n`;
   };
   const who = withFamilies ? "FID1\tIID1\tFID2\tIID2" : "IID1\tIID2";
   return [`#${who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n`, inOrder(pairs).map(line).join("")];

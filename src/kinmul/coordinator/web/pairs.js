@@ -1,7 +1,7 @@
 // A kinship job's closest pairs: a list, and the usual plot of kinship against IBS0.
 
-import { call } from "./api.js";
 import { count, failure, html, legend, note, svg, table, ticks } from "./dom.js";
+import { pairsOf, relatedness } from "./files.js";
 
 const DEGREES = {
   duplicate: "duplicate or twin",
@@ -14,7 +14,8 @@ const DEGREES = {
 };
 const THRESHOLDS = { duplicate: 0.354, "1st degree": 0.177, "2nd degree": 0.0884, "3rd degree": 0.0442 }; // KING's
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [460, 340, 48, 8, 8, 38];
-const LISTED = 300;
+const [PLOTTED, LISTED] = [5000, 300];
+const MOST_BYTES = 16 * 2 ** 20; // as stored, which is about two million pairs
 
 const ibs0Share = (pair) => pair.ibs0 / pair.nsnp;
 const sample = (family, id) => (family && family !== "0" && family !== id ? `${family} ${id}` : id);
@@ -83,10 +84,34 @@ function figure({ total, pairs }, { minimum }) {
   ];
 }
 
-export async function relatedPairs(job, manifest, place) {
+// They come from tiles that were held against their hashes, and so not on one coordinator's word.
+async function closest(job, manifest, signal) {
+  if (job.table_bytes > MOST_BYTES) throw new Error("There are too many pairs for a browser to list. Use the command below.");
+  const all = await pairsOf(manifest, { signal });
+  for (const pair of all) {
+    const { kinship } = relatedness(pair);
+    pair.rank = Number.isFinite(kinship) ? kinship : -Number.MAX_SAFE_INTEGER;
+  }
+  all.sort((a, b) => b.rank - a.rank || a.row - b.row || a.column - b.column);
+  const described = (pair) => {
+    const { kinship, degree } = relatedness(pair);
+    return {
+      ...pair,
+      fid1: manifest.row_families?.[pair.row],
+      iid1: manifest.row_samples?.[pair.row] ?? `${pair.row}`,
+      fid2: manifest.column_families?.[pair.column],
+      iid2: manifest.column_samples?.[pair.column] ?? `${pair.column}`,
+      kinship: Number.isFinite(kinship) ? kinship : null,
+      degree,
+    };
+  };
+  return { total: all.length, pairs: all.slice(0, PLOTTED).map(described) };
+}
+
+export async function relatedPairs(job, manifest, signal, place) {
   place.replaceChildren(note("Reading the pairs…"));
   try {
-    place.replaceChildren(...figure(await call(`jobs/${job.id}/pairs`), manifest));
+    place.replaceChildren(...figure(await closest(job, manifest, signal), manifest));
   } catch (error) {
     place.replaceChildren(failure(error));
   }

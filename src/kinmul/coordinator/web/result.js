@@ -1,10 +1,10 @@
 // A finished job's result: its picture, its files, and the paragraph for a methods section.
 
-import { call } from "./api.js";
 import { button, byId, failure, html, note } from "./dom.js";
 import { filesOf } from "./files.js";
 import { heatMap } from "./heatmap.js";
 import { relatedPairs } from "./pairs.js";
+import { checkedManifest } from "./tiles.js";
 
 const HEADINGS = { table: "Table", above: "Large entries", kinship: "Related pairs", grm: "Relationship matrix" };
 const FETCHED = { table: ".zarr", above: ".tsv", kinship: ".kin0", grm: "" }; // what `kinmul fetch` is to write
@@ -54,12 +54,12 @@ async function draw(section, job, signal) {
   const [heading, picture] = [html("h2", {}, HEADINGS[job.reducer]), html("div")];
   section.replaceChildren(heading, note("Reading it…"));
   try {
-    const manifest = await call(`jobs/${job.id}/manifest`);
+    const manifest = await checkedManifest(job.id);
     if (signal.aborted) return;
     const methods = html("p", { class: "note", id: "methods" }, manifest.provenance.methods);
     const folded = html("details", {}, html("summary", {}, "For a methods section"), methods);
     section.replaceChildren(heading, picture, downloads(job, manifest), folded);
-    if (job.reducer === "kinship") relatedPairs(job, manifest, picture);
+    if (job.reducer === "kinship") relatedPairs(job, manifest, signal, picture);
     else if (manifest.minimum === null) heatMap(job, manifest, signal, picture);
     else picture.append(html("p", {}, `It was made sparse, with the cutoff ${manifest.minimum}.`));
   } catch (error) {

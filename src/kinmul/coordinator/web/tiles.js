@@ -8,6 +8,25 @@ const AT_ONCE = 16;
 
 export const shapeOf = ({ shape, transposed }) => (transposed ? shape.toReversed() : shape);
 
+// As `fetch_manifest` in client/stored.py, since one coordinator has put it together.
+export async function checkedManifest(job) {
+  const manifest = await call(`jobs/${job}/manifest`);
+  const { shape, chunk_shape, grid, symmetric, chunks, markers, provenance } = manifest;
+  const hash = (value) => blake3(new TextEncoder().encode(JSON.stringify(value)).buffer);
+  const hasIds = (side) =>
+    !manifest[`${side}_digest`] || hash([manifest[`${side}_samples`], manifest[`${side}_families`]]) === manifest[`${side}_digest`];
+  const isTile = (tile) => tile < grid[0] * grid[1] && !(symmetric && Math.floor(tile / grid[1]) > tile % grid[1]);
+  const tiles = Object.keys(chunks).map(Number);
+  const sound =
+    ["row", "column"].every(hasIds) &&
+    provenance.inputs.every((input, side) => input.samples === shapeOf(manifest)[side] && input.markers === markers) &&
+    grid.every((bands, side) => bands === Math.ceil(shape[side] / chunk_shape[side])) &&
+    tiles.length === (symmetric ? (grid[0] * (grid[0] + 1)) / 2 : grid[0] * grid[1]) &&
+    tiles.every(isTile);
+  if (sound) return manifest;
+  throw new Error("The result's sample IDs or tiles arrived damaged. Reload the page, and tell the operator.");
+}
+
 // Where a stored tile lies in this job's table. One above a symmetric table's diagonal lies there twice.
 export function placesOf({ grid, chunk_shape: [tall, wide], symmetric, transposed }, tile) {
   const [top, left] = [Math.floor(tile / grid[1]) * tall, (tile % grid[1]) * wide];
