@@ -206,6 +206,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N212 | [A stored cohort forgets its species](N212-a-stored-cohort-forgets-its-species.md) | a tester |
 | N213 | [A refused command leaves its uploads in the quota](N213-a-refused-command-leaves-its-uploads.md) | a tester |
 | N214 | [Sample IDs and the page's pairs rest on one coordinator's word](N214-labels-on-one-coordinators-word.md) | a tester |
+| N215 | [A cohort that is deleted while it is shared can be passed on for ever](N215-a-deleted-cohort-is-passed-on.md) | a tester |
 | N230 | [A worker that is renamed leaves its quarantine behind](N230-a-renamed-worker-leaves-its-quarantine.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |

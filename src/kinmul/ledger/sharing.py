@@ -76,14 +76,16 @@ _KNOWN = f"({_is_user('%(recipient)s')} OR %(recipient)s = ANY ({recipients()}))
 
 # A result gives its inputs away: the product with an identity matrix is the genotypes themselves. So this
 # finds an input of the job which belongs to a third party, who has not shared it with the recipient.
-# An input that was derived from a third party's cohort counts as that cohort.
+# An input that was derived from a third party's cohort counts as that cohort. A deleted cohort is shared
+# with nobody, whatever its row still says.
 _WITHHELD = f"""(
     SELECT min(original) FROM (
         SELECT coalesce(c.borrowed_from, c.id) AS original FROM jobs j JOIN cohorts c ON c.id IN (j.a, j.b)
         WHERE j.id = %(id)s) AS inputs
     WHERE NOT EXISTS (
         SELECT FROM cohorts c WHERE c.id = original AND (
-            c.user_name IN (%(user)s, %(recipient)s) OR c.shared OR {is_shared("c.id", "%(recipient)s")})))"""
+            c.user_name IN (%(user)s, %(recipient)s)
+            OR c.state = 'ready' AND (c.shared OR {is_shared("c.id", "%(recipient)s")}))))"""
 
 _SHARE = f"""
 {IN_TURN}
@@ -177,7 +179,8 @@ class Sharing:
                 raise Refused(
                     "bad-input",
                     f"{subject} was computed from another user's cohort {row['withheld']}, which is "
-                    f"not shared with {recipient}; ask its owner to share it with them first",
+                    f"not shared with {recipient}; ask its owner to share it with them first, "
+                    "unless it has been deleted",
                 )
             return True
         return False
