@@ -8,6 +8,6 @@ Status: fixed. Found by a tester.
 
 **Fix.** Coordinates and levels called `a0` and `a1`, `A1` and `A2`, `allele_1` and `allele_2`, `REF` and `ALT`, and a few like them, are read. They do not say which of the two is counted, so a marker whose pair differs is refused, or dropped by `align=True`. Against a file, the order that most markers have is taken for the right one. Stored cohorts are compared likewise.
 
-**Cost.** Such a cohort's stored labels have both alleles in `other`, as in `A/G`, and no `counted`. That an array counts the other allele at every marker still cannot be seen against a file. Two arrays that list the alleles in opposite orders throughout are refused, even if they count the same ones.
+**Cost.** Such a cohort's stored labels have both alleles in `other`, as in `A/G`, and no `counted`. That an array counts the other allele at every marker still cannot be seen against a file, unless it [says so](N216-an-array-counts-another-allele.md). Two arrays that list the alleles in opposite orders throughout are refused, even if they count the same ones.
 
 **Test.** `test_a_marker_whose_alleles_a_data_array_has_swapped_is_not_multiplied` in `tests/genotypes/test_unread_labels.py`.

@@ -61,6 +61,25 @@ def test_a_marker_whose_alleles_a_data_array_has_swapped_is_not_multiplied(tmp_p
         assert np.array_equal(codes(side), np.delete(DATA.calls, 3, 1))
 
 
+@pytest.mark.parametrize("turned", [6, 10])
+@pytest.mark.parametrize("order", [1, -1])
+def test_an_array_that_says_that_it_counts_another_allele_than_a_file_is_refused(tmp_path, turned, order):
+    inputs = (write(DATA, tmp_path / "a.bed"), array(("COUNTED", "ALT"), range(turned)))[::order]
+    assert f"differ at {turned} of" in stored_differences(*inputs)
+    with pytest.raises(Refused, match=f"differ at {turned} of"):
+        open_inputs(*inputs)
+    with pytest.raises(Refused, match=f"counts another allele than the file at {turned} of 10"):
+        open_inputs(*inputs, align=True)
+
+
+@pytest.mark.parametrize("turned", [4, 6])
+def test_a_slight_majority_does_not_tell_which_allele_an_array_counts(tmp_path, turned):
+    path = write(DATA, tmp_path / "a.bed")
+    with pytest.raises(Refused, match="nothing shows which it counts"):
+        open_inputs(path, array(swapped=range(turned)), align=True)
+    assert open_inputs(path, array(("COUNTED", "ALT"), range(4)), align=True)[1].markers == 6
+
+
 def test_a_data_arrays_swapped_copy_of_a_marker_is_still_a_copy():
     with pytest.raises(Refused, match="duplicate markers"):
         open_inputs(xr.concat([array(), array(swapped=[3])[:, 3:4]], "variant"))

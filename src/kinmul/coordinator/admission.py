@@ -282,7 +282,7 @@ async def _match_markers(service: Service, resolved: ResolvedSubmission) -> None
     of_a, of_b = [await service.ledger.cohorts.labels(resolved.user, cohort.facts.id) for cohort in (a, b)]
     if of_a is None or of_b is None:
         raise not_found("cohort", (a if of_a is None else b).facts.id)
-    size = labels.json_bytes(of_a.marker_labels, of_b.marker_labels)
+    size = labels.json_bytes(of_a.marker_labels, of_b.marker_labels, of_a.sample_labels, of_b.sample_labels)
     if why := await service.offload.run(resolved.user, size, labels.differences, of_a, of_b):
         raise Refused("bad-input", f"{first} and {second}: {why}")
 

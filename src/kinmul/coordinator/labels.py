@@ -17,6 +17,7 @@ from kinmul.genotypes.labels import (
     Step,
     are_a_frames,
     comparable,
+    counts_first,
     is_autosome,
     is_beyond,
     marker_differences,
@@ -102,15 +103,21 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
 
     left, right = map(markers, sides)
     if any(map(is_frame, sides)):
-        return marker_differences(*comparable(list(left), list(right)))
+        lists = list(left), list(right)
+        known = any(map(counts_first, lists, (_steps(a), _steps(b))))
+        return marker_differences(*comparable(*lists, order_is_known=known))
     return marker_differences(left, right)
 
 
 def not_autosomal(packed: PackedLabels) -> int:
     """How many markers lie on X, Y or MT, or beyond the autosomes that the cohort's files declared."""
     counts = Counter(_markers(packed).chromosomes or ())
-    declared = recorded_autosomes(Step(**dict(step)) for step in without_markers(packed.sample_labels).steps)
+    declared = recorded_autosomes(_steps(packed))
     return sum(n for name, n in counts.items() if not is_autosome(name) or is_beyond(name, declared))
+
+
+def _steps(packed: PackedLabels) -> list[Step]:
+    return [Step(**dict(step)) for step in without_markers(packed.sample_labels).steps]
 
 
 def _markers(packed: PackedLabels) -> models.Markers:

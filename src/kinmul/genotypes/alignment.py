@@ -11,6 +11,8 @@ from kinmul.genotypes.labels import (
     UNNAMED,
     Marker,
     comparable,
+    count_orders,
+    counts_first,
     marker_differences,
     places,
     same_alleles,
@@ -22,6 +24,7 @@ from kinmul.genotypes.sources import Source, describe
 Relation = Literal["same", "swapped", "flipped", "flipped_and_swapped", "ambiguous"]
 
 _COMPLEMENT = {"A": "T", "C": "G", "G": "C", "T": "A", UNKNOWN_ALLELE: UNKNOWN_ALLELE}
+_MOST_IN_OTHER_ORDER = 0.25  # of the markers that a frame shares with a file
 _MOST_AT_ONE_POSITION = 32  # more have no real position, and comparing them all would take quadratic time
 
 
@@ -50,7 +53,10 @@ def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False)
         _refuse_other_count(a, b, "both need the same markers in the same order")
         _refuse_shuffled_numbers(a if a.labels.markers else b)
         return a, b
-    left, right = comparable(a.labels.markers, b.labels.markers)
+    known = counts_first(a.labels.markers, a.steps) or counts_first(b.labels.markers, b.steps)
+    left, right = comparable(a.labels.markers, b.labels.markers, order_is_known=known)
+    if align:
+        _refuse_other_orders(a.labels.markers, b.labels.markers, known)
     if not align:
         return a, _in_order(a, b, left, right)
     found = align_markers(left, right)
@@ -151,6 +157,26 @@ def _in_order(a: Source, b: Source, left: list[Marker], right: list[Marker]) -> 
         return b.take(columns).after("reorder", a.origin, {"reordered": moved})
     hint = "; if its columns are samples, pass its transpose" if by_name and not columns else ""
     raise Refused("bad-input", f"{a.name} and {b.name}: {why}{hint}")
+
+
+def _refuse_other_orders(a: list[Marker], b: list[Marker], order_is_known: bool) -> None:
+    """A frame's genotypes are never swapped, and only a clear majority tells which allele it counts."""
+    of_frame, of_file = sorted((a, b), key=lambda side: bool(side[0].counted))
+    if of_frame[0].counted or not (of_frame[0].other and of_file[0].counted):
+        return
+    first, second = count_orders(of_file, of_frame)
+    if order_is_known and second > first:
+        raise Refused(
+            "bad-input",
+            f"the array counts another allele than the file at {second:,} of {first + second:,} markers; "
+            "take 2 minus its genotypes there, and exchange COUNTED and ALT",
+        )
+    if not order_is_known and min(first, second) > _MOST_IN_OTHER_ORDER * (first + second):
+        raise Refused(
+            "bad-input",
+            f"the array lists the file's counted allele first at {first:,} markers and second at {second:,}, "
+            "so nothing shows which it counts; call the counted allele's labels COUNTED, and the other's ALT",
+        )
 
 
 def _refuse_shuffled_numbers(source: Source) -> None:

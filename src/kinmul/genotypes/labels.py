@@ -11,6 +11,7 @@ from kinmul.errors import Refused
 UNKNOWN_ALLELE = "."
 UNNAMED = "."  # as VCF writes it
 DECLARED = "chr-set"  # the step that records a file's number of autosomes, unless that is 22
+COUNTS_FIRST = "counted-allele"  # the step that records that a frame names the allele which it counts
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
 _CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT"}  # PLINK 1 writes numbers
 # Human X, Y and MT in RefSeq and in GenBank: of GRCh37 and GRCh38, and then of T2T-CHM13.
@@ -121,8 +122,13 @@ def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, l
     )
 
 
-def comparable(a: list[Marker], b: list[Marker]) -> tuple[list[Marker], list[Marker]]:
-    """Both lists without the fields that one of them lacks."""
+def comparable(
+    a: list[Marker], b: list[Marker], *, order_is_known: bool = False
+) -> tuple[list[Marker], list[Marker]]:
+    """Both lists without the fields that one of them lacks.
+
+    `order_is_known` says that a frame lists its counted allele first.
+    """
     if a[0].counted and b[0].counted:
         return a, b
     chromosomes = bool(a[0].chromosome and b[0].chromosome)
@@ -130,7 +136,10 @@ def comparable(a: list[Marker], b: list[Marker]) -> tuple[list[Marker], list[Mar
     alleles = bool(a[0].other and b[0].other)
 
     def reduce(side: list[Marker], opposite: list[Marker]) -> list[Marker]:
-        order = _usual_order(side, opposite) if alleles and side[0].counted else 1
+        order = 1
+        if alleles and side[0].counted and not order_is_known:
+            first, second = count_orders(side, opposite)
+            order = 1 if first >= second else -1
         pairs = ("/".join(marker.alleles[::order]) if alleles else "" for marker in side)
         return [
             Marker(marker.name, marker.chromosome * chromosomes, marker.position * positions, "", pair)
@@ -145,15 +154,20 @@ def are_a_frames(counted: list[str] | None, other: list[str] | None) -> bool:
     return not any(counted or ()) and all("/" in pair for pair in other or [""])
 
 
-def _usual_order(of_file: list[Marker], of_frame: list[Marker]) -> int:
-    """-1 if the frame mostly lists the file's counted allele second, and otherwise 1."""
+def counts_first(markers: list[Marker], steps: Iterable[Step]) -> bool:
+    """Whether these are a frame's, which has said that it counts the first allele of each pair."""
+    return not markers[0].counted and any(step.step == COUNTS_FIRST for step in steps)
+
+
+def count_orders(of_file: list[Marker], of_frame: list[Marker]) -> list[int]:
+    """At how many markers the frame lists the file's counted allele first, and at how many second."""
 
     def keys(marker: Marker, order: int) -> set[tuple[object, ...]]:
         known = {marker.name, marker.position} - {UNNAMED, 0}
         return {(each, *marker.alleles[::order]) for each in known}
 
     listed = {key for marker in of_frame for key in keys(marker, 1)}
-    return max(1, -1, key=lambda order: sum(bool(keys(each, order) & listed) for each in of_file))
+    return [sum(bool(keys(each, order) & listed) for each in of_file) for order in (1, -1)]
 
 
 def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:

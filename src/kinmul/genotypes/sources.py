@@ -17,7 +17,13 @@ from kinmul.genotypes.formats import frames, npy
 from kinmul.genotypes.formats.arrays import ArrayRows, Matrix, in_memory
 from kinmul.genotypes.formats.panel import Versions
 from kinmul.genotypes.frequencies import filter_markers
-from kinmul.genotypes.labels import SourceLabels, Step, recorded_autosomes, refuse_control_characters
+from kinmul.genotypes.labels import (
+    COUNTS_FIRST,
+    SourceLabels,
+    Step,
+    recorded_autosomes,
+    refuse_control_characters,
+)
 from kinmul.genotypes.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
 from kinmul.genotypes.reading import Location, Missing, Reading
 from kinmul.genotypes.selection import Selection, read_panels, short_name
@@ -217,7 +223,7 @@ def _read_array(array: Matrix, reading: Reading) -> Source:
     names = (marker.name for marker in frame.labels.markers or ())
     refuse_control_characters(frame.labels.samples, frame.labels.families, names)
     rows = ArrayRows(frame.rows, frame.name, transposed=frame.transposed)
-    return Source(
+    source = Source(
         name=frame.name,
         samples=rows.samples,
         markers=rows.markers,
@@ -226,6 +232,7 @@ def _read_array(array: Matrix, reading: Reading) -> Source:
         labels=frame.labels,
         axes=frame.axes,
     ).after("read", frame.name, {})
+    return source.after(COUNTS_FIRST, "COUNTED", {}) if frame.counts_first else source
 
 
 def _select(source: Source, reading: Reading) -> Source:

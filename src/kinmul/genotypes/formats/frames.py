@@ -30,14 +30,15 @@ _MARKER_NAME = re.compile(
 )
 _CHROMOSOME = re.compile(r"#?(variant_)?(chr|chrom|chromosome|contig)", re.I)
 _POSITION = re.compile(r"(variant_|bp_)?(pos|position|bp)", re.I)
+_COUNTED_FIRST = ("counted", "alt")  # as in plink2's .traw files
 _ALLELES = (
+    _COUNTED_FIRST,
     ("a0", "a1"),
     ("a1", "a2"),
     ("allele_1", "allele_2"),
     ("allele1", "allele2"),
     ("allele0", "allele1"),
     ("alt", "ref"),
-    ("counted", "alt"),
     ("effect_allele", "other_allele"),
 )
 _MADE_UP_NAME = re.compile(r"(?:column_|f)?(\d{1,9})")
@@ -54,6 +55,7 @@ class Frame:
     labels: SourceLabels = field(default_factory=SourceLabels)
     axes: tuple[str, ...] = ()  # what the user calls the rows and the columns
     transposed: bool = False
+    counts_first: bool = False  # its labels say that the first allele of each pair is the counted one
 
 
 def read(array: Matrix) -> Frame:
@@ -118,7 +120,14 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
     chromosomes = next((levels[level] for level in _spelt_like(_CHROMOSOME, levels)), None)
     markers = _markers(len(columns), names, chromosomes, None, _alleles(levels))
     labels = SourceLabels(samples, families, markers)
-    return Frame(name, _FrameRows(frame, transposed), labels, _axes([rows.name, columns.name]), transposed)
+    return Frame(
+        name,
+        _FrameRows(frame, transposed),
+        labels,
+        _axes([rows.name, columns.name]),
+        transposed,
+        _counts_first(levels),
+    )
 
 
 def _axis_name(levels: Sequence[Hashable]) -> str:
@@ -157,6 +166,7 @@ def _data_array(array: "xarray.DataArray") -> Frame:
     called = "sample_id", "iid", *_spelt_like(_SAMPLE_ID, array.coords), rows
     samples = next(filter(None, (_texts(_coordinate(array, rows, each) or ()) for each in called)), None)
     families = _coordinate(array, rows, "fid", "FID", "#FID") if samples else None
+    along = {name: each for name in array.coords if (each := _coordinate(array, columns, name))}
     markers = _markers(
         array.shape[1],
         _marker_names(array, columns),
@@ -166,10 +176,10 @@ def _data_array(array: "xarray.DataArray") -> Frame:
         _coordinate(
             array, columns, "position", "pos", "variant_position", *_spelt_like(_POSITION, array.coords)
         ),
-        _alleles({name: each for name in array.coords if (each := _coordinate(array, columns, name))}),
+        _alleles(along),
     )
     labels = SourceLabels(samples, list(map(label_text, families)) if families else None, markers)
-    return Frame(name, array, labels, _axes(array.dims), transposed)
+    return Frame(name, array, labels, _axes(array.dims), transposed, _counts_first(along))
 
 
 def _marker_names(array: "xarray.DataArray", dimension: Hashable) -> list[str] | None:
@@ -198,12 +208,16 @@ def _are_names(names: list[str] | None) -> bool:
 
 
 def _alleles(labels: dict[Hashable, list[object]]) -> list[str] | None:
-    """Both alleles of each marker, as in A/G. Which of them is counted, these labels do not say."""
+    """Both alleles of each marker, as in A/G. Which of them is counted, most labels do not say."""
     called = {str(name).lower(): each for name, each in labels.items()}
     for first, second in _ALLELES:
         if first in called and second in called:
             return ["/".join(map(_allele, pair)) for pair in zip(called[first], called[second], strict=True)]
     return None
+
+
+def _counts_first(labels: Iterable[Hashable]) -> bool:
+    return {str(name).lower() for name in labels}.issuperset(_COUNTED_FIRST)
 
 
 def _allele(label: object) -> str:
