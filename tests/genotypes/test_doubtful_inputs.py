@@ -61,6 +61,16 @@ def test_only_a_snp_is_taken_for_one_on_the_other_strand():
         assert align_markers(a, b).swapped == align_markers(b, a).swapped, (a, b)
 
 
+@pytest.mark.parametrize("indel", [("A", "AT"), ("AT", "A")])
+def test_a_site_that_counts_its_only_allele_is_not_taken_for_an_indel(indel):
+    site, whole, snp = (
+        [Marker("rs1", "1", 5, indel[0], other)] for other in ("0", indel[1], "G" * len(indel[0]))
+    )
+    for a, b in (site, whole), (whole, site):
+        assert align_markers(a, b).a_report == {"matched": 0, "dropped_ambiguous": 1}
+    assert align_markers(site, snp).a_columns == align_markers(whole, whole).a_columns == [0]
+
+
 def kept(lines, *inputs):
     Path("list").write_text(lines)
     return [side.labels.samples for side in open_inputs(*inputs, keep="list")]
