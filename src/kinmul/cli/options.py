@@ -1,9 +1,10 @@
 """The arguments and options that several commands share."""
 
+import sys
 from pathlib import Path
 from typing import Annotated, Literal
 
-from typer import Argument, Option
+from typer import Argument, BadParameter, CallbackParam, Option
 
 _READING = "Choosing samples and markers"
 _ALLOWING = "Allowing what is usually a mistake"
@@ -23,8 +24,22 @@ DryRun = Annotated[bool, Option("--dry-run", help="Show the plan and its forecas
 Key = Annotated[str | None, Option(help="The same key gives the same job, so a script may be run again.")]
 Reuse = Annotated[bool, Option(help="Reuse a stored result of the same inputs, if there is one.")]
 
-Keep = Annotated[Path | None, Option(help="A file of the sample IDs to use.", rich_help_panel=_READING)]
-Extract = Annotated[Path | None, Option(help="A file of the marker names to use.", rich_help_panel=_READING)]
+
+def _only_once(param: CallbackParam, value: Path | None) -> Path | None:
+    """The parser would keep the last list, and drop the others without a word."""
+    if sum(word.partition("=")[0] in param.opts for word in sys.argv[1:]) > 1:
+        raise BadParameter("it is given more than once; join the lists in one file")
+    return value
+
+
+Keep = Annotated[
+    Path | None,
+    Option(help="A file of the sample IDs to use.", callback=_only_once, rich_help_panel=_READING),
+]
+Extract = Annotated[
+    Path | None,
+    Option(help="A file of the marker names to use.", callback=_only_once, rich_help_panel=_READING),
+]
 Maf = Annotated[
     float | None,
     Option(help="Leave out markers whose minor allele frequency is below this.", rich_help_panel=_READING),

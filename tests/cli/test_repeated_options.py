@@ -1,0 +1,16 @@
+"""A list that the command line names is used, or the command is refused."""
+
+import pytest
+
+from tests.client.support import run
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        "multiply a.bed -o t.npy --keep cases --keep controls",
+        "cohorts filter york --extract=chr1 --extract chr2",
+    ],
+)
+def test_a_second_list_does_not_replace_the_first(words):
+    assert "more than once" in run({"COLUMNS": "200"}, *words.split(), status=2).stderr
