@@ -48,7 +48,17 @@ for (name in names(manifest$chunks)) {
 }
 table <- table[seq_len(manifest$shape[[1]]), seq_len(manifest$shape[[2]]), drop = FALSE]
 if (manifest$transposed) table <- t(table)
-dimnames(table) <- list(unlist(manifest$row_samples), unlist(manifest$column_samples))
+
+# An IID need be unique only within its family.
+named <- function(samples, families) {
+  if (is.null(samples)) return(NULL)
+  ids <- unlist(samples)
+  if (anyDuplicated(ids) && !is.null(families)) ids <- paste(unlist(families), ids, sep = ":")
+  ids <- enc2utf8(ids)
+  Encoding(ids) <- "unknown" # so that they are written as UTF-8 in any locale
+  ids
+}
+dimnames(table) <- with(manifest, list(named(row_samples, row_families), named(column_samples, column_families)))
 draft <- paste0(arguments[3], ".partial") # so that an interruption leaves no short table under the real name
 options(warn = 2) # R only warns if the disk refuses the last of a file
 write.table(table, draft, sep = "\t", quote = FALSE, col.names = NA)

@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 229
+## Settled: 230
 
 | | bug | found by |
 | --- | --- | --- |
@@ -210,6 +210,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N216 | [An array that says which allele it counts is not believed](N216-an-array-counts-another-allele.md) | a tester |
 | N217 | [`--align` takes a counted reference base for a deletion](N217-a-reference-base-is-taken-for-a-deletion.md) | a tester |
 | N218 | [A second `--keep` or `--extract` replaces the first](N218-a-repeated-list-replaces-the-first.md) | a tester |
+| N219 | [The R example spoils sample IDs](N219-the-r-example-spoils-ids.md) | a tester |
 | N230 | [A worker that is renamed leaves its quarantine behind](N230-a-renamed-worker-leaves-its-quarantine.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |

@@ -73,6 +73,19 @@ def test_the_r_example_reads_a_table_over_http(cluster, data, tmp_path):
         assert np.array_equal(cells[1:, 1:].astype(int), matrices.product(COHORTS[a], COHORTS[b]))
 
 
+def test_the_r_example_keeps_the_samples_apart_in_any_locale(cluster, tmp_path):
+    if not has_r():
+        pytest.skip(needs.packages(R_PACKAGES))
+    calls = COHORTS["hull"][:3]
+    path = write_bed(tmp_path / "a.bed", calls)
+    path.with_suffix(".fam").write_text("f1 1 0 0 0 -9\nf2 1 0 0 0 -9\nf2 José 0 0 0 -9\n", "utf-8")
+    cohorts = [cluster.connect().upload(each).id for each in (path, calls)]
+    run(["Rscript", EXAMPLES / "multiply.R", *cohorts, "table.tsv"], tmp_path, cluster.env | {"LC_ALL": "C"})
+    cells = np.loadtxt(tmp_path / "table.tsv", str, delimiter="\t", encoding="utf-8")
+    assert cells[1:, 0].tolist() == ["f1:1", "f2:1", "f2:José"]
+    assert np.array_equal(cells[1:, 1:].astype(int), matrices.product(calls, calls))
+
+
 def test_the_r_example_keeps_the_earlier_table_if_the_disk_is_full(cluster, tmp_path):
     if not has_r():
         pytest.skip(needs.packages(R_PACKAGES))
