@@ -15,7 +15,7 @@ KEEP = 2
 class Backups:
     def __init__(self, cluster, world):
         self.cluster, self.world, self.record = cluster, world, world.record
-        self.folder, self.last = cluster.folder / "backups", None
+        self.folder, self.last, self.tried = cluster.folder / "backups", None, 0
 
     def command(self, verb, config, *words):
         began, argv = self.record.now(), [*KINMUL, verb, self.folder, "--config", config, "--json", *words]
@@ -31,6 +31,7 @@ class Backups:
             self.record.attempt(self.back_up)
 
     def back_up(self):
+        self.tried += 1
         began, done = self.record.now(), self.command("backup", self.cluster.config, "--keep", str(KEEP))
         report = json.loads(done.stdout or "{}")
         self.record.trial(31, "a backup finds nothing lost", not report.get("lost"), report.get("lost"))
@@ -61,3 +62,4 @@ class Backups:
                 done = self.command("restore", new.config, "--snapshot", snapshot)
                 trial(32, "a restore refuses a used cluster", done.returncode == 1, done.stderr)
         shutil.rmtree(self.folder, ignore_errors=True)
+        assert self.last or not self.tried, f"none of {self.tried} backups succeeded"

@@ -409,7 +409,7 @@ def privacy(h):
 
 @promise(10, "nothing waits for one worker's machine")
 def without_a_worker(h):
-    return h.owed("without worker")
+    return h.owed("without worker", "without a machine")
 
 
 @promise(11, "blocks and large entries are exact")
@@ -602,6 +602,8 @@ def no_failures(h):
 
 @promise(34, "the replicated layout goes on without any one node")
 def without_a_node(h):
+    if not h.by_op["start"][0]["replicated"]:
+        return
     headings = [f"without {role}" for role in ("coordinator", "head", "ledger", "etcd", "store", "a machine")]
     yield from h.owed(*headings)
     for call in h.answered("upload"):

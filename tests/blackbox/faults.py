@@ -34,7 +34,7 @@ EPISODES = (
 class Faults:
     def __init__(self, cluster, world, seed):
         self.cluster, self.world, self.record, self.random = cluster, world, world.record, random.Random(seed)
-        self.large, self.wounded = None, set()
+        self.large, self.wounded = None, {}
 
     def run(self, seconds, episodes):
         """Without `seconds`, each episode is played once, in the order given."""
@@ -64,10 +64,10 @@ class Faults:
         if how == "pause":
             node.pause()
         elif how == "full":
-            self.wounded.add(node)
+            self.wounded[node] = self.record.now()
             node.disk.fill()
         elif how == "hang":
-            self.wounded.add(node)
+            self.wounded[node] = self.record.now()
             node.disk.hang()
         elif how == "power":
             node.pause()
@@ -121,7 +121,7 @@ class Faults:
         if not node.alive():
             if node not in self.wounded:
                 self.record.note("exited", node=node.name, code=node.process.returncode)
-            self.wounded.discard(node)
+            self.wounded.pop(node, None)
             node.kill()
             node.start()
 
@@ -217,6 +217,9 @@ class Faults:
                 self.record.call("release", partial(self.world.admin.release_worker, name), target=name)
         self.probe("calm")
         self.drain("calm", self.world.pool)
+        # A wound excuses an exit only for a while, and not in some later episode.
+        back(lambda: None)
+        self.wounded = {node: at for node, at in self.wounded.items() if self.record.now() - at < DUE_S}
 
     def large_cohorts(self):
         probe = self.caller("calm")
@@ -417,7 +420,7 @@ class Faults:
                     words = " ".join(psutil.Process(pid).cmdline()).split()
                     kinds[" ".join(word.rpartition("/")[2] for word in words[:3] if word[0] != "-")] = pid
             if kinds and self.all_ready(role) and self.random.random() < 0.7:
-                self.wounded.add(node)
+                self.wounded[node] = self.record.now()
                 send([kinds[kind := self.random.choice(sorted(kinds))]], signal.SIGKILL)
                 self.record.note("fault", node=node.name, role=role, how="kill one process", process=kind)
                 killed.append(f"{node.name}: {kind}")

@@ -68,6 +68,11 @@ class Record:
         except Exception:
             self.note("not tried", what=script.__name__, error=traceback.format_exc()[-700:])
 
+    def thread_died(self, death):
+        """For `threading.excepthook`. Without its thread, a part of the load would stop unnoticed."""
+        error = "".join(traceback.format_exception(death.exc_value))
+        self.note("not tried", what=death.thread.name, error=error[-700:])
+
     def keep(self, array):
         """Floats cannot be compared by digest, so they are kept whole."""
         name = truth.digest(np.frombuffer(array.tobytes(), np.uint8))

@@ -82,6 +82,7 @@ def record_history(options, folder):
     layout = ["--replicated", "--set", "store.capacity_bytes=4e9"] * options.replicated
     with Cluster(folder, flags + machines + layout, own_disks=not options.no_disks) as cluster:
         record = Record(folder)
+        threading.excepthook = record.thread_died
         record.note("start", seed=options.seed, replicated=options.replicated, workers=options.workers)
         world = World(cluster, record)
         faults, backups = Faults(cluster, world, options.seed), Backups(cluster, world)

@@ -6,7 +6,7 @@ import threading
 import time
 import tomllib
 import uuid
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import httpx
 import numpy as np
@@ -58,6 +58,14 @@ class Trials:
             each["path"] for each in self.bucket.list().collect() if any(id in each["path"] for id in ids)
         ]
 
+    @contextmanager
+    def owed(self, promise, what):
+        """Here an error or a timeout is no failure of the set-up. It breaks the promise."""
+        try:
+            yield
+        except (kinmul.KinmulError, TimeoutError) as error:
+            self.trial(promise, what, False, repr(error))
+
     # Under faults
 
     def run(self):
@@ -108,17 +116,16 @@ class Trials:
             (job := client.submit(client.upload(calls := self.calls(300)))).wait(DUE_S, archived=True)
             key = self.keys(job.id)[0]
             self.bucket.delete(key) if how == "deleted" else self.bucket.put(key, b"rot" * 99)
-            with suppress(kinmul.Corrupt):
+            with self.owed(30, f"a {how} tile is read, or called corrupt"), suppress(kinmul.Corrupt):
                 got = client.job(job.id).result(DUE_S)[:]
                 self.trial(
                     11,
                     f"a {how} tile is never read wrongly",
                     np.array_equal(got, truth.product(calls, calls)),
                 )
-            got = client.job(job.id).result(DUE_S)[:]
-            self.trial(
-                30, f"a {how} tile is computed again", np.array_equal(got, truth.product(calls, calls))
-            )
+            with self.owed(30, what := f"a {how} tile is computed again"):
+                got = client.job(job.id).result(DUE_S)[:]
+                self.trial(30, what, np.array_equal(got, truth.product(calls, calls)))
 
     def tokens(self):
         brief = self.world.admin.add_user(f"trial{next(self._users)}", days=2 / 86400)
@@ -186,13 +193,24 @@ class Trials:
         greedy, modest = self.user()[2], self.user()[2]
         large, small = greedy.upload(self.calls(12000, 20011)), modest.upload(self.calls())
         many = [greedy.kinship(large, min=0.3, reuse=False) for _ in range(20)]
-        assert many[-2].state != "done", "the large jobs end as fast as they are submitted"
-        modest.submit(small).wait(DUE_S)
-        left = sum(job.state != "done" for job in many)
-        self.trial(36, "a small job passes twenty large ones", left > 0, f"{left} were left")
-        many[0].wait(DUE_S)
-        for job in many:
-            job.delete()
+
+        def unfinished():
+            return sum(job.info.state in ("queued", "running") for job in greedy.jobs())
+
+        try:
+            before = unfinished()
+            assert before >= 12, "the large jobs end as fast as they are submitted"
+            with self.owed(36, "a small job ends beside twenty large ones"):
+                modest.submit(small).wait(DUE_S)
+                ended = before - unfinished()
+                self.trial(
+                    36, "a small job passes large ones", ended <= before / 4, f"{ended} of {before} ended"
+                )
+            with self.owed(36, "a large job ends"):
+                many[0].wait(3 * DUE_S)
+        finally:
+            for job in many:
+                job.delete()
 
     def passing_on(self):
         (_, _, owner), (name, _, colleague), (third, _, _) = self.user(), self.user(), self.user()
