@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -64,6 +65,21 @@ async def test_a_worker_is_asked_again_if_its_description_never_comes(ray, monke
     ray.may_create.set()
     ray.archived.set()
     running = await started()
+    await asyncio.wait_for(ray.described.wait(), 60)
+    await running.remove_workers()
+
+
+async def test_the_head_is_asked_again_if_its_list_of_nodes_never_comes(ray, monkeypatch):
+    monkeypatch.setattr(driver, "DESCRIBE_S", 0.01)
+    ended = threading.Event()
+    answers = itertools.chain([ended.wait], itertools.repeat(lambda: ray.nodes))
+    monkeypatch.setattr(driver, "_living_nodes", lambda: next(answers)())
+    ray.may_create.set()
+    ray.archived.set()
+    try:
+        running = await asyncio.wait_for(started(), 60)
+    finally:
+        ended.set()
     await asyncio.wait_for(ray.described.wait(), 60)
     await running.remove_workers()
 

@@ -100,7 +100,7 @@ class Driver:
 
     async def reconcile(self) -> None:
         """Takes up the nodes that have joined Ray, and lets go of those that have left."""
-        nodes = await asyncio.to_thread(_living_nodes)
+        nodes = await _list_nodes()
         self._nodes = len(nodes)
         own = (each for each in placements(self._config, nodes) if self._is_ours(each.start))
         wanted = {each.actor_name: each for each in own}
@@ -291,6 +291,15 @@ def _living_nodes() -> list[RayNode]:
         for node in ray.nodes()  # type: ignore[no-untyped-call, unused-ignore]
         if node["Alive"]
     ]
+
+
+async def _list_nodes() -> list[RayNode]:
+    """It asks again, like `_describe`, but ever less often, since each unanswered call keeps a thread."""
+    patience_s = DESCRIBE_S
+    while True:
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(asyncio.to_thread(_living_nodes), patience_s)
+        patience_s *= 2
 
 
 async def _describe(handle: Any) -> bytes:
