@@ -179,11 +179,37 @@ def test_variants_on_23_and_on_x_are_copies_only_in_people(tmp_path, first, spli
             open_source(paths)
 
 
-@pytest.mark.parametrize(("last", "kept"), [(22, 6), (29, 9)])
+@pytest.mark.parametrize(("last", "kept"), [(21, 6), (29, 9)])
 def test_dosages_on_chromosome_23_are_left_out_only_for_people(tmp_path, last, kept):
     records = [(marker, "DS", list("0121")) for marker in on(*[1] * 5, 23, "chr24", 26, "X", last).markers]
     (path := tmp_path / "a.vcf").write_text(vcf_text(DATA.samples, records))
     assert open_source(path, drop_unusable=True).markers == kept
+
+
+@pytest.mark.parametrize("packed", [False, True])
+def test_a_vcf_that_plink2_wrote_for_sheep_is_not_damaged(tmp_path, packed):
+    line = "##chrSet=<ID=1,autosomePairCt=26,X,Y>\n#CHROM"
+    text = write(DATA, tmp_path / "a.vcf").read_text().replace("#CHROM", line).encode()
+    (path := tmp_path / ("b.vcf.gz" if packed else "b.vcf")).write_bytes(
+        gzip.compress(text) if packed else text
+    )
+    assert np.array_equal(codes(open_source(path)), DATA.calls)
+    with pytest.raises(Refused, match="26 autosomes"):
+        open_source(path, autosomes_if_known=True)
+
+
+def test_dosages_of_sheep_are_not_taken_for_those_of_x(tmp_path):
+    records = [(marker, "DS", list("0121")) for marker in on(*range(18, 27), "X").markers]
+    (path := tmp_path / "a.vcf").write_text(text := vcf_text(DATA.samples, records))
+    with pytest.raises(Refused, match="both 23 and X"):
+        open_source(path, drop_unusable=True)
+    path.write_text(text.replace("#CHROM", "##chrSet=<autosomePairCt=26>\n#CHROM"))
+    assert open_source(path, drop_unusable=True).markers == 9
+
+
+def test_the_service_does_not_count_z_and_w_as_autosomes(tmp_path):
+    source = open_source(write(on(*range(1, 9), "Z", "chrW"), tmp_path / "moths.bed"))
+    assert labels.not_autosomal(labels.pack(labels_of(source), 4, 10)) == 2
 
 
 def test_people_who_are_indexed_by_their_site_too_are_no_markers():

@@ -98,9 +98,9 @@ def refuse_control_characters(*lists: Iterable[str] | None) -> None:
 
 
 def is_autosome(chromosome: str) -> bool:
-    """Every chromosome but X, Y and MT is an autosome, as plink2 assumes for humans."""
+    """Every chromosome but X, Y, MT and a bird's Z and W is an autosome, as plink2 assumes for humans."""
     bare = _normalised(chromosome)
-    return bare not in ("X", "Y", "MT") and bare.partition(".")[0] not in _OTHER_ACCESSIONS
+    return bare not in ("X", "Y", "MT", "Z", "W") and bare.partition(".")[0] not in _OTHER_ACCESSIONS
 
 
 def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, limit: int = 3) -> str | None:

@@ -48,9 +48,19 @@ def refuse_other_declaration(name: Path | str, autosomes: int | None) -> None:
         raise bad_file(name, f"says that there are {autosomes} autosomes, and {_REMEDY}")
 
 
-def lists_other_chromosomes(path: Path) -> bool:
-    """Whether the header of a VCF or BCF file has a chromosome that people lack."""
-    return any(is_not_human(name.decode()) for name in _CONTIG.findall(_head(path)))
+def last_autosome(path: Path) -> int:
+    """What the header of a VCF or BCF file shows about 23, 24 and 26: those up to this are autosomes."""
+    if declared := declared_autosomes(path):
+        return declared
+    contigs = [name.decode() for name in _CONTIG.findall(_head(path))]
+    if any(map(is_not_human, contigs)):
+        return 26
+    if numbered_past_22(contigs):
+        raise ValueError(
+            "has DS without GT, and the header lists both 23 and X, so nothing shows whether it is on an "
+            "autosome; give its GT too, or a header line such as ##chrSet=<autosomePairCt=26>"
+        )
+    return 22
 
 
 def _head(path: Path) -> bytes:

@@ -29,6 +29,8 @@ SILENCE_S = 300.0
 BYTES_A_READER = 4 << 20  # of a compressed file, which take about as long to read as a reader takes to start
 MOST_READERS = 32  # more would only wait for this process to take their slabs
 AHEAD = 8  # slabs that are taken from a reader before they are wanted
+# plink2 writes this line with keys that have no values. htslib skips it, and `species` reads it.
+_SKIPPED_SPECIES = 'Could not parse the header line: "##chrSet=<'
 _HTSLIB_ERROR = "[E::"  # not all of them reach cyvcf2: some look like the end of the file
 
 
@@ -185,7 +187,8 @@ def _judge(path: Path, end: _End | None, log: IO[bytes]) -> None:
     last = complaint = ""
     for line in log:
         last = line.decode(errors="replace").strip()[:300] or last
-        complaint = complaint or (last if last.startswith(_HTSLIB_ERROR) else "")
+        if last.startswith(_HTSLIB_ERROR) and _SKIPPED_SPECIES not in last:
+            complaint = complaint or last
     if end is None:
         raise bad_file(
             path, f"its reader crashed, so it is probably damaged ({complaint or last or 'no message'})"

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from kinmul.genotypes import species
 from kinmul.genotypes.formats.calls import NO_COPY, from_alleles, from_dosages
 from kinmul.genotypes.formats.panel import Flaw, Panel, Slab, bad_file
-from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker, is_autosome
+from kinmul.genotypes.labels import UNKNOWN_ALLELE, Marker, is_autosome, is_beyond
 from kinmul.genotypes.packing import pack
 
 _STEP_CALLS = 1 << 18
@@ -91,10 +91,12 @@ def is_damaged(line: bytes) -> bool:
 def slabs_of(
     path: Path, records: Iterator[cyvcf2.Variant], samples: int, hard_calls: bool
 ) -> Generator[Slab, None, None]:
-    other_species = cache(lambda: species.lists_other_chromosomes(path))
+    last_autosome = cache(lambda: species.last_autosome(path))
 
     def is_diploid(chromosome: str) -> bool:
-        return is_autosome(chromosome) or (chromosome[-2:].isdecimal() and other_species())
+        return is_autosome(chromosome) or (
+            is_beyond(chromosome, 22) and not is_beyond(chromosome, last_autosome())
+        )
 
     while some := list(islice(records, max(1, min(1024, _STEP_CALLS // samples)))):
         markers = [marker_of(record) for record in some]
