@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 234
+## Settled: 235
 
 | | bug | found by |
 | --- | --- | --- |
@@ -212,6 +212,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N218 | [A second `--keep` or `--extract` replaces the first](N218-a-repeated-list-replaces-the-first.md) | a tester |
 | N219 | [The R example spoils sample IDs](N219-the-r-example-spoils-ids.md) | a tester |
 | N220 | [Three more files of other species are refused or misread](N220-more-files-of-other-species.md) | a tester |
+| N221 | [A proxy whose path has `/v1/` does not work, and a web server ends a failover](N221-proxies-paths-and-web-servers.md) | a tester |
 | N230 | [A worker that is renamed leaves its quarantine behind](N230-a-renamed-worker-leaves-its-quarantine.md) | a tester |
 | N231 | [After a reset connection, the driver starts no worker for five minutes](N231-a-reset-connection-stops-the-driver.md) | a tester |
 | N232 | [The independent checker took some failures for "not tried"](N232-the-checker-excuses-too-much.md) | a tester |

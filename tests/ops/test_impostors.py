@@ -186,6 +186,42 @@ def test_rays_certificate_stays_when_a_driver_is_started(cluster, tmp_path):
     assert len(seen) == 1
 
 
+@pytest.mark.parametrize("root", ["/v1", "/api/v1/kinmul"])
+def test_a_proxy_may_put_the_service_under_any_path(cluster, token, root):
+    port = cluster.config.nodes_of("coordinator")[0].port
+
+    def talk(near: socket.socket) -> None:
+        with socket.create_connection(("127.0.0.1", port)) as far:
+            while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                if end is far:
+                    near.sendall(data)
+                elif data.startswith(start := f"GET {root}/".encode()):
+                    far.sendall(data.replace(start, b"GET /", 1))
+                else:
+                    near.sendall(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n")
+
+    with listening(talk) as url:
+        assert ask(url + root, token)["name"] == "ada"
+
+
+@pytest.mark.parametrize(
+    ("status", "body"),
+    [(404, b"<html>"), (302, b""), (200, b'{"a":' + b"[" * 60_000)],
+    ids=["404", "302", "deep"],
+)
+def test_a_web_server_among_the_addresses_is_passed_by(cluster, token, status, body):
+    def talk(connection: socket.socket) -> None:
+        while connection.recv(1 << 16):
+            connection.sendall(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%b" % (status, len(body), body))
+
+    with listening(talk) as url:
+        service = ServiceConnection(f"{url},{cluster.url}", token, ca=None, timeout_s=60)
+        service._urls.sort(key=lambda each: each != url)
+        assert service.call(object, "GET", "/me")
+        with pytest.raises(Refused, match="KINMUL_URL"):
+            ask(url, token)
+
+
 def test_a_wrong_url_that_serves_a_page_is_named():
     with listening(agreeing([])) as url, pytest.raises(httpx.ConnectError, match="KINMUL_URL"):
         ask_once(url, "token")

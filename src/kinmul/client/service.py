@@ -16,7 +16,7 @@ from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from kinmul.errors import Refused
 from kinmul.net.policy import Attempt, Busy, Policy, TryAgain, Unreachable
-from kinmul.net.proof import ChallengingClient, NotACoordinator
+from kinmul.net.proof import ROOT, ChallengingClient, NotACoordinator
 from kinmul.protocol import models
 
 T = TypeVar("T")
@@ -175,14 +175,21 @@ class ServiceConnection:
 
     def _request(self, method: str, url: str, path: str, options: dict[str, Any]) -> httpx.Response:
         """Another program at every address means a wrong URL, unless the service has been reached there."""
+        root = {ROOT: httpx.URL(url).raw_path.rstrip(b"/")}
         try:
-            response = self.http.request(method, f"{url}/v1{path}", **options)
+            response = self.http.request(method, f"{url}/v1{path}", extensions=root, **options)
         except NotACoordinator as error:
             self._possible.discard(url)
             if self._possible or self._was_reached:
                 raise
             raise Refused("bad-input", f"{address(url)} does not answer as kinmul does: {error}") from None
-        self._was_reached = True
+        if not _is_a_web_servers(response):
+            self._possible.add(url)
+            self._was_reached = True
+            return response
+        self._possible.discard(url)
+        if self._possible:
+            raise Unreachable(f"HTTP {response.status_code} from another program")
         return response
 
     def delete(self, path: str) -> None:
@@ -261,6 +268,13 @@ def _trust(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
         except OSError as error:
             raise Refused("bad-input", f"KINMUL_CA: {ca} is no readable PEM certificate ({error})") from None
     return context
+
+
+def _is_a_web_servers(response: httpx.Response) -> bool:
+    """Whether it redirects, or knows no such path and does not say so as kinmul would."""
+    return response.is_redirect or (
+        response.status_code in (404, 405) and b'"reason"' not in response.content
+    )
 
 
 def _error(response: httpx.Response, refusal: type[Refused]) -> Exception:

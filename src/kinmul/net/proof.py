@@ -25,6 +25,7 @@ from kinmul.net import owners
 Address = tuple[str, int]
 
 ID_DIGITS = 16  # of a token's hash, which name it in a challenge; the other 192 bits stay secret
+ROOT = "kinmul_root"  # a request's extension: the path under which a proxy has put the service
 _LONGEST_ANSWER = 1 << 16
 _PRIVILEGED_PORTS = 1024
 _UNPROVED = (
@@ -108,6 +109,8 @@ class _Guard:
         self._url, self._allow_proxy = request.url, allow_proxy
         self._hashed = token_hash(request.headers["Authorization"].removeprefix("Bearer "))
         self._timeout_s = request.extensions["timeout"]["read"]
+        path = request.url.raw_path
+        self._root: bytes = request.extensions.get(ROOT, path[: max(0, path.find(b"/v1/"))])
         self._new: socket.socket | None = None
 
     def __call__(self, event: str, details: dict[str, Any]) -> None:
@@ -148,12 +151,10 @@ class _Guard:
         """Also says whether the listener closes the connection after its answer."""
         target, query = request.url.target, urlencode(msgspec.structs.asdict(asked)).encode()
         origin = b"" if target.startswith(b"/") else b"http://" + self._url.netloc
-        path = self._url.raw_path
-        prefix = path[: max(0, path.find(b"/v1/"))]
         kept = [
             b"%b: %b" % each for each in request.headers if each[0].lower().startswith((b"host", b"proxy-"))
         ]
-        lines = [b"GET %b%b/healthz?%b HTTP/1.1" % (origin, prefix, query), *kept, b"", b""]
+        lines = [b"GET %b%b/healthz?%b HTTP/1.1" % (origin, self._root, query), *kept, b"", b""]
         connection.sendall(b"\r\n".join(lines))
         with HTTPResponse(connection) as response:
             response.begin()
@@ -162,7 +163,7 @@ class _Guard:
             raise _Declined(response.status, body)
         try:
             given = msgspec.json.decode(body, type=Answer)
-        except (msgspec.DecodeError, UnicodeError):
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
             raise NotACoordinator(_UNPROVED) from None
         if not hmac.compare_digest(given.proof.encode(), _proof(self._hashed, asked, given.view).encode()):
             raise ConnectionError(_UNPROVED)
