@@ -16,7 +16,7 @@ from kinmul.coordinator.http import deriving as routes
 from kinmul.errors import Corrupt, Refused
 from kinmul.genotypes import chunks
 from kinmul.planning.plan import CohortFacts
-from kinmul.protocol import models, numbers
+from kinmul.protocol import label_digests, models, numbers
 from kinmul.protocol.tasks import Derive
 from kinmul.worker.deriving import Derivations
 from tests.coordinator.test_agreeing import Workers
@@ -65,6 +65,8 @@ class Connection:
         if path.endswith("/derive"):
             user = SimpleNamespace(name="ann")
             return asyncio.run(routes.derive_chunks("u", body, user, self.service, **query or {}))
+        if path.endswith("/complete"):
+            return SimpleNamespace(id="u", label_digests=label_digests.of_labels(body.labels))
         return models.Upload(id="u", chunks=3, staged=[])
 
 
