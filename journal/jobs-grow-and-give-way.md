@@ -27,7 +27,7 @@ Only pausing was built. The others were ruled out by the figures above.
 The first guess was to start a rank at the middle of the job in service. The test of equal shares still gave 2.5%: whenever the large job was first in line, the next small
 one started from the same point again, for ever. Fair queuing needs each user's last finishing time. Remembering it for good would punish whoever had used an idle
 pool, forty times over. So only those jobs count that have passed the job that is now first. Shares in the model are then 50% within 8 points, for 1 to 100 jobs
-waiting and sizes that differ twentyfold. A job that its owner has deleted is forgotten, so a script that deletes each at once can get more than its share.
+waiting and sizes that differ twentyfold. A job that its owner had deleted was forgotten, so a script that deleted each at once could get more than its share, until [N205](bugs/N205-researchers-pass-a-large-job-without-limit.md).
 
 ## Joining and leaving
 

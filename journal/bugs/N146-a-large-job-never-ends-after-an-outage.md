@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None is known.
 
-**Test.** `test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_that_meet_their_deadline` in `tests/coordinator/test_owned.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.
+**Test.** `test_what_piled_up_while_the_ledger_was_away_is_committed_in_calls_that_meet_their_deadline` in `tests/coordinator/test_owned.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores. The first case was replayed twice after the fix, with 140,000 tiles made during the outage, and the job went on both times. The second replay also waited until the owner had caught up: that took under 20 s, and `stripes_done` then went from 340 to 38,304. Neither ran the job to its end.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A coordinator can run up to half as many jobs again as the setting says.
 
-**Test.** `test_jobs_of_one_size_cannot_take_all_of_a_coordinators_places` in `tests/coordinator/test_leases.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores.
+**Test.** `test_jobs_of_one_size_cannot_take_all_of_a_coordinators_places` in `tests/coordinator/test_leases.py`, which failed without the fix. It passed 10 runs of 10 on a busy machine, none of them on two pinned cores. The first case was replayed once after the fix: beside 66 large jobs, the small one took 0.8 s.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A migration, `153_answers_yield.sql`, and two more statements in each commit. In a store that is short of room, a job whose first tiles are its densest may wait for another although both would have fitted.
 
-**Test.** `tests/ledger/test_growing_answers.py`, of which 14 cases of 16 failed without the fix. `test_a_sparse_answer_waits_for_the_room_that_others_have_taken` in `tests/ledger/test_admission.py` demanded the second job's failure, and now demands that it waits. On a real cluster, both jobs of the first case ended in 5 runs of 5.
+**Test.** `tests/ledger/test_growing_answers.py`, of which 14 cases of 16 failed without the fix. `test_a_sparse_answer_waits_for_the_room_that_others_have_taken` in `tests/ledger/test_admission.py` demanded the second job's failure, and now demands that it waits. On a real cluster, both jobs of the first case ended in 5 runs of 5. The new tests passed 10 runs of 10, three of them on two busy cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by the review.
 
 **Cost.** None is known. Those tiles were computed again in any case.
 
-**Test.** `test_workers_need_not_keep_the_refused_tiles_of_a_job_that_waits` in `tests/ledger/test_growing_answers.py`, which failed without the fix.
+**Test.** `test_workers_need_not_keep_the_refused_tiles_of_a_job_that_waits` in `tests/ledger/test_growing_answers.py`, which failed without the fix. The new test passed 10 runs of 10, three of them on two busy cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A reader waits a second longer. If it began its task late, a source that really withholds a piece may be found out one round of 40 s later.
 
-**Test.** `test_a_late_report_that_a_product_was_coming_counts_against_nobody` in `tests/scheduling/test_half_alive.py`, and `test_a_reader_that_was_paused_asks_again_before_it_says_that_a_piece_is_coming` in `tests/worker/test_trickle.py`. Both failed without the fix.
+**Test.** `test_a_late_report_that_a_product_was_coming_counts_against_nobody` in `tests/scheduling/test_half_alive.py`, and `test_a_reader_that_was_paused_asks_again_before_it_says_that_a_piece_is_coming` in `tests/worker/test_trickle.py`. Both failed without the fix. The second passed 10 runs of 10, three of them on two busy cores. The first depends only on its seed.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** While calls are late, the archive yields less to an upload. That has not been timed.
 
-**Test.** `test_during_an_upload_slow_holders_do_not_keep_a_reader_from_the_other_copies` in `tests/archive/test_backlog.py`, which failed without the fix.
+**Test.** `test_during_an_upload_slow_holders_do_not_keep_a_reader_from_the_other_copies` in `tests/archive/test_backlog.py`, which failed without the fix. It has its own clock, and was not repeated.
