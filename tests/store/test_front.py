@@ -6,6 +6,7 @@ import resource
 import socket
 import time
 from collections.abc import Iterator
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -104,3 +105,27 @@ async def test_an_upload_that_falls_silent_is_ended_at_both_sides(tmp_path, monk
             writer.write(half)
             assert (await reader.read(), await heard.get()) == (b"", half)
         await listener.close()
+
+
+async def test_a_caller_does_not_give_way_for_the_time_in_which_the_server_was_too_busy(monkeypatch):
+    """The server's work for each caller takes longer than the grace, as in a burst of TLS handshakes."""
+    clock, listener = [0.0], Listener()
+    monkeypatch.setattr("kinmul.net.listener.MOST_ANONYMOUS", 2)
+    monkeypatch.setattr("kinmul.net.listener.time", SimpleNamespace(monotonic=lambda: sum(clock)))
+
+    async def answer(reader, writer):
+        with contextlib.closing(writer):
+            for _ in range(3):
+                clock.append(60)
+                await asyncio.sleep(0.03)
+            listener.vouch_for(writer.get_extra_info("peername"))
+            writer.write(b"served")
+
+    port = listener.start(
+        "127.0.0.1", 0, lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), answer), None
+    )
+    with contextlib.ExitStack() as held:
+        callers = [held.enter_context(socket.create_connection(("127.0.0.1", port), 60)) for _ in range(4)]
+        heard = [await asyncio.to_thread(caller.recv, 16) for caller in callers]
+    await listener.close()
+    assert heard == [b"served"] * 4

@@ -23,6 +23,10 @@ MOST_ANONYMOUS = 2048
 MOST_PER_USER = 4096  # twice the requests that a user may have open
 SHARE = 4  # the anonymous get at most a quarter of the process's descriptors, and so does each user
 GRACE_S = 1.0  # for showing a credential, however many others wait
+_POLL_S, _LONGEST_TURN_S = (
+    0.02,
+    0.05,
+)  # what a turn of the event loop takes beyond this is not the caller's time
 
 
 class Listener:
@@ -33,6 +37,7 @@ class Listener:
         self._idle: defaultdict[str, dict[tuple[Any, ...], socket.socket]] = defaultdict(dict)  # by user too
         self._busy: Counter[str] = Counter()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._behind_s = 0.0  # in all, for which this process was too busy to hear those who were to give way
 
     def start(
         self,
@@ -115,18 +120,23 @@ class Listener:
                 await asyncio.sleep(0.05)
             else:
                 self.vouch_for(peer)  # an earlier connection from this address, which has ended
-                self._anonymous[peer[:2]] = connection, time.monotonic()
+                self._anonymous[peer[:2]] = connection, self._now()
                 self._keep(asyncio.create_task(_hand_over(connection, protocol, tls)))
 
     async def _make_room(self) -> None:
         most = _bound(MOST_ANONYMOUS)
         while len(self._anonymous) > most:
             peer, (connection, since) = next(iter(self._anonymous.items()))
-            if connection.fileno() >= 0 and time.monotonic() < since + GRACE_S:
-                await asyncio.sleep(0.02)
+            if connection.fileno() >= 0 and (now := self._now()) < since + GRACE_S:
+                await asyncio.sleep(_POLL_S)
+                self._behind_s += max(0, self._now() - now - _LONGEST_TURN_S)
                 continue
             del self._anonymous[peer]
             _hang_up(connection)
+
+    def _now(self) -> float:
+        """A burst of TLS handshakes can itself take longer than the grace."""
+        return time.monotonic() - self._behind_s
 
     def _keep(self, task: asyncio.Task[None]) -> None:
         self._tasks.add(task)
