@@ -17,7 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 236
+## Settled: 237
 
 | | bug | found by |
 | --- | --- | --- |
@@ -198,6 +198,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N193 | [`init` with another `--out` overwrites a live cluster's pool file and authority](N193-init-overwrites-the-pools-file.md) | a tester |
 | N194 | [A restore of the newest snapshot ends newer tokens and shares](N194-an-abandoned-branch-overrules-later-grants.md) | a tester |
 | N195 | [A burst of TLS connections is taken for strangers](N195-a-burst-of-tls-connections-is-taken-for-strangers.md) | a tester |
+| N196 | [The single store's node exits if it is started with no free byte](N196-the-single-store-exits-on-a-full-disk.md) | a tester |
 | N200 | [The refused tiles of a job that waits for room stay on the workers](N200-a-waiting-jobs-refused-tiles-fill-the-workers.md) | the review |
 | N201 | [A stale report that a product is coming discards it](N201-a-stale-coming-discards-a-product.md) | a tester |
 | N202 | [During an upload, one slow holder takes all of the readers' archive streams](N202-one-slow-holder-takes-the-readers-streams.md) | a tester |

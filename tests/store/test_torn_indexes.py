@@ -27,16 +27,21 @@ def tear(index: Path) -> None:
     os.truncate(index, 4096)
 
 
-def take_all_room(stores: Stores) -> Path:
+def fill_up(folder: Path) -> Path:
     """The node's ballast too, which it would give up after a while."""
-    folder = stores.root / NAME
-    with stores.paused(NAME), (taken := folder / "taken").open("ab", buffering=0) as file:
+    with (taken := folder / "taken").open("ab", buffering=0) as file:
         (folder / "ballast").unlink()
         for size in (64 * MIB, MIB, 4096):
             with contextlib.suppress(OSError):
                 while True:
                     os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
     assert shutil.disk_usage(folder).free < MIB
+    return taken
+
+
+def take_all_room(stores: Stores) -> Path:
+    with stores.paused(NAME):
+        taken = fill_up(stores.root / NAME)
     wait_until(lambda: "the store is full" in stores.output(NAME), "the node to notice")
     return taken
 
@@ -89,3 +94,16 @@ async def test_a_volume_whose_sorted_index_was_cut_short_is_loaded_again(stores:
     node.rlimit(psutil.RLIMIT_FSIZE, (psutil.RLIM_INFINITY, psutil.RLIM_INFINITY))
     some = dict(list(objects.items())[-100:])
     assert await unreadable(store, some) == []
+
+
+async def test_a_node_that_starts_on_a_full_disk_serves_once_there_is_room(stores: Stores) -> None:
+    store = Store(stores.config, deadline_s=60)
+    objects = await fill(store, "kept", 30, 1000)
+    stores.kill(NAME)
+    shutil.rmtree(stores.root / NAME / "run")  # or the start would gain its room
+    taken = fill_up(stores.root / NAME)
+    node = stores.spawn(NAME)
+    wait_until(lambda: node.poll() is not None or "make room" in stores.output(NAME), "the node to notice")
+    taken.unlink()
+    stores.await_serving(NAME)
+    assert await unreadable(store, objects) == []

@@ -20,10 +20,14 @@ class Poll(Generic[T]):
 
     def __init__(self, ask: Callable[[], T], every_s: float, *, once: bool = False) -> None:
         self.value: T | None = None
+        self._stopped = False
         threading.Thread(target=self._run, args=(ask, every_s, once), daemon=True).start()
 
+    def stop(self) -> None:
+        self._stopped = True
+
     def _run(self, ask: Callable[[], T], every_s: float, once: bool) -> None:
-        while not (once and self.value):
+        while not (self._stopped or (once and self.value)):
             try:
                 self.value = ask()
             except (httpx.HTTPError, Unavailable):

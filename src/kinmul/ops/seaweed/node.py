@@ -6,6 +6,7 @@ import errno
 import logging
 import os
 import re
+import shutil
 import sqlite3
 import threading
 import time
@@ -20,7 +21,7 @@ from kinmul.config import MIB, Config, Node
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import room
 from kinmul.ops import agreement, history
-from kinmul.ops.children import Children, require_alive, tail
+from kinmul.ops.children import Children, NodeFailed, require_alive, tail
 from kinmul.ops.polling import Poll
 from kinmul.ops.seaweed import names, progress, volumes, wanted
 from kinmul.ops.seaweed.disk import Disk
@@ -39,6 +40,7 @@ LONGEST_WRITE_S = 3600
 GARBAGE, GARBAGE_WHEN_FULL = 0.3, 0.002  # the deleted share of a volume from which it is compacted
 GARBAGE_WHEN_SHORT = 0.02  # while jobs wait for room, or little is left
 CHECK_AT_START_S = 10  # for the indexes, newest first. The others wait for their compaction, or the erasure
+RETRY_START_S = 3
 RETRY_S, RETRY_IN_DOUBT_S = 60.0, 3600.0  # after an erasure that failed, and one that found damage
 
 
@@ -46,13 +48,35 @@ def run(config: Config, node: Node, directory: Path) -> None:
     disk = Disk(directory.resolve(), config.store)
     if not (disk.in_use.exists() and disk.names.exists()):
         history.refuse_if_emptied(config, node, directory)
-    if unsynced := disk.prepare():
-        log.warning("%s is not durable: %s", node.name, unsynced)
     with Children(directory / "logs") as children:
-        supervisor = Supervisor(config, node, disk, children)
-        supervisor.open(unsynced)
+        supervisor, unsynced = _start(config, node, disk, children)
         supervisor.meanwhile(partial(agreement.refuse_if_behind, config, node))
         Upkeep(config, node, disk, supervisor, unsynced).run()
+
+
+def _start(config: Config, node: Node, disk: Disk, children: Children) -> tuple["Supervisor", str | None]:
+    """Also what `Disk.prepare` has said. A start that fails on a full disk is tried again."""
+    while True:
+        supervisor = None
+        try:
+            if unsynced := disk.prepare():
+                log.warning("%s is not durable: %s", node.name, unsynced)
+            supervisor = Supervisor(config, node, disk, children)
+            supervisor.open(unsynced)
+            return supervisor, unsynced
+        except (OSError, sqlite3.OperationalError, NodeFailed) as error:
+            said_so = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+            if not said_so and shutil.disk_usage(disk.directory).free >= MIB:
+                raise
+            log.error(
+                "the disk is full; make room in %s, and this node will go on (%s)", disk.directory, error
+            )
+        if supervisor:
+            supervisor.survey.close()
+        children.stop_all()
+        again_at = time.monotonic() + RETRY_START_S
+        while time.monotonic() < again_at:
+            children.pause(0.5)
 
 
 class Supervisor:

@@ -45,13 +45,13 @@ class Seaweed:
         self._master = f"-master={address(node, 'master')}"
         self._config, self._node, self._disk, self._children = config, node, disk, children
         self._run = disk.directory / "run"
-        self._identities = os.memfd_create("identities")  # in memory, to be rewritten on a full disk too
         shutil.rmtree(self._run, ignore_errors=True)
         self._run.mkdir()
         self.credentials = credentials.issue(config, node, self._run, "store")
         self._write_security()
         self._write_master()
         self._write_filer()
+        self._identities = os.memfd_create("identities")  # in memory, to be rewritten on a full disk too
 
     def allow(self, *, writes: bool) -> None:
         """The S3 key is on the workers' machines, so it reaches one bucket's objects and nothing else."""

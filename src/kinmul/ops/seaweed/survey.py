@@ -54,6 +54,10 @@ class Survey:
         self.report = Poll(self._report, EVERY_S)
         self.listed = Poll(self._listed, EVERY_S)
 
+    def close(self) -> None:
+        self.report.stop()
+        self.listed.stop()
+
     def is_full(self) -> bool:
         """A full node that is too busy to answer must not open the store to more writes."""
         return time.monotonic() < self._full_until
