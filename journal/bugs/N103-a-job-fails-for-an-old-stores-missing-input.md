@@ -12,4 +12,4 @@ That counts like a failure of its owner, so a job whose workers never find the o
 **Cost.** A few requests before such a failure.
 
 **Test.** `test_a_job_fails_for_a_missing_input_only_if_the_right_store_lacks_it` in `tests/backup/test_marks.py`.
-It failed without the fix, and has passed twice. The tester's case was not played again.
+It failed without the fix, and has passed twice. The tester's case was played again once, at 4e0c094: the service refused the old disk, and with the right one back the job ended as done.

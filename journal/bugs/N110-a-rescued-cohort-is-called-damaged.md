@@ -11,4 +11,4 @@ Status: fixed. Found by a tester.
 **Cost.** Three more statements in a restore.
 
 **Test.** `test_what_a_restore_has_brought_back_is_no_longer_called_damaged` in `tests/backup/test_claims.py`.
-It failed without the fix, and has passed once. The tester's case was not played again.
+It failed without the fix, and has passed once. The tester's case was played again once, at 4e0c094: the restored cohort gave an exact table, and `doctor` found nothing.

@@ -11,4 +11,4 @@ and the collector deleted a cohort that her colleague had filtered from the shar
 
 **Cost.** Nothing but the times in the two audit logs can order two branches. So a wrong clock can let a grant stand that was made after the parting, and before the other branch's withdrawal.
 
-**Test.** `test_another_branch_does_not_take_back_what_was_granted_after_its_withdrawal` in `tests/backup/test_incarnations.py`. Its two cases with a later grant failed without the fix.
+**Test.** `test_another_branch_does_not_take_back_what_was_granted_after_its_withdrawal` in `tests/backup/test_incarnations.py`. Its two cases with a later grant failed without the fix. The tester's case, played once, now keeps the token, the share and the filtered cohort.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** On a full disk, a start that fails for another reason is repeated too, until there is room.
 
-**Test.** `test_a_node_that_starts_on_a_full_disk_serves_once_there_is_room` in `tests/store/test_torn_indexes.py`, which failed without the fix.
+**Test.** `test_a_node_that_starts_on_a_full_disk_serves_once_there_is_room` in `tests/store/test_torn_indexes.py`, which failed without the fix. By hand, the node also came back after another program had taken every freed block for 15 s. A SeaweedFS process that ends for want of room during the start was not provoked.
