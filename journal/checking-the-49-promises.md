@@ -165,3 +165,17 @@ It also called P44 broken, since an administrator had read a cohort that was sha
 
 Every first case of the review was played again, and none showed its bug: W1 to W15 at b875c75, and L1 to L17, H1 to H18 and S1 to S11 at 850e11d.
 L2's script restores into the bucket that has survived, which L5's fix refuses, so a copy that restores into a new store stood in for it. Later fixes were not part of these runs.
+
+## At 4e0c094
+
+A fourth tester made three runs. Of the 49 promises 46 held. The records broke P35 ([N231](bugs/N231-a-reset-connection-stops-the-driver.md)), and the tester's own scripts broke P33 (N155) and P36 (N205).
+The same tester found [faults in the checker](bugs/N232-the-checker-excuses-too-much.md). The records of these runs were not kept.
+
+| layout | seed | faults | jobs |
+| --- | --- | --- | --- |
+| default | 7501 | 65 | 785 |
+| replicated | 7502 | 103 | 1,634 |
+| default | 7503 | 40 | 755 |
+
+Another tester upgraded clusters of fe26d86 in every layout, and lost nothing. A third read the changes to existing tests that had come with the move to Ceph and with later fixes
+(`test_costly_requests.py`, `test_cut_links.py`, `test_reasons.py`, `test_cut_off.py`, `test_own_ray.py` and the proxy's test), and found none less strict.

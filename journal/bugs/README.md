@@ -252,7 +252,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | the review |
 | R4 | [Cohorts are never scrubbed, and erasure's periods can clash](R4-cohorts-are-never-scrubbed-and-erasures-periods-can-clash.md) | the review |
 | R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
-| R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) (settled) | a tester |
+| R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
 | T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | the review |
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
