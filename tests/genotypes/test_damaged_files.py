@@ -6,9 +6,12 @@ import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import numcodecs
 import numpy as np
 import psutil
 import pytest
+import zarr
+from zarr.codecs import BloscCodec
 
 from kinmul.errors import Refused
 from kinmul.genotypes.files import open_panel
@@ -112,6 +115,36 @@ def test_a_lost_zarr_chunk_does_not_read_as_zeros(tmp_path):
     (path / "call_genotype" / "1.1.0").unlink()
     with pytest.raises(Refused, match="lacks 1 of its 9 chunks"):
         open_source(path)
+
+
+def sharded(index_location, shape):
+    shards = {"shape": shape, "index_location": index_location}
+    return {"zarr_format": 3, "compressors": BloscCodec(cname="lz4"), "shards": shards}
+
+
+@pytest.mark.parametrize(
+    ("layout", "chunk", "kept"),
+    [
+        ({"zarr_format": 2, "compressors": numcodecs.Blosc("lz4")}, "0.0.0", -3),
+        ({"zarr_format": 3, "compressors": BloscCodec(cname="zstd", clevel=0)}, "c/0/0/0", -1),
+        (sharded("start", (100, 20, 2)), "c/1/1/0", -3),
+        (sharded("end", (50, 10, 2)), "c/0/0/0", 0),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:The data type")
+def test_a_cut_zarr_chunk_is_refused(layout, chunk, kept, tmp_path):
+    """N240."""
+    path = tmp_path / "a.vcz"
+    group = zarr.open_group(path, mode="w", zarr_format=layout["zarr_format"])
+    for name, array in zarr.open_group(write(DATA, tmp_path / "plain.vcz")).arrays():
+        options = layout | {"chunks": (50, 10, 2)} if name == "call_genotype" else {}
+        options.pop("zarr_format", None)
+        group.create_array(name, data=array[:], **options)
+    assert np.array_equal(codes(open_source(path, missing="pairwise")), DATA.calls)
+    victim = path / "call_genotype" / chunk
+    victim.write_bytes(victim.read_bytes()[:kept])
+    with pytest.raises(Refused, match=f"call_genotype/{chunk}: is truncated"):
+        open_source(path, missing="pairwise")
 
 
 @pytest.mark.parametrize(("blow", "why"), [(signal.SIGKILL, "crashed"), (signal.SIGSTOP, "stuck")])

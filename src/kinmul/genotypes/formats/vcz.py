@@ -1,7 +1,9 @@
 """VCF Zarr, as bio2zarr and sgkit write it."""
 
 import math
+import struct
 from collections.abc import Generator
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +22,8 @@ _FETCH_CALLS = 1 << 23
 _NEEDED = ("call_genotype", "sample_id", "contig_id", "variant_contig", "variant_position", "variant_allele")
 _DOSAGES = ("call_DS", "call_HDS", "call_dosage")
 _MASK = "call_genotype_mask"
+_BLOSC_HEADER = struct.Struct("<12xI")  # it ends with the size of the compressed chunk
+_NOT_STORED = 2**64 - 1  # in a shard's index
 
 
 def read(path: Path, hard_calls: bool) -> Panel:
@@ -43,6 +47,8 @@ def _check(path: Path, arrays: dict[str, Any]) -> None:
         if array.shape[: len(start)] != start:
             size = f"{markers:,} markers and {samples:,} samples"
             raise bad_file(path, f"{name} has the shape {array.shape}, but there are {size}")
+        if not name.startswith("call_"):  # those have too many files to open before the first slab
+            _refuse_cut_chunks(path / name, array, slice(0, array.shape[0]))
         # Zarr leaves out chunks of zeros, and reads lost ones as zeros. Only the mask and the first contig's
         # number make such chunks in the ordinary course.
         chunks = _chunks(array)
@@ -55,6 +61,32 @@ def _check(path: Path, arrays: dict[str, Any]) -> None:
             )
     if _MASK in arrays and arrays[_MASK].shape != arrays["call_genotype"].shape:
         raise bad_file(path, f"{_MASK} does not have the shape of call_genotype")
+
+
+def _refuse_cut_chunks(folder: Path, array: Any, rows: slice) -> None:
+    """Blosc reads on beyond the end of a cut chunk, and Zarr fills in what a cut shard lacks."""
+    spans = [rows, *(slice(0, size) for size in array.shape[1:])]
+    sides = zip(spans, array.shards or array.chunks, strict=True)
+    for place in product(*(range(span.start // side, -(-span.stop // side)) for span, side in sides)):
+        file = folder / array.metadata.encode_chunk_key(place)
+        if file.is_file() and file.stat().st_size < _least_bytes(file, array):
+            raise bad_file(file, "is truncated; copy it again")
+
+
+def _least_bytes(file: Path, array: Any) -> int:
+    """The size that a chunk or shard states for itself. The other codecs notice a cut on their own."""
+    if array.shards:
+        if array.metadata.codecs[0].to_dict()["configuration"]["index_location"] == "end":
+            return 1  # a cut spoils the index's checksum
+        count = 2 * math.prod(array.shards) // math.prod(array.chunks)
+        if len(index := np.fromfile(file, "<u8", count)) < count:
+            return 8 * count
+        return max((at + size for at, size in index.reshape(-1, 2).tolist() if at != _NOT_STORED), default=1)
+    if not any("Blosc" in type(codec).__name__ for codec in (*array.filters, *array.compressors)[-1:]):
+        return 1
+    with file.open("rb") as stream:
+        header = stream.read(_BLOSC_HEADER.size).ljust(_BLOSC_HEADER.size, b"\xff")
+    return int(_BLOSC_HEADER.unpack(header)[0])
 
 
 def _chunks(array: Any) -> int:
@@ -80,6 +112,9 @@ def _slabs(path: Path, arrays: dict[str, Any]) -> Generator[Slab, None, None]:
     contigs = _strings(arrays["contig_id"][:])
     for start in range(0, count, step):
         rows = slice(start, min(start + step, count))
+        for name, array in arrays.items():
+            if name.startswith("call_"):
+                _refuse_cut_chunks(path / name, array, rows)
         yield _slab(path, arrays, rows, _markers(arrays, rows, contigs))
 
 
