@@ -222,3 +222,38 @@ def test_rows_with_a_level_of_markers_are_markers():
     frame = pd.DataFrame(np.ones((6, 4), int), index, list("abcd"))
     [source] = open_inputs(frame)
     assert source.labels.samples == list("abcd")
+
+
+def with_position(suffix, position):
+    """Writes a cohort whose third marker has this text for its position."""
+    path = write(DATA, Path(f"a{suffix}"))
+    text = path.with_suffix(".pvar") if suffix == ".pgen" else path
+    text.write_text(text.read_text().replace("\t102\t", f"\t{position}\t"))
+    return path
+
+
+@pytest.mark.parametrize("form", ["headed", "as a .bim", "without centimorgans", "compressed"])
+def test_a_pvar_position_that_would_be_read_in_part_is_refused(form):
+    """N241."""
+    for position in ("100000", "100000.0", "1e+05"):
+        path = with_position(".pgen", position)
+        pvar = path.with_suffix(".pvar")
+        rows = [line.split() for line in pvar.read_text().splitlines()[1:]]
+        if form == "compressed":
+            Path("a.pvar.zst").write_bytes(zstandard.compress(pvar.read_bytes()))
+            pvar.unlink()
+        elif form != "headed":
+            gap = " 0.5 " if form == "as a .bim" else " "
+            pvar.write_text("".join(f"{c} {name}{gap}{at} {alt} {ref}\n" for c, at, name, ref, alt in rows))
+        if "e" in position:
+            with pytest.raises(Refused, match=r"a.pvar.*: line [34] has the position '1e\+05'"):
+                open_source(path)
+        else:
+            assert open_source(path).labels.markers == DATA.relabel(2, position=100_000).markers
+
+
+def test_a_vcf_position_is_read_whole_or_refused():
+    """N241."""
+    assert open_source(with_position(".vcf", 2**32 + 7)).labels.markers[2].position == 2**32 + 7
+    with pytest.raises(Refused, match="line 10 is damaged"):
+        open_source(with_position(".vcf", ""))

@@ -1,10 +1,14 @@
 """PLINK 2: .pgen, .pvar (or .pvar.zst) and .psam, through pgenlib."""
 
-from collections.abc import Generator
+import gzip
+import io
+import re
+from collections.abc import Generator, Iterator
 from pathlib import Path
 
 import numpy as np
 import pgenlib
+import zstandard
 
 from kinmul.genotypes.formats import bed
 from kinmul.genotypes.formats.calls import from_dosages
@@ -14,6 +18,9 @@ from kinmul.genotypes.labels import Marker
 from kinmul.genotypes.packing import pack
 
 _STEP_CALLS = 1 << 18  # few enough to stay in the cache
+_POSITION = re.compile(rb"[-+]?\d+(\.0*)?")  # pandas writes 100.0
+_ZSTANDARD = re.compile(rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18")  # pzstd begins with a frame to skip
+_GZIP = b"\x1f\x8b"
 
 
 def read(path: Path, hard_calls: bool) -> Panel:
@@ -22,6 +29,7 @@ def read(path: Path, hard_calls: bool) -> Panel:
     if not pvars:
         raise bad_file(path.with_suffix(".pvar"), "no such file")
     variants = pgenlib.PvarReader(bytes(pvars[0]))
+    _check_positions(pvars[0])
     if pvars[1:] and _markers(variants) != _markers(pgenlib.PvarReader(bytes(pvars[1]))):
         raise bad_file(
             pvars[0], f"has other markers than {pvars[1].name}; remove the one that is out of date"
@@ -35,6 +43,32 @@ def read(path: Path, hard_calls: bool) -> Panel:
         return bed.labelled(path, samples, families, markers)
     reader = pgenlib.PgenReader(bytes(path), raw_sample_ct=len(samples), pvar=variants)
     return Panel(samples, families, _slabs(reader, variants, len(samples), hard_calls))
+
+
+def _check_positions(path: Path) -> None:
+    """pgenlib, like plink2, stops at the first character that is no digit, and so reads R's 1e+05 as 1."""
+    column = 0
+    for number, line in enumerate(_lines(path), start=1):
+        if (line := line.strip()).startswith(b"#"):
+            column = fields.index(b"POS") if (fields := line.split())[0] == b"#CHROM" else column
+        elif line:
+            column = column or (2 if len(line.split()) == 5 else 3)  # without a heading, as in a .bim
+            if not _POSITION.fullmatch(position := line.split(None, column + 1)[column]):
+                raise bad_file(
+                    path,
+                    f"line {number:,} has the position {position[:40].decode(errors='replace')!r}, which is "
+                    "not a count of bases; write all its digits (in R, after `options(scipen = 99)`)",
+                )
+
+
+def _lines(path: Path) -> Iterator[bytes]:
+    """pgenlib tells a compressed file by its first bytes, and not by its name."""
+    with path.open("rb") as file:
+        if _ZSTANDARD.match(file.peek(4)):
+            stream = zstandard.ZstdDecompressor().stream_reader(file, read_across_frames=True)
+            yield from io.BufferedReader(stream)
+        else:
+            yield from gzip.GzipFile(fileobj=file) if file.peek(2).startswith(_GZIP) else file
 
 
 def _slabs(

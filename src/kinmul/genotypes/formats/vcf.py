@@ -76,7 +76,7 @@ def _records(path: Path, reader: cyvcf2.VCF) -> Iterator[cyvcf2.Variant]:
 
 def is_damaged(line: bytes) -> bool:
     """htslib stops at a NUL, takes an allele's number modulo 2³², and reads an empty dosage as 0."""
-    if b"\0" in line:
+    if b"\0" in line or lacks_position(line):
         return True
     *_, keys, entries = line.rstrip(b"\r\n").split(b"\t", FIXED_COLUMNS)
     fields, entries = keys.split(b":"), b"\t" + entries
@@ -86,6 +86,11 @@ def is_damaged(line: bytes) -> bool:
         at = fields.index(b"DS")
         return any(entry.split(b":")[at : at + 1] == [b""] for entry in entries[1:].split(b"\t"))
     return False
+
+
+def lacks_position(line: bytes) -> bool:
+    """htslib reads that as 0."""
+    return line.startswith(b"\t\t", line.find(b"\t"))
 
 
 def slabs_of(
@@ -115,8 +120,9 @@ def slabs_of(
 
 
 def marker_of(record: cyvcf2.Variant) -> Marker:
+    position = record.start + 1  # cyvcf2's POS has only 32 bits, too few for some plants' chromosomes
     return Marker(
-        record.ID or ".", record.CHROM, record.POS, ",".join(record.ALT) or UNKNOWN_ALLELE, record.REF
+        record.ID or ".", record.CHROM, position, ",".join(record.ALT) or UNKNOWN_ALLELE, record.REF
     )
 
 

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.genotypes.formats.parts import READ_BYTES, Irregular
-from kinmul.genotypes.formats.vcf import FIXED_COLUMNS, is_damaged
+from kinmul.genotypes.formats.vcf import FIXED_COLUMNS, is_damaged, lacks_position
 
 Alleles = NDArray[np.uint8]  # (records, 2 · samples): 0, 1, ABSENT, or a further allele's number
 ABSENT = 254  # the character "." less the character "0", as a byte
@@ -65,7 +65,9 @@ class Text:
         fixed = record[: -self.calls_bytes]
         if not (fixed.endswith(b"\tGT\t") and fixed.count(b"\t") == FIXED_COLUMNS and record.endswith(b"\n")):
             return None
-        return None if fixed.startswith(b"#") or b"\0" in fixed else record[: len(fixed) + 3] + b"\n"
+        if fixed.startswith(b"#") or b"\0" in fixed or lacks_position(fixed):
+            return None
+        return record[: len(fixed) + 3] + b"\n"
 
     def alleles(self, calls: NDArray[np.uint8]) -> tuple[Alleles, NDArray[np.bool_]]:
         """Also says which rows are plain. A call is an allele, / or |, an allele, and a tab."""
