@@ -4,6 +4,8 @@ import os
 import random
 import shutil
 import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numcodecs
@@ -156,3 +158,21 @@ def test_a_reader_that_dies_or_hangs_is_a_refusal_and_leaves_no_process(blow, wh
     with pytest.raises(Refused, match=why):
         list(panel.slabs)
     assert not reader.is_running()
+
+
+READ_WITHOUT_ROOM = """
+import pathlib, resource, sys, tempfile
+from kinmul.genotypes.files import open_panel
+tempfile.gettempdir()
+resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+print(sum(len(slab.markers) for slab in open_panel(pathlib.Path(sys.argv[1])).slabs))
+"""
+
+
+def test_a_full_temporary_disk_changes_no_verdict(tmp_path):
+    """N242."""
+    path = write(DATA, tmp_path / "a.vcf")
+    command = [sys.executable, "-B", "-c", READ_WITHOUT_ROOM, path]
+    assert subprocess.run(command, capture_output=True, text=True, check=True).stdout == "121\n"
+    path.write_text(path.read_text().replace("<ID=2", "<I@=2"))
+    assert "is damaged: [E::" in subprocess.run(command, capture_output=True, text=True, check=False).stderr

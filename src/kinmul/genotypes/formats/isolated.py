@@ -8,7 +8,6 @@ import os
 import queue
 import subprocess
 import sys
-import tempfile
 import threading
 from collections.abc import Generator, Iterator
 from contextlib import ExitStack, closing, suppress
@@ -133,11 +132,11 @@ def _readers_for(path: Path) -> int:
 
 
 class _Child:
-    """A reader's process, and a thread that takes its messages, so that it need not wait for its turn."""
+    """A reader's process, and threads that take its messages and its log, so that it need not wait."""
 
     def __init__(self, reader: str, path: Path, hard_calls: bool, number: int = 0, count: int = 1) -> None:
         self._path = path
-        self._log = tempfile.TemporaryFile()  # noqa: SIM115
+        self._complaint = self._last_line = ""
         self._messages: queue.Queue[_Message | None] = queue.Queue(AHEAD)
         arguments = [reader, str(path), "hard-calls" if hard_calls else "dosages", str(number), str(count)]
         self._process = subprocess.Popen(
@@ -145,10 +144,12 @@ class _Child:
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # or numpy starts a spinning thread for each core
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
-            stderr=self._log,
+            stderr=subprocess.PIPE,  # a file on a full disk would lose htslib's complaints
         )
         self._listener = threading.Thread(target=self._listen, name="kinmul-reader", daemon=True)
+        self._log_reader = threading.Thread(target=self._read_log, name="kinmul-reader-log", daemon=True)
         self._listener.start()
+        self._log_reader.start()
 
     def receive(self) -> _Message:
         """Refuses the file if the reader has, or has crashed, or is stuck."""
@@ -159,8 +160,8 @@ class _Child:
             raise bad_file(self._path, why) from None
         if isinstance(message, _End | None):
             self._process.kill()
-            self._log.seek(0)
-            _judge(self._path, message, self._log)
+            self._log_reader.join()
+            _judge(self._path, message, self._complaint, self._last_line)
         return cast(_Message, message)
 
     def close(self) -> None:
@@ -170,7 +171,13 @@ class _Child:
             with suppress(queue.Empty):
                 self._messages.get_nowait()
             self._listener.join(0.001)
-        self._log.close()
+
+    def _read_log(self) -> None:
+        with cast(IO[bytes], self._process.stderr) as log:
+            for line in log:
+                self._last_line = last = line.decode(errors="replace").strip()[:300] or self._last_line
+                if last.startswith(_HTSLIB_ERROR) and _SKIPPED_SPECIES not in last:
+                    self._complaint = self._complaint or last
 
     def _listen(self) -> None:
         """Ends with None, which means a crash unless an `_End` came before it."""
@@ -183,12 +190,7 @@ class _Child:
         self._messages.put(None)
 
 
-def _judge(path: Path, end: _End | None, log: IO[bytes]) -> None:
-    last = complaint = ""
-    for line in log:
-        last = line.decode(errors="replace").strip()[:300] or last
-        if last.startswith(_HTSLIB_ERROR) and _SKIPPED_SPECIES not in last:
-            complaint = complaint or last
+def _judge(path: Path, end: _End | None, complaint: str, last: str) -> None:
     if end is None:
         raise bad_file(
             path, f"its reader crashed, so it is probably damaged ({complaint or last or 'no message'})"
