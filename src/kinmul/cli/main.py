@@ -82,7 +82,17 @@ def _explain(error: Exception) -> None:
         print(json.dumps({"error": type(error).__name__, "reason": reason, "message": str(error)}))
 
 
+def _open_closed_streams() -> None:
+    """Or the next file or socket would take a closed stream's number, and get what is written to that."""
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+    os.close(descriptor)
+    if sys.stderr is None:  # which `print` takes for stdout
+        sys.stderr = open(os.devnull, "w", errors="backslashreplace")  # noqa: SIM115
+
+
 def main() -> None:
+    _open_closed_streams()
     # Every command brings its own threads, and BLAS's would spin for a second of CPU on being started.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):  # on Windows a pipe has no ᵀ, nor the letters of every name
