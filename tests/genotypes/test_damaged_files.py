@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numcodecs
 import numpy as np
+import pgenlib
 import psutil
 import pytest
 import zarr
@@ -20,7 +21,7 @@ from kinmul.genotypes.files import open_panel
 from kinmul.genotypes.formats import isolated
 from kinmul.genotypes.sources import open_source
 from tests.cluster import command_line
-from tests.genotypes.writers import SUFFIXES, codes, study, write
+from tests.genotypes.writers import SUFFIXES, codes, study, write, write_pgen_labels
 
 ROUNDS = int(os.environ.get("KINMUL_FUZZ_ROUNDS", "24"))
 DATA = study(23, 121, missing=0.05)
@@ -176,3 +177,19 @@ def test_a_full_temporary_disk_changes_no_verdict(tmp_path):
     assert subprocess.run(command, capture_output=True, text=True, check=True).stdout == "121\n"
     path.write_text(path.read_text().replace("<ID=2", "<I@=2"))
     assert "is damaged: [E::" in subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+
+@pytest.mark.parametrize(("markers", "phased"), [(4, False), (65_539, True)])
+def test_a_pvar_that_has_lost_an_alt_is_refused(markers, phased, tmp_path):
+    """N244. A last line without its end is sound as such, as it is for plink2."""
+    path, pvar = tmp_path / "a.pgen", tmp_path / "a.pvar"
+    write_pgen_labels(study(2, markers).relabel(-1, counted="G,T", other="A"), path)
+    options = {"variant_ct": markers, "nonref_flags": False, "allele_ct_limit": 3}
+    with pgenlib.PgenWriter(bytes(path), 2, hardcall_phase_present=phased, **options) as writer:
+        writer.append_biallelic_batch(np.ones((markers - 1, 2), np.int8))
+        writer.append_alleles(np.array([0, 2, 2, 2], np.int32), False, 3)
+    pvar.write_text(pvar.read_text().removesuffix("\n"))
+    assert open_source(path, drop_unusable=True).markers == markers - 1
+    pvar.write_text(pvar.read_text().removesuffix(",T"))
+    with pytest.raises(Refused, match=f"lists one ALT for rs{markers - 1} "):
+        open_source(path)

@@ -3,6 +3,7 @@
 import gzip
 import io
 import re
+import struct
 from collections.abc import Generator, Iterator
 from pathlib import Path
 
@@ -21,6 +22,9 @@ _STEP_CALLS = 1 << 18  # few enough to stay in the cache
 _POSITION = re.compile(rb"[-+]?\d+(\.0*)?")  # pandas writes 100.0
 _ZSTANDARD = re.compile(rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18")  # pzstd begins with a frame to skip
 _GZIP = b"\x1f\x8b"
+_HEADER = struct.Struct("<2xBI4xB")  # of a .pgen: its storage mode, its markers, and the form of its index
+_BLOCK_MARKERS = 1 << 16  # the index lists them in blocks
+_FURTHER_ALLELES = 8  # the bit of a record's type which says that it has calls of a second ALT
 
 
 def read(path: Path, hard_calls: bool) -> Panel:
@@ -42,6 +46,13 @@ def read(path: Path, hard_calls: bool) -> Panel:
             raise bad_file(path, f"is a .bed file, which cannot hold the alleles of {several[0]}")
         return bed.labelled(path, samples, families, markers)
     reader = pgenlib.PgenReader(bytes(path), raw_sample_ct=len(samples), pvar=variants)
+    for number in _with_further_alleles(path):
+        if variants.get_allele_ct(number) <= 2:  # pgenlib would count every ALT as the first
+            raise bad_file(
+                pvars[0],
+                f"lists one ALT for {_marker(variants, number)}, but {path.name} has calls of more; it is "
+                "cut short, edited or of another cohort, so copy it again",
+            )
     return Panel(samples, families, _slabs(reader, variants, len(samples), hard_calls))
 
 
@@ -69,6 +80,24 @@ def _lines(path: Path) -> Iterator[bytes]:
             yield from io.BufferedReader(stream)
         else:
             yield from gzip.GzipFile(fileobj=file) if file.peek(2).startswith(_GZIP) else file
+
+
+def _with_further_alleles(path: Path) -> Iterator[int]:
+    """The markers that have calls of a second ALT. pgenlib does not show the types of records."""
+    with path.open("rb") as file:
+        mode, markers, form = _HEADER.unpack(file.read(_HEADER.size))
+        if mode != 0x10 or form & 8:  # not the usual index, with the types
+            return
+        file.seek(8 * -(-markers // _BLOCK_MARKERS), io.SEEK_CUR)
+        for start in range(0, markers, _BLOCK_MARKERS):
+            count = min(_BLOCK_MARKERS, markers - start)
+            types = np.frombuffer(file.read(count if form & 4 else -(-count // 2)), np.uint8)
+            if not form & 4:  # two in each byte
+                types = np.column_stack([types, types >> 4]).ravel()[:count]
+            yield from (start + np.flatnonzero(types & _FURTHER_ALLELES)).tolist()
+            lengths, allele_counts = count * (1 + (form & 3)), count * (form >> 4 & 3)
+            provisional_flags = -(-count // 8) if form >> 6 == 3 else 0
+            file.seek(lengths + allele_counts + provisional_flags, io.SEEK_CUR)
 
 
 def _slabs(
