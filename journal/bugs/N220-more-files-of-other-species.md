@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** DS without GT on Z or W is now unusable, as it is on X.
 
-**Test.** `test_a_vcf_that_plink2_wrote_for_sheep_is_not_damaged` and the next two tests in `tests/genotypes/test_unread_labels.py`.
+**Test.** `test_a_vcf_that_plink2_wrote_for_sheep_is_not_damaged` and the next two tests in `tests/genotypes/test_unread_labels.py`. The control of `test_dosages_on_chromosome_23_are_left_out_only_for_people` had 22, 23 and X, which is now refused, and has 21 for 22. The test after it covers people with both 22 and 23.

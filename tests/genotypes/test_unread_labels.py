@@ -186,6 +186,12 @@ def test_dosages_on_chromosome_23_are_left_out_only_for_people(tmp_path, last, k
     assert open_source(path, drop_unusable=True).markers == kept
 
 
+def test_dosages_of_people_in_plinks_numbers_are_left_out_on_x_y_and_mt(tmp_path):
+    records = [(marker, "DS", list("0121")) for marker in on(*range(17, 27)).markers]
+    (path := tmp_path / "a.vcf").write_text(vcf_text(DATA.samples, records))
+    assert open_source(path, drop_unusable=True).markers == 7
+
+
 @pytest.mark.parametrize("packed", [False, True])
 def test_a_vcf_that_plink2_wrote_for_sheep_is_not_damaged(tmp_path, packed):
     line = "##chrSet=<ID=1,autosomePairCt=26,X,Y>\n#CHROM"
