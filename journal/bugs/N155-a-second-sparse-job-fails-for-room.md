@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** Since [N149](N149-a-sparse-answer-fails-for-others-data.md) a job whose answer outgrows its room waits, and keeps the room that it has. Two could wait for each other for ever, so only one was allowed to.
 
-**Fix.** A job that will not fit at its rate so far stops at once if another answer is growing too, and that one will fit, is larger by now, or waits for room (`_RIVAL` in `ledger/ownership.py`). It gives back the room that it has not filled, and goes on when it fits or the other has ended. Any number may wait. No tile is given up, so a table is still made in one try. Answers whose first tiles mislead are left, as [N203](N203-misleading-first-tiles-fail-a-sparse-job.md).
+**Fix.** A job that will not fit at its rate so far stops at once if another answer is growing too, and that one needs less to end (since [N233](N233-an-upload-makes-a-growing-answer-fail.md)), or waits for room (`_RIVAL` in `ledger/ownership.py`). It gives back the room that it has not filled, and goes on when it fits or the other has ended. Any number may wait. No tile is given up, so a table is still made in one try. Answers whose first tiles mislead are left, as [N203](N203-misleading-first-tiles-fail-a-sparse-job.md).
 
 **Cost.** A migration, `153_answers_yield.sql`, and two more statements in each commit. In a store that is short of room, a job whose first tiles are its densest may wait for another although both would have fitted.
 

@@ -18,7 +18,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 237
+## Settled: 238
 
 | | bug | found by |
 | --- | --- | --- |
@@ -219,6 +219,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N230 | [A worker that is renamed leaves its quarantine behind](N230-a-renamed-worker-leaves-its-quarantine.md) | a tester |
 | N231 | [After a reset connection, the driver starts no worker for five minutes](N231-a-reset-connection-stops-the-driver.md) | a tester |
 | N232 | [The independent checker took some failures for "not tried"](N232-the-checker-excuses-too-much.md) | a tester |
+| N233 | [An upload that comes and goes makes one of two growing answers fail](N233-an-upload-makes-a-growing-answer-fail.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

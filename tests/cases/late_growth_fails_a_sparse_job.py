@@ -2,6 +2,7 @@
 
 Expected (P33): both jobs end, one after the other.
 What happens: one fails for want of room. This plays just the ledger's part, which takes seconds.
+With `upload`, they grow evenly, and a cohort arrives beside which either would fit. Both wait for ever.
 """
 
 import asyncio
@@ -19,10 +20,13 @@ async def shows(desk):
     await desk.furnish()
     await desk.enrol_holders()
     growing = Growing(desk)
+    upload = "upload" in sys.argv
     for _ in range(2):
-        job = await growing.start(800, 800, 800, 5000)
-        for _ in range(3):
+        job = await growing.start(*([1000] * 4 if upload else [800, 800, 800, 5000]))
+        for _ in range(2 if upload else 3):
             assert await growing.commit(job)
+    if upload:
+        await growing.ledger.cohorts.begin("bob", "it stays", 1, 1, 4000)
     print("the jobs are", ends := await growing.run())
     return ends != ["done", "done"]
 

@@ -6,15 +6,20 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from kinmul.ledger import room
 from kinmul.ledger.ownership import Fenced, JobProgress
 from tests.ledger.desk import TILES, Desk
+
+WRITTEN = """SELECT coalesce(sum(tiles.size_bytes), 0)::int FROM tiles JOIN jobs ON id = job_id
+WHERE NOT deleted AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_tiles)"""
 
 
 class Growing:
     """Plays the owner of every job."""
 
-    def __init__(self, desk: Desk) -> None:
-        self.desk, self.ledger = desk, desk.open(store_bytes=10_000)
+    def __init__(self, desk: Desk, measured: bool = False) -> None:
+        self.desk, self.measured = desk, measured
+        self.ledger = desk.open(store_bytes=0 if measured else 10_000)
         self.sizes: dict[str, list[int]] = {}
         self.running: dict[str, int] = {}
 
@@ -25,6 +30,9 @@ class Growing:
         return job.id
 
     async def claim(self) -> list[str]:
+        if self.measured:
+            [written] = self.desk.server.sql(WRITTEN)
+            room.report(self.desk.server.config, 10_000, 10_000, 10_000 - written)
         claims = await self.desk.claim(through=self.ledger)
         self.running |= {claim.job_id: claim.epoch for claim in claims}
         return [claim.job_id for claim in claims]
@@ -95,6 +103,27 @@ async def test_two_answers_that_wait_for_an_upload_both_end(desk: Desk):
     assert await growing.run() == ["running"] * 2
     await growing.ledger.cohorts.delete("bob", upload.id)
     assert await growing.run() == ["done"] * 2
+
+
+@pytest.mark.parametrize("measured", [False, True])
+@pytest.mark.parametrize(
+    ("tiles", "committed", "upload_bytes"),
+    [((1400, 1250), 2, 1500), ((1700, 1350), 2, 2200), ((1900, 1050), 1, 2900), ((1900, 800), 1, 3800)],
+)
+async def test_two_answers_that_an_upload_crowds_for_a_while_both_end(
+    desk: Desk, tiles: tuple[int, int], committed: int, upload_bytes: int, measured: bool
+):
+    growing = Growing(desk, measured)
+    for size in tiles:
+        job = await growing.start(*[size] * 4)
+        for _ in range(committed):
+            if job in growing.running:
+                await growing.commit(job)
+    upload = await growing.ledger.cohorts.begin("bob", "a part of the store", 1, 1, upload_bytes)
+    before = await growing.run()
+    await growing.ledger.cohorts.delete("bob", upload.id)
+    after = await growing.run()
+    assert [late or early for early, late in zip(before, after, strict=True)] == ["done"] * 2
 
 
 async def test_answers_that_grow_only_at_their_ends_do_not_wait_for_each_other_for_ever(desk: Desk):

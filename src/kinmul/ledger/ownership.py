@@ -12,12 +12,12 @@ from kinmul.ledger.limits import BACKLOG_BYTES, backlog_limit, outgrown
 from kinmul.ledger.room import (
     CAPACITY,
     GRID_SIZE,
+    HAS_MINIMUM,
     KEPT,
     LARGEST_TABLE,
     RESERVING,
     ROOM,
     STORE_REFUSES,
-    UNWRITTEN,
     configured_bytes,
     fits,
     held_back,
@@ -203,8 +203,7 @@ UPDATE jobs SET state = CASE WHEN repairing THEN state ELSE 'failed' END, repair
 
 # The size of a sparse answer is not known when it is accepted. Its reservation grows with it, while
 # there is room.
-_HAS_MINIMUM = "plan -> 'reducer' ->> 'minimum' IS NOT NULL"
-_SPARSE = f"{_HELD} AND state = 'running' AND {_HAS_MINIMUM}"
+_SPARSE = f"{_HELD} AND state = 'running' AND {HAS_MINIMUM}"
 _SIZE = "(SELECT sum(size_bytes) FROM tiles WHERE job_id = %(id)s)"
 _GROW = f"""
 UPDATE jobs SET table_bytes = {_SIZE} WHERE CASE WHEN {_SPARSE} THEN table_bytes < {_SIZE} END AND {_HELD};
@@ -234,15 +233,15 @@ def _lacks_room(size: str) -> str:
 
 
 # A job keeps its tiles while it waits, so two could each hold the room that the other needs. So one that will
-# not fit at its rate so far stops at once if it has a rival: another growing answer that will fit, is larger
-# by now, or waits for room. It keeps only its tiles' room, and goes on when it fits or the rival has ended.
+# not fit at its rate so far stops at once if it has a rival: another growing answer that needs less to end,
+# or waits for room. It keeps only its tiles' room, and goes on when it fits or the rival has ended.
 _RIVAL = f"""rival AS MATERIALIZED (
     SELECT id AS name FROM jobs, LATERAL (
         SELECT sum(size_bytes) AS held, sum(size_bytes) * {GRID_SIZE} / count(*) AS in_the_end
         FROM tiles WHERE job_id = jobs.id) AS answer
-    WHERE {_MAY_GROW} AND {_HAS_MINIMUM} AND id <> %(id)s AND (
+    WHERE {_MAY_GROW} AND {HAS_MINIMUM} AND id <> %(id)s AND (
         waits_for_bytes IS NOT NULL OR in_the_end > table_bytes
-        AND (held >= (SELECT held FROM grown) OR {_needs("in_the_end")} <= (SELECT free FROM room)))
+        AND {_needs("in_the_end")} <= (SELECT {_needs(_IN_THE_END)} FROM jobs WHERE id = %(id)s))
     ORDER BY held DESC NULLS LAST LIMIT 1)"""
 
 # The first tiles may mislead. If the jobs that wait then leave one of them too little even of an otherwise
@@ -252,7 +251,7 @@ _DEADLOCKED = f"""EXISTS (
     SELECT FROM waiting AS first
     WHERE yields_to IS NULL AND (first.id = jobs.id OR jobs.table_bytes > 0)
         AND EXISTS (SELECT FROM waiting WHERE id <> first.id AND table_bytes > 0)
-        AND waits_for_bytes + (SELECT sum(table_bytes + {UNWRITTEN}) FROM waiting) + (
+        AND waits_for_bytes + (SELECT sum(table_bytes) FROM waiting) + (
             SELECT sum(size_bytes) FROM cohorts
             WHERE id = ANY (ARRAY(SELECT unnest(ARRAY[a, b]) FROM waiting))) > {CAPACITY})"""
 

@@ -25,10 +25,15 @@ RESERVED = """((SELECT coalesce(sum(bytes), 0)::bigint FROM totals WHERE state I
 STORE_REFUSES = """EXISTS (SELECT FROM jobs
     WHERE tiles_unarchived > 0 AND state IN ('running', 'done') AND error IS NULL AND no_room IS NOT NULL)"""
 
+HAS_MINIMUM = "plan -> 'reducer' ->> 'minimum' IS NOT NULL"
+
 # What is reserved and not written yet: tiles on workers, tiles still to be computed, and open uploads.
-UNWRITTEN = f"table_bytes * greatest(0, 1 - tiles_committed::float8 / {GRID_SIZE})"
+# The reservation of a job with a minimum grows with its tiles, so it may all have been written.
+_UNWRITTEN = f"""CASE WHEN {HAS_MINIMUM}
+    THEN greatest(0, table_bytes - (SELECT coalesce(sum(size_bytes), 0) FROM tiles WHERE job_id = jobs.id))
+    ELSE table_bytes * greatest(0, 1 - tiles_committed::float8 / {GRID_SIZE}) END"""
 _TO_COME = f"""({BACKLOG_BYTES}
-    + (SELECT coalesce(sum({UNWRITTEN}), 0)::bigint FROM jobs WHERE active AND state = 'running')
+    + (SELECT coalesce(sum({_UNWRITTEN}), 0)::bigint FROM jobs WHERE active AND state = 'running')
     + (SELECT coalesce(sum(size_bytes), 0)::bigint FROM cohorts WHERE state = 'staging'))"""
 
 _MEASURED = "FROM store_room WHERE measured_at > now() - interval '1 h'"  # or that store is no longer in use
