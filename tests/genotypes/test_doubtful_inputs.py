@@ -257,3 +257,34 @@ def test_a_vcf_position_is_read_whole_or_refused():
     assert open_source(with_position(".vcf", 2**32 + 7)).labels.markers[2].position == 2**32 + 7
     with pytest.raises(Refused, match="line 10 is damaged"):
         open_source(with_position(".vcf", ""))
+
+
+@pytest.mark.parametrize(("main", "labels"), [("a.bed", "a.bim"), ("a.pgen", "a.pvar")])
+def test_a_quoted_x_is_not_taken_for_an_autosome(main, labels):
+    """N235."""
+    write(DATA.relabel(9, chromosome="X"), Path(main))
+    assert open_source(main, autosomes=True).markers == 9
+    Path(labels).write_text(Path(labels).read_text().replace("\nX\t", '\n"X"\t'))
+    with pytest.raises(Refused, match='the chromosome "X" in quotes'):
+        open_source(main, autosomes=True)
+
+
+@pytest.mark.parametrize("name", ["call_genotype_mask", "call_DS", "variant_id"])
+def test_a_zarr_array_that_has_lost_its_metadata_is_not_passed_over(name):
+    """N236."""
+    group = zarr.open_group(write(DATA, Path("a.vcz")), mode="a", use_consolidated=False)
+    if name not in group:
+        group.create_array(name, data=np.ones(group["call_genotype"].shape, "i1"))
+    for metadata in (".zarray", "zarr.json"):
+        Path("a.vcz", name, metadata).unlink(missing_ok=True)
+    with pytest.raises(Refused, match=f"{name}: has lost its metadata"):
+        open_source("a.vcz")
+
+
+@pytest.mark.parametrize(("kind", "dosage"), [("Float", ",."), ("Integer", "-"), ("Integer", "+")])
+def test_a_dosage_without_a_digit_is_not_read_as_zero(kind, dosage):
+    """N238."""
+    text = vcf_text(DATA.samples, [(DATA.markers[0], "DS", [*"01210", dosage])])
+    Path("a.vcf").write_text(text.replace("Float", kind))
+    with pytest.raises(Refused, match="line 6 is damaged"):
+        open_source("a.vcf")

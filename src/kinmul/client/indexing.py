@@ -33,7 +33,7 @@ def by_band(numbers: NDArray[np.intp], step: int) -> dict[int, tuple[Positions, 
 
 
 def _numbers(part: AxisIndex, size: int) -> NDArray[np.intp]:
-    return np.asarray(np.arange(size)[part])  # numpy's own rules, and its own errors
+    return np.asarray(np.arange(size)[part,])  # numpy's own rules, and its own errors
 
 
 def _compact(positions: NDArray[np.intp]) -> Positions:

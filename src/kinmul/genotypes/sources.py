@@ -202,6 +202,12 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
         (npy.read(paths, name), SourceLabels(), []) if arrays else read_panels(paths, name, reading)
     )
     versions.refuse_change()
+    if quoted := next((each.chromosome for each in labels.markers or () if '"' in each.chromosome), None):
+        raise Refused(
+            "bad-input",
+            f"{name} has the chromosome {quoted} in quotes, where X could pass for an autosome; "
+            "write the file without them (in R, with `quote = FALSE`)",
+        )
     source = Source(
         name=name,
         samples=rows.samples,

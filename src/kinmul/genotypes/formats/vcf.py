@@ -26,6 +26,7 @@ _BGZF_END = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000
 FIXED_COLUMNS = 9
 _NO_INTEGER = 1 - 2**31  # htslib pads a list with it, and writes the one below for a missing value
 _OUTLINE = bytes.maketrans(b"123456789/|", b"000000000\t\t")
+_BORDERS = bytes.maketrans(b":,", b"\t\t")
 _HUGE_ALLELE = re.compile(rb"\t[-+./|\d]*\d{10}")
 
 
@@ -82,9 +83,10 @@ def is_damaged(line: bytes) -> bool:
     fields, entries = keys.split(b":"), b"\t" + entries
     if b"GT" in fields:  # the first test is many times as fast as the second
         return b"\t0000000000" in entries.translate(_OUTLINE) and bool(_HUGE_ALLELE.search(entries))
-    if b"DS" in fields and b"\t\t" in entries.replace(b":", b"\t") + b"\t":
+    if b"DS" in fields and b"\t\t" in entries.translate(_BORDERS, b"+-") + b"\t":
         at = fields.index(b"DS")
-        return any(entry.split(b":")[at : at + 1] == [b""] for entry in entries[1:].split(b"\t"))
+        dosages = (each for entry in entries[1:].split(b"\t") for each in entry.split(b":")[at : at + 1])
+        return any(not each.partition(b",")[0].strip(b"+-") for each in dosages)
     return False
 
 

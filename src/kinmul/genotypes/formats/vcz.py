@@ -29,9 +29,11 @@ _NOT_STORED = 2**64 - 1  # in a shard's index
 def read(path: Path, hard_calls: bool) -> Panel:
     group = zarr.open_group(path.absolute(), mode="r", use_consolidated=False)  # that copy may be stale
     dosages = () if hard_calls else _DOSAGES
-    arrays: dict[str, Any] = {
-        name: group[name] for name in (*_NEEDED, *dosages, "variant_id", _MASK) if name in group
-    }
+    optional = (*dosages, "variant_id", _MASK)
+    arrays: dict[str, Any] = {name: group[name] for name in (*_NEEDED, *optional) if name in group}
+    for name in optional:
+        if name not in arrays and any(each.is_file() for each in (path / name).rglob("*")):
+            raise bad_file(path / name, "has lost its metadata (.zarray or zarr.json); copy it again")
     _check(path, arrays)
     return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays))
 
