@@ -19,7 +19,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 238
+## Settled: 247
 
 | | bug | found by |
 | --- | --- | --- |
@@ -221,6 +221,15 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N231 | [After a reset connection, the driver starts no worker for five minutes](N231-a-reset-connection-stops-the-driver.md) | a tester |
 | N232 | [The independent checker took some failures for "not tried"](N232-the-checker-excuses-too-much.md) | a tester |
 | N233 | [An upload that comes and goes makes one of two growing answers fail](N233-an-upload-makes-a-growing-answer-fail.md) | a tester |
+| N235 | [A quoted X counts as an autosome](N235-a-quoted-x-counts-as-an-autosome.md) | a tester |
+| N236 | [A Zarr array that has lost its metadata is passed over](N236-a-zarr-array-without-its-metadata.md) | a tester |
+| N237 | [A tuple of rows selects something else than in numpy](N237-a-tuple-of-rows.md) | a tester |
+| N238 | [A dosage without a digit is read as 0](N238-a-dosage-without-a-digit.md) | a tester |
+| N240 | [A cut chunk of VCF Zarr is read as other calls](N240-a-cut-zarr-chunk.md) | a tester |
+| N241 | [A position is read in part](N241-positions-are-read-in-part.md) | a tester |
+| N242 | [A full temporary disk hides htslib's complaints](N242-a-full-disk-hides-damage.md) | a tester |
+| N243 | [With stderr closed, remarks end up among the data](N243-a-closed-stderr.md) | a tester |
+| N244 | [A `.pvar` that has lost an ALT gives wrong calls](N244-a-pvar-that-has-lost-an-alt.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
