@@ -12,4 +12,4 @@ Status: fixed. Found by the review.
 
 **Test.** `tests/scheduling/test_half_alive.py`, and the simulator with lasting faults, `tests/scheduling/lasting.py`. Before the fix, 31 of its first 300 schedules failed. With it, one of 95,000 did, which led to the rule for disputes. That run was before the fixes of N70 to N73. On a real cluster with a firewall, the job that had never ended took 3.4 s, and six jobs that were cut in mid-run took 3.6 to 5.0 s.
 
-At commit 6e2b43b, the simulator passed 100,000 schedules with lasting faults. Its generator then struck at most three machines in four, which hid N121, and has been widened since. `tests/coordinator/test_cut_off.py` has H1 to H3 on a real cluster.
+At commit 6e2b43b, the simulator passed 100,000 schedules with lasting faults. Its generator then struck at most three machines in four, which hid N121, and has been widened since. With the wider one, 100,000 schedules passed at 7e9bbd8, and again at 87c9a70. `tests/coordinator/test_cut_off.py` has H1 to H3 on a real cluster.

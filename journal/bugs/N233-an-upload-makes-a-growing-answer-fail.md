@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** Reckoning the free room of a measured store sums the tiles of the running jobs that have a minimum. That was not timed.
 
-**Test.** `test_two_answers_that_an_upload_crowds_for_a_while_both_end` in `tests/ledger/test_growing_answers.py`. Six of its eight cases fail without the fix.
+**Test.** `test_two_answers_that_an_upload_crowds_for_a_while_both_end` in `tests/ledger/test_growing_answers.py`. Six of its eight cases fail without the fix. It passed 10 runs of 10, three of them on two busy cores. In the tester's case on a real cluster, both jobs now ended (one run).

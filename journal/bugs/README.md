@@ -19,7 +19,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 247
+## Settled: 248
 
 | | bug | found by |
 | --- | --- | --- |
@@ -225,6 +225,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N236 | [A Zarr array that has lost its metadata is passed over](N236-a-zarr-array-without-its-metadata.md) | a tester |
 | N237 | [A tuple of rows selects something else than in numpy](N237-a-tuple-of-rows.md) | a tester |
 | N238 | [A dosage without a digit is read as 0](N238-a-dosage-without-a-digit.md) | a tester |
+| N239 | [After `up --ray`, a folder never starts without that Ray again](N239-up-never-gets-its-head-back.md) | a tester |
 | N240 | [A cut chunk of VCF Zarr is read as other calls](N240-a-cut-zarr-chunk.md) | a tester |
 | N241 | [A position is read in part](N241-positions-are-read-in-part.md) | a tester |
 | N242 | [A full temporary disk hides htslib's complaints](N242-a-full-disk-hides-damage.md) | a tester |

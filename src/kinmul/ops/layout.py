@@ -51,6 +51,7 @@ def on_this_machine(
     if path.exists():
         config = load(path)
         counts = dict(Counter(node.role for node in config.nodes))
+        counts.setdefault("head", (_REPLICATED if "etcd" in counts else _SINGLE)["head"])  # after `--ray`
         if replicated and "etcd" not in counts:
             raise NodeFailed(f"{path.parent} holds a cluster that is not replicated; use another --dir")
     else:
@@ -68,6 +69,8 @@ def on_this_machine(
     if (external := config.external).ray_address:
         folder = external.ray_directory or str(path.parent / "ray-workers")
         config = replace(config, external=replace(external, ray_workers=workers, ray_directory=folder))
+    else:
+        config = replace(config, external=replace(external, ray_workers=0))
     drivers = drivers or max((node.drivers for node in config.nodes), default=1)
     config = replace(
         config, nodes=tuple(_placed(config, _without_external(config, counts), workers, drivers))

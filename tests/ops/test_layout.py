@@ -1,0 +1,16 @@
+"""The configuration that `kinmul up` carries on from."""
+
+from kinmul.ops import configure, layout
+
+
+def test_a_folder_that_has_tried_an_operators_ray_gets_its_head_back(tmp_path):
+    """N239."""
+    path = tmp_path / "cluster.toml"
+    unset = dict.fromkeys(("worker_nodes", "coordinators", "drivers"))
+    for workers, address, heads in ((3, "", 1), (None, "127.0.0.1:6379", 0), (None, "", 1)):
+        settings = [f'external.ray_address="{address}"']
+        config = layout.on_this_machine(
+            path, workers=workers, replicated=False, tls=False, settings=settings, **unset
+        )
+        assert (len(config.nodes_of("head")), layout.worker_count(config)) == (heads, 3)
+        configure.save(config, path)
