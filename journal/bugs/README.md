@@ -19,7 +19,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 248
+## Settled: 249
 
 | | bug | found by |
 | --- | --- | --- |
@@ -231,6 +231,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N242 | [A full temporary disk hides htslib's complaints](N242-a-full-disk-hides-damage.md) | a tester |
 | N243 | [With stderr closed, remarks end up among the data](N243-a-closed-stderr.md) | a tester |
 | N244 | [A `.pvar` that has lost an ALT gives wrong calls](N244-a-pvar-that-has-lost-an-alt.md) | a tester |
+| N280 | [A negative period would delete tables at once](N280-a-negative-period-deletes-at-once.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

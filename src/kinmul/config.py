@@ -132,6 +132,11 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     erase_within_s: float = 86400  # after which no disk holds the genotypes of a deleted cohort
     scrub_every_s: float = 86400  # how long a tile or cohort may go unread before it is checked; 0 is never
 
+    def __post_init__(self) -> None:
+        for name in ("keep_tables_s", "abandon_uploads_s"):
+            if getattr(self, name) < 0:
+                raise ValueError(f"{name} is negative, which would delete at once and not keep for ever")
+
 
 class External(Section, frozen=True, kw_only=True):
     """An operator's own Ray, PostgreSQL or S3, used in place of the bundled nodes when set."""

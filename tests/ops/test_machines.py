@@ -166,3 +166,11 @@ def test_the_pools_file_starts_no_other_role(tmp_path):
     done = subprocess.run(argv, cwd=tmp_path, capture_output=True, text=True, timeout=60)
     assert done.returncode == 1
     assert "needs the whole cluster.toml" in done.stderr
+
+
+@pytest.mark.parametrize("name", ["keep_tables_s", "abandon_uploads_s"])
+def test_a_negative_period_is_refused_since_it_would_delete_at_once(tmp_path, name):
+    """N280."""
+    done = init(tmp_path / "c", "--host", "a", "--set", f"policy.{name}=-1")
+    assert (done.returncode, (tmp_path / "c").exists()) == (1, False)
+    assert f"{name} is negative" in done.stderr
