@@ -179,3 +179,21 @@ The same tester found [faults in the checker](bugs/N232-the-checker-excuses-too-
 
 Another tester upgraded clusters of fe26d86 in every layout, and lost nothing. A third read the changes to existing tests that had come with the move to Ceph and with later fixes
 (`test_costly_requests.py`, `test_cut_links.py`, `test_reasons.py`, `test_cut_off.py`, `test_own_ray.py` and the proxy's test), and found none less strict.
+
+## At c68db26 and f2c34b0
+
+A fifth tester made four runs. No record broke a promise, and the first two together observed all 49. The last two had frequent erasure and scrubbing, and new episodes with two faults at once or in succession.
+The tester's own script broke P1, P32, P35, P36 and P41 (N263).
+
+| commit | layout | seed | faults | jobs | reads compared |
+| --- | --- | --- | --- | --- | --- |
+| c68db26 | default | 7701 | 73 | 1,290 | 2,295 |
+| c68db26 | replicated | 7702 | 114 | 1,519 | 2,804 |
+| f2c34b0 | replicated | 7703 | 108 | 3,053 | 5,495 |
+| f2c34b0 | default | 7704 | 105 | 2,633 | 4,788 |
+
+Two more testers read the changes to existing tests since 4e0c094. A control of N220 had lost strictness, and f2c34b0 gave it back. The changed test of N155 no longer showed that two waiting jobs
+both end in a measured store, which N233's test now does. Of the fixes N190 to N231, some were attacked on a cluster, which found N233, N234, N245 to N249, N263 and N264.
+N192, N195, N200 to N202, N205, N210, N219 and N231 were only read.
+
+The first cases of L1 to L17, H1 to H18 and S1 to S11 were played again at 26815b4, and none showed its bug. For L2 a copy that restores into a new store stood in again, at e921299.

@@ -371,6 +371,56 @@ class Faults:
             time.sleep(self.random.uniform(0.3, 7))
         return node.name
 
+    def power_flapping(self, role):
+        """One node loses its power again and again, also while it recovers."""
+        node = self.cluster.busiest(self.cluster.role(role))
+        for _ in range(5):
+            with self.fault(node, "power"):
+                pass
+            time.sleep(self.random.choice([self.random.uniform(0.5, 4), self.random.uniform(6, 14)]))
+
+    def rolling(self, role, how):
+        """Each node in turn loses its disk as soon as the last one says that it is ready."""
+        for node in self.cluster.role(role):
+            with self.fault(node, how):
+                pass
+            with suppress(TimeoutError):
+                until(lambda: self.all_ready(role), DUE_S)
+            if not self.all_ready(role):
+                return "stopped"
+        return None
+
+    def disk_and_power(self, role, how):
+        """One node returns with an old or empty disk, and then the others lose their power."""
+        nodes = self.cluster.role(role)
+        first = self.cluster.busiest(nodes)
+        with self.fault(first, how):
+            pass
+        time.sleep(self.random.uniform(0, 5))
+        with ExitStack() as down:
+            for node in nodes:
+                if node is not first:
+                    down.enter_context(self.fault(node, "power"))
+            time.sleep(10)
+
+    def both(self, role, how, other, then):
+        """A second fault in another role while the first lasts."""
+        with self.fault(self.cluster.busiest(self.cluster.role(role)), how):
+            time.sleep(self.random.uniform(2, 8))
+            with self.fault(self.cluster.busiest(self.cluster.role(other)), then):
+                time.sleep(self.random.uniform(1, 4))
+            time.sleep(self.random.uniform(3, 10))
+
+    def sick_then_power(self, role, how):
+        """The disk is still full when the power goes."""
+        node = self.cluster.busiest(self.cluster.role(role))
+        with self.fault(node, how):
+            time.sleep(self.random.uniform(4, 9))
+            with self.fault(node, "power"):
+                pass
+            self.wounded[node] = self.record.now()
+            time.sleep(8)
+
     def failovers(self):
         """The ledger loses its primary four times, each soon after a successor has answered."""
         if len(nodes := self.cluster.role("ledger")) == 1:
