@@ -16,6 +16,7 @@ the store takes the object; and the ledger records it as stored, provided that o
 | a coordinator has seen a later number than the ledger now has, and may have kept it on its disk | the ledger went back. The coordinator notes this in that copy, for all others to see |
 
 **A mark is made** before the answer to every request that changes something, before a cohort is called ready or a tile archived, and at the end of a restore.
+If the store takes none, the ledger records the number as `confirmed` instead, so that a replica which holds it is not copied over (N260).
 Requests that wait together share one. A coordinator also makes one within a second if the audit log has grown.
 
 **The two are compared** every second by each coordinator, before every mark, deletion, or verdict that a tile is lost, around a backup's dump and before it calls anything lost,

@@ -221,6 +221,7 @@ async def test_a_coordinator_witnesses_what_the_store_cannot(
         with_put(store, refuse)
         await asyncio.gather(witness.witnessed(), witness.round())
     assert not await site.findings()
+    assert site.desk.server.sql("SELECT confirmed = issued AND issued > stored FROM marks") == [True]
     await old()
     store.keys = hang
     await witness.round()

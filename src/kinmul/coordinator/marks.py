@@ -164,7 +164,8 @@ class Witness:
                 return
         if self._ledger.refusal or not (at := await self._ledger.position()).compared:
             raise Unavailable(self._ledger.refusal or "the ledger has just started anew")
-        await self._ledger.issue(at, agreed=False)  # which only the coordinators witness
+        number = await self._ledger.issue(at, agreed=False)  # which only the coordinators witness
+        await self._ledger.confirmed(at, number)
         if self._memory:
             await self._memory.saved()
 
@@ -240,6 +241,7 @@ async def _write(ledger: Marks, store: Store, at: Position) -> bool:
     try:
         await store.put(new.key, b"?")
     except Refused:
+        await ledger.confirmed(at, new.number)
         return False
     held = await _held(store, at)  # one listing, so that the last mark and this one are seen on one disk
     if new not in held or await ledger.stored(at, new.number, [each.number for each in held]) < new.number:

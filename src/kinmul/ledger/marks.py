@@ -89,6 +89,10 @@ WHERE {_SAME_RUN} AND stored < %(number)s AND (stored = 0 OR stored = ANY (%(hel
 SELECT stored FROM marks WHERE {_SAME_RUN}
 """
 
+_CONFIRMED = f"""
+UPDATE marks SET confirmed = greatest(confirmed, %(number)s) WHERE {_SAME_RUN} RETURNING confirmed
+"""
+
 _SINCE = """
 SET LOCAL enable_seqscan = on;
 SELECT ARRAY(SELECT id FROM cohorts WHERE state = 'ready' AND touched_at >= to_timestamp(%(since_s)s)
@@ -186,6 +190,10 @@ class Marks:
     async def stored(self, at: Position, number: int, held: Collection[int]) -> int:
         """Records a mark, if the store `held` the last one beside it. Returns the one that counts now."""
         return await self._one(_STORED, {"run": at.run, "number": number, "held": list(held)})
+
+    async def confirmed(self, at: Position, number: int) -> None:
+        """Records a number that gets no mark, so that this disk can be told from a deposed primary's."""
+        await self._one(_CONFIRMED, {"run": at.run, "number": number})
 
     async def made_since(self, number: int) -> tuple[list[str], list[str]]:
         """The cohorts and the tables that are no older than a mark."""

@@ -53,7 +53,13 @@ SELECT (max(least(flush_lsn, sent_lsn)) - '0/0')::bigint AS flushed FROM pg_stat
 WHERE application_name = ANY(%s) AND flush_lsn IS NOT NULL AND sent_lsn IS NOT NULL
 GROUP BY application_name ORDER BY flushed DESC OFFSET %s LIMIT 1
 """
-_MARKS = "SELECT stored, issued, coalesce(unverified_from, issued), recalled FROM marks"
+# An old disk may be from before the last column.
+_MARKS = """
+SELECT stored, issued, coalesce(unverified_from, issued), recalled,
+    coalesce((to_jsonb(marks) ->> 'confirmed')::bigint, 0)
+FROM marks
+"""
+_GAPS = "SELECT low, high FROM mark_gaps"
 
 
 class MarksOf(NamedTuple):
@@ -63,6 +69,11 @@ class MarksOf(NamedTuple):
     issued: int = 0
     last_mark: int = 0
     recalled: int = 0
+    confirmed: int = 0
+    gaps: tuple[tuple[int, int], ...] = ()
+
+    def never_issued(self, number: int) -> bool:
+        return number > self.issued or any(low < number < high for low, high in self.gaps)
 
 
 @dataclass(frozen=True)
@@ -129,14 +140,16 @@ def size(config: Config, primary: Node) -> int | None:
 def marks(config: Config, node: Node) -> MarksOf | None:
     """None if the replica does not answer."""
     dsn = make_conninfo(connect.dsn_of(config, (node,)), target_session_attrs="any")
+    found = MarksOf()
     try:
         with connect.with_deadline(dsn, 3) as connection:
             [row] = connection.execute(_MARKS)
+            found = MarksOf(*row)
+            return found._replace(gaps=tuple(connection.execute(_GAPS)))
     except psycopg.errors.UndefinedTable:
-        return MarksOf()
+        return found
     except psycopg.Error:
         return None
-    return MarksOf(*row)
 
 
 def commits(config: Config, primary: Node, every_s: float) -> Iterator[Position]:

@@ -128,7 +128,7 @@ def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwrit
     )
     assert not until("a decision", lambda: [would_copy()])[0]
     assert not until("a decision", would_copy_from_a_silent_primary)[0]
-    until("the notes", lambda: all(note.exists() and note.read_text() == "5 6 4 0" for note in notes))
+    until("the notes", lambda: all(note.exists() and note.read_text() == "5 6 4 0 0" for note in notes))
     assert not until("a decision", lambda: [would_copy(ledgers.roles()[1])])[0]
 
     until("the loss to be accepted", lambda: ledgers.ask("UPDATE marks SET unverified_from = NULL"))
@@ -141,3 +141,14 @@ def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwrit
     until("a coordinator to miss it", lambda: ledgers.ask("UPDATE marks SET recalled = 6"))
     assert not until("a decision", lambda: [would_copy()])[0]
     until("that loss to be accepted", lambda: ledgers.ask("UPDATE marks SET unverified_from = NULL"))
+
+    recorded = "ALTER TABLE marks ADD COLUMN IF NOT EXISTS confirmed int DEFAULT 8"
+    until("a confirmed change that no coordinator has missed yet", lambda: ledgers.ask(recorded))
+    until("the notes", lambda: all(note.read_text() == "4 6 6 6 8" for note in notes))
+    assert not until("a decision", lambda: [would_copy()])[0]
+    assert not until("a decision", lambda: [would_copy(ledgers.roles()[1])])[0]
+    leap = "CREATE TABLE IF NOT EXISTS mark_gaps AS SELECT 6 low, 9 high; UPDATE marks SET issued = 9"
+    until("the primary to leap over its number", lambda: ledgers.ask(leap))
+    assert not until("a decision", lambda: [would_copy()])[0]
+    until("that loss to be accepted", lambda: ledgers.ask("DELETE FROM mark_gaps"))
+    until("a source", would_copy)

@@ -71,6 +71,9 @@ def test_a_machine_that_does_not_reach_etcd_may_go_on_to_accept_a_stores_loss() 
         (MarksOf(4, 9, 4), [None, MarksOf(8, 8, 8)], "ledger-2"),  # the old one went on without the store
         (MarksOf(4, 4, 4, 8), [None, MarksOf(4, 8, 8)], "ledger-2"),  # only a coordinator is the witness
         (MarksOf(4, 4, 4), [None, MarksOf(4, 8, 8)], None),  # a deposed primary's number, never confirmed
+        (MarksOf(4, 4, 4), [None, MarksOf(4, 8, 8, confirmed=8)], "ledger-2"),  # only that disk is
+        (MarksOf(9, 9, 9, gaps=((4, 9),)), [None, MarksOf(4, 8, 8, confirmed=8)], "ledger-2"),
+        (MarksOf(4, 9, 4, gaps=((8, 9),)), [None, MarksOf(4, 8, 4, confirmed=8)], None),  # it only lags
         (MarksOf(8, 8, 8), [MarksOf(4, 4, 4), MarksOf(8, 8, 8)], None),
         (MarksOf(9, 9, 4, 8), [MarksOf(9, 9, 4, 8)] * 2, None),  # all three have leapt over a lost number
     ],

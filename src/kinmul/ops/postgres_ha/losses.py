@@ -9,6 +9,7 @@ import tempfile
 import time
 from collections.abc import Collection, Mapping
 from pathlib import Path
+from typing import Any
 
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
@@ -59,8 +60,9 @@ def note_marks(server: Server) -> None:
     """Keeps `STORED_MARK` up to date. Runs in a thread."""
     while True:
         with contextlib.suppress(OSError):
-            if (own := positions.marks(server.config, server.node)) and own != _noted_marks(server):
-                write_private(server.directory / STORED_MARK, " ".join(map(str, own)))
+            own = positions.marks(server.config, server.node)
+            if own and own._replace(gaps=()) != _noted_marks(server):  # only a primary's gaps count
+                write_private(server.directory / STORED_MARK, " ".join(map(str, own[:5])))
         time.sleep(_NOTE_S)
 
 
@@ -68,7 +70,8 @@ def holds_more(server: Server, primary: Node) -> bool:
     """Whether this node has confirmed commits that the primary lacks.
 
     A number is replicated before its mark is made, so a stored mark that the primary never issued proves it.
-    A number alone may be one that a deposed primary never confirmed, unless a coordinator misses it too.
+    So does one that is recorded as confirmed without a mark. Any other number may be one that a deposed
+    primary never confirmed, unless a coordinator misses it too.
     """
     if not server.has_data:
         return False
@@ -77,7 +80,7 @@ def holds_more(server: Server, primary: Node) -> bool:
         return False
     if (theirs := positions.marks(server.config, primary)) is None:
         raise Unavailable(f"{primary.name} did not say how far it has come")
-    return is_beyond(own, theirs)
+    return is_beyond(own, theirs) or theirs.never_issued(own.confirmed)
 
 
 def is_beyond(own: positions.MarksOf, theirs: positions.MarksOf) -> bool:
@@ -86,7 +89,8 @@ def is_beyond(own: positions.MarksOf, theirs: positions.MarksOf) -> bool:
 
 def _noted_marks(server: Server) -> positions.MarksOf:
     try:
-        return positions.MarksOf(*map(int, (server.directory / STORED_MARK).read_text().split()[:4]))
+        numbers: list[Any] = [*map(int, (server.directory / STORED_MARK).read_text().split()[:5])]
+        return positions.MarksOf(*numbers)
     except (FileNotFoundError, ValueError):
         return positions.MarksOf()
 

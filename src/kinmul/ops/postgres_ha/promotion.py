@@ -73,7 +73,8 @@ def better_disks(config: Config, *, election_waits: bool) -> str | None:
     better = [
         name
         for name, own in held.items()
-        if losses.is_beyond(own, theirs) and (own.stored > theirs.stored or own.issued > theirs.issued)
+        if theirs.never_issued(own.confirmed)
+        or (losses.is_beyond(own, theirs) and (own.stored > theirs.stored or own.issued > theirs.issued))
     ]  # a follower's numbers are never beyond its primary's own
     if not better:
         return None
