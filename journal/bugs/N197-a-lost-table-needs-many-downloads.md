@@ -1,13 +1,13 @@
 # N197: A table that has lost many tiles needs one failed download for every twenty or so
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** After `restore --despite-damage` of a table whose 96 tiles were all missing, `kinmul fetch` failed five times before it succeeded, and began anew each time. No entry was wrong or lost.
 
-**Cause.** A reader reports only the tiles that it has in flight, and the service has only those computed again. The scrub finds the others within a day.
+**Cause.** A reader reports only the tiles that it has in flight, and the service had only those computed again. The scrub found the others within a day.
 
-**Fix.** None is made, for want of time to test it. The plan is that a coordinator which finds one tile missing lists the table's prefix, and has all that it lacks computed again.
+**Fix.** A coordinator that has one tile computed again also lists the table's prefix, and adds every archived tile that the store lacks. It first makes sure that the store is on its right disk. If the table's cohorts are gone it adds none, since a listing is not enough to call a tile lost.
 
-**Test.** `tests/cases/lost_table_needs_many_downloads.py`, which is expected to fail.
+**Cost.** A listing for each reported tile, for which the reader waits up to 3 s. If that is too short, the tiles are found as they are read, as before.
 
-**For users.** If a download of a large table fails again and again with "is being recomputed", as after a restore with damage or an accepted loss, submit the job anew with `--no-reuse`.
+**Test.** `test_one_missing_tile_has_all_that_the_store_lacks_of_its_table_computed_again` in `tests/backup/test_marks.py`. The tester's case, played once, now succeeds by the second fetch. The test failed without the fix, and has passed once with it.

@@ -451,6 +451,21 @@ async def test_tiles_that_went_to_an_old_store_are_not_called_archived_or_lost(s
     assert site.desk.server.sql("SELECT good FROM tiles") == [True] * 4
 
 
+@pytest.mark.parametrize("cohort", ["kept", "deleted"])
+async def test_one_missing_tile_has_all_that_the_store_lacks_of_its_table_computed_again(
+    site: Site, cohort: str
+):
+    job, ledger = await site.unarchived_table(), site.desk.ledger
+    await site.desk.archive()
+    await site.store.put(keys.table_tile(job, TILES[2].digest), b"?")
+    if cohort == "deleted":  # then a listing is not enough to call a tile lost
+        site.desk.server.sql("UPDATE cohorts SET state = 'deleted'")
+    service = Mock(ledger=ledger, store=site.store, examiner=Examiner(site.store))
+    verdict = await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
+    reopened = site.desk.server.sql("SELECT tile FROM tiles WHERE NOT good ORDER BY tile")
+    assert (verdict.outcome, reopened) == (("repairing", [0, 1, 3]) if cohort == "kept" else ("lost", [0]))
+
+
 async def test_a_job_fails_for_a_missing_input_only_if_the_right_store_lacks_it(site: Site):
     await mark(site)
     old = await copy_of(site, "store")

@@ -147,6 +147,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.archive.archived(done, table.tiles[:2])
     await ledger.tables.can_be_repaired(done)
     await ledger.tables.reopen_unarchived(done, table.tiles[2:])
+    await ledger.tables.reopen_archived(done, [each.tile for each in await ledger.tables.archived(done)][1:])
     await ledger.tables.reopen((await ledger.tables.locate(BUSIEST, done, [0]))[0])
     for job in (done, repeat.id):
         await ledger.jobs.delete(BUSIEST, job)

@@ -85,6 +85,7 @@ async def test_a_tile_that_is_out_of_reach_is_computed_again_if_it_can_be_but_ne
 ):
     monkeypatch.setattr(maintenance.bucket, "require_own", AsyncMock())
     service = Mock(ledger=ledger, examiner=Examiner(Mock(get_checked=AsyncMock(side_effect=GivenUp("500")))))
+    service.store.keys = AsyncMock(side_effect=GivenUp("500"))
     job_id = await orphaned_table(desk)
     placed = (await ledger.tables.locate("ann", job_id, [0]))[0]
     with pytest.raises(Unavailable):

@@ -4,6 +4,7 @@ Each function does one round, and returns the seconds to rest before the next.
 """
 
 import asyncio
+import contextlib
 import logging
 
 from kinmul.config import MIB
@@ -18,7 +19,7 @@ from kinmul.ledger.tables import StoredTile
 from kinmul.protocol import models
 from kinmul.store import durability as store_durability
 from kinmul.store.client import GivenUp, Store
-from kinmul.store.keys import cohort_chunk, prefix_of
+from kinmul.store.keys import cohort_chunk, prefix_of, table_tile
 
 COLLECT_EVERY_S = 5.0
 PREFIXES_PER_PASS = 100
@@ -29,6 +30,7 @@ ORPHAN_SCAN_SHARE = 1 / 4  # of `policy.erase_within_s`; the store needs the res
 SCRUB_BYTES_PER_S = 4 * MIB  # a third of a terabyte a day, for each coordinator
 SCRUB_IDLE_S = 10.0
 CLAIM_EVERY_S = 3600.0
+LISTING_S = 3.0  # of a table, while a reader waits for its verdict
 
 log = logging.getLogger(__name__)
 
@@ -188,12 +190,29 @@ async def examine(service: Service, placed: StoredTile) -> models.Verdict:
     elif lost := await _reopen(service, placed):
         verdict = models.Verdict(outcome="lost", message=lost)
     else:
+        if placed.good:
+            with contextlib.suppress(KinmulError, TimeoutError):  # else each is found when it is read
+                await _reopen_the_unlisted(service, placed.table_id)
         service.runner.wake()
         verdict = models.Verdict(outcome="repairing", message=f"tile {placed.tile} is being recomputed")
     if verdict.outcome != "intact":
         log.warning("the store lost a tile: %s", verdict.message, extra={"job": placed.table_id})
     service.metrics.chunk_checks.labels(verdict.outcome).inc()
     return verdict
+
+
+async def _reopen_the_unlisted(service: Service, table_id: str) -> None:
+    """A store that lacks one tile may lack the whole table, and a reader reports only the few in flight.
+
+    A listing proves no loss. But the repair has pinned the cohorts, so a mistake costs only work.
+    """
+    archived = await service.ledger.tables.archived(table_id)  # first, so that all were stored before
+    async with asyncio.timeout(LISTING_S):
+        held = set(await service.store.keys(table_tile(table_id, "")))
+        if unlisted := [each.tile for each in archived if table_tile(table_id, each.digest) not in held]:
+            await bucket.require_own(service.ledger, service.store)  # an old disk may have given the listing
+    if unlisted:
+        await service.ledger.tables.reopen_archived(table_id, unlisted)
 
 
 async def _is_intact(service: Service, placed: StoredTile) -> bool:

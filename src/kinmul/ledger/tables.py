@@ -139,6 +139,15 @@ class Tables:
         epoch = stored.unarchived.epoch if stored.unarchived else None
         return await self._reopen(stored.table_id, [stored.tile], [epoch])
 
+    async def archived(self, table_id: str) -> list[StoredTile]:
+        """The tiles that the store is believed to hold."""
+        sql = f"""SELECT {_STORED} FROM tiles WHERE job_id = %(id)s AND good AND digest IS NOT NULL
+            AND tile NOT IN (SELECT tile FROM unarchived_tiles WHERE job_id = %(id)s)"""
+        return await self._database.read(StoredTile, sql, {"id": table_id})
+
+    async def reopen_archived(self, table_id: str, tiles: list[int]) -> None:
+        await self._reopen(table_id, tiles, [None] * len(tiles))
+
     async def reopen_unarchived(self, table_id: str, tiles: Sequence[UnarchivedTile]) -> None:
         """Queues tiles that have no holder left to be computed again. Their job may still be running."""
         await self._reopen(table_id, [each.tile for each in tiles], [each.epoch for each in tiles])
