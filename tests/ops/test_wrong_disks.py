@@ -63,6 +63,12 @@ def accept_loss(cluster: Cluster) -> str:
     return subprocess.run(argv, capture_output=True, text=True, check=True).stderr
 
 
+def archive_refusal(cluster: Cluster) -> str:
+    argv = [*KINMUL, "archive", "--config", cluster.dir / "cluster.toml"]
+    done = subprocess.run(argv, capture_output=True, text=True)
+    return " ".join(done.stderr.split()) if done.returncode else ""
+
+
 def test_neither_a_store_that_is_away_nor_a_power_cut_raises_an_alarm(cluster: Cluster):
     cohort, leaver = cluster.connect().upload(A), Caller.new_user(cluster)
     cluster["store-0"].kill()
@@ -92,6 +98,7 @@ def test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer(cluster: C
         refusal(leaver.at(coordinator), "the ledger has gone back")
     assert "it lacks" not in refusal(leaver, "doctor") and refusal(Caller(cluster), "it lacks")
     assert "the ledger has gone back" in doctor._bucket(cluster.config)[0]
+    assert "the ledger has gone back" in archive_refusal(cluster)
 
     swap_disk(ledger, disk)
     ledger.restart()
@@ -127,6 +134,7 @@ def test_an_old_store_does_not_start_until_its_loss_is_accepted(cluster: Cluster
     store.restart()
     wait_until(lambda: not store.alive, "the store to refuse")
     assert lost.id in store.output.read_text() and not store.ready.exists()
+    assert lost.id in archive_refusal(cluster)
     assert lost.id in accept_loss(cluster)
     store.restart()
     assert np.array_equal(client.submit(kept, reuse=False).result(120, archived=True)[:], product(A, A))

@@ -78,10 +78,14 @@ def restore(
 
 def archive(config_file: ConfigFile) -> None:
     """Wait until every table that is done is in the store, as before an upgrade or a shutdown."""
+    from kinmul.ops.agreement import known_mismatch
     from kinmul.ops.draining import drain_archive
 
+    config = load(config_file)
     with display.bar("archiving") as progress:
-        left = drain_archive(load(config_file), ARCHIVE_STALLED_S, progress)
+        left = drain_archive(config, ARCHIVE_STALLED_S, progress)
+    if config.store_urls and (why := known_mismatch(config)):  # then the ledger's count proves nothing
+        raise Unavailable(why)
     if left:
         raise Unavailable(
             f"{left:,} tiles are not archived, and none was in the last {ARCHIVE_STALLED_S} s; see whether "

@@ -52,6 +52,23 @@ def mismatch(config: Config) -> str:
     return ""
 
 
+def known_mismatch(config: Config) -> str:
+    """As `mismatch`, but a store that is silent may have said in the ledger why it does not start."""
+
+    async def find(ledger: Marks, store: Store) -> str:
+        try:
+            await marks.compare(ledger, store)
+        except marks.Mismatch as error:
+            return str(error)
+        except Unavailable:
+            return (await ledger.position()).lacking or ""
+        return ""
+
+    with contextlib.suppress(Unavailable):
+        return asyncio.run(run(find, config))
+    return ""
+
+
 def in_full(config: Config, found: marks.Mismatch) -> str:
     """With the store's loss beside the ledger's, if it has one and answers."""
     with contextlib.suppress(Unavailable):
