@@ -245,6 +245,15 @@ async def test_what_a_restore_has_brought_back_is_no_longer_called_damaged(sites
     assert copy.desk.server.sql("SELECT job_id FROM tiles WHERE NOT good") == [jobs[1]]
 
 
+async def test_a_new_store_is_not_called_full_since_the_former_one_was(sites: list[Site], tmp_path: Path):
+    original, copy = sites
+    await original.desk.ledger.archive.refused(await original.unarchived_table(), "the store is full")
+    with pytest.raises(Refused, match="the store is full"):
+        await original.upload()
+    copy.load_rows_of(original, tmp_path)
+    await copy.upload()
+
+
 async def test_an_interrupted_restore_can_be_repeated(sites: list[Site], tmp_path: Path):
     def interrupt(*_: int) -> None:
         raise Unavailable("interrupted")

@@ -205,7 +205,8 @@ def load(
 
 
 def _describe_the_new_store(connection: Connection, restored: Collection[str], lost: Collection[str]) -> None:
-    """What the former store had lost may have come from an earlier backup."""
+    """What the former store had lost may have come from an earlier backup, and what it refused may fit."""
+    connection.execute("UPDATE jobs SET no_room = NULL WHERE no_room IS NOT NULL")
     if any(key.startswith("tables/") for key in lost):
         connection.execute(marks.NOTE_LOSS)
     lacking = {key.split("/")[1] for key in lost}
