@@ -211,3 +211,18 @@ async def test_while_a_store_of_unknown_size_refuses_no_job_fails_starts_or_ends
         await ledger.archive.archived(table.id, table.tiles[:1])
     assert (await ledger.jobs.get("ann", running.id)).state == "done"
     assert await started(desk) == [queued.id]
+
+
+async def test_a_refusal_ends_when_no_tile_is_left_to_offer_again(desk: Desk, ledger: Ledger):
+    """Only an archived tile ends it otherwise, and this job may compute none until there is room."""
+    job = await desk.job()
+    [claim] = await desk.claim()
+    await ledger.ownership.commit(job.id, claim.epoch, TILES[:2], JobProgress(), finished=False)
+    await ledger.archive.refused(job.id, "the store is full")
+    desk.server.sql("UPDATE jobs SET waits_for_bytes = 100")
+    [table] = await ledger.archive.backlog({})
+    await ledger.tables.reopen_unarchived(job.id, table.tiles[:1])
+    assert await started(desk) == []
+    await ledger.tables.reopen_unarchived(job.id, table.tiles[1:])
+    await ledger.archive.refused(job.id, "a late answer")
+    assert await started(desk) == [job.id] and await desk.cohort()
