@@ -1,6 +1,7 @@
 """One configuration and one folder of backups, but several incarnations of the ledger."""
 
 import json
+import shutil
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
@@ -221,6 +222,28 @@ def test_another_branch_does_not_take_back_what_was_granted_after_its_withdrawal
     else:
         with pytest.raises(Refused):
             connect(tokens["grant"]).me()
+
+
+def test_another_branchs_erasure_spares_what_was_shared_later_with_the_old_token(
+    site: Site, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    """As after `accept-loss`: the ledger goes back without hearing of the erasure."""
+    admin, connect = site.cluster.connect(), site.cluster.connect
+    bob, ann = connect(site.add_user("bob")), connect(site.add_user("ann"))
+    before, later, public = (ann.upload(genotypes(seed)) for seed in (1, 2, 3))
+    before.share_with("bob")
+    site.back_up()
+    shutil.copytree(site.folder, unaware := tmp_path_factory.mktemp("unaware"), dirs_exist_ok=True)
+    admin.revoke_user("ann"), admin.erase_user("ann")
+    site.back_up()
+    wait_until(lambda: not site.sql("SELECT id FROM cohorts WHERE state = 'deleted'"), "the collector")
+    site.rebuild()
+    Site(site.cluster, unaware).run("restore")
+    later.share_with("bob"), public.share()
+    newest = site.back_up()
+    site.rebuild()
+    assert site.run("restore", "--snapshot", newest)["withdrawn"]["erased"] == ["ann"]
+    assert {cohort.id for cohort in bob.cohorts()} == {later.id, public.id}
 
 
 def test_after_a_plain_restore_the_new_ledgers_snapshots_are_the_default(site: Site) -> None:

@@ -135,7 +135,8 @@ def _of_access(report: "TransferReport") -> str:
     if withdrawn.erased:
         text += (
             f"\nThese users were erased later: {', '.join(withdrawn.erased)}. Their data is back, but closed "
-            "to everybody. Run `kinmul user erase` again, unless that was a mistake."
+            "to everybody, apart from what they have shared since the erasure. Run `kinmul user erase` "
+            "again, unless that was a mistake."
         )
     if report.unread:
         text += f"\nThese files are damaged, and may have told of more: {', '.join(report.unread)}."

@@ -26,16 +26,20 @@ WITH ended AS (
 ) {LOG} SELECT NULL, 'revoke-token', name, name, NULL FROM ended
 """
 _PAIRS = "(SELECT * FROM unnest(%(subjects)s::text[], %(details)s::text[]))"
+_NOT_SPARED = "NOT IN (SELECT * FROM unnest(%(spared_subjects)s::text[], %(spared_details)s::text[]))"
 _UNSHARE = f"""
 WITH ended AS (
-    DELETE FROM shares WHERE (subject, recipient) IN {_PAIRS} OR owner = ANY (%(erased)s::text[])
+    DELETE FROM shares WHERE (subject, recipient) IN {_PAIRS}
+        OR owner = ANY (%(erased)s::text[]) AND (subject, recipient) {_NOT_SPARED}
     RETURNING *
 ) {LOG} SELECT NULL, 'unshare', subject, owner, recipient FROM ended
 """
 _UNPUBLISH = f"""
 WITH ended AS (
     UPDATE cohorts SET shared = false, revision = revision + 1
-    WHERE shared AND ((id, '*') IN {_PAIRS} OR user_name = ANY (%(erased)s::text[])) RETURNING id, user_name
+    WHERE shared AND ((id, '*') IN {_PAIRS}
+        OR user_name = ANY (%(erased)s::text[]) AND (id, '*') {_NOT_SPARED})
+    RETURNING id, user_name
 ) {LOG} SELECT NULL, 'unshare', id, user_name, '*' FROM ended
 """
 _REMOVE = f"""
@@ -59,7 +63,8 @@ class _Line(NamedTuple):
 @dataclass
 class Withdrawals:
     tokens: dict[str, set[str]] = field(default_factory=dict)  # by user; ledgers that forked may differ
-    erased: set[str] = field(default_factory=set)
+    # By user, those of her shares that the restored branch gave after every erasure. All others end.
+    erased: dict[str, set[tuple[str, str]]] = field(default_factory=dict)
     # A cohort or a job and its recipient, or a group and its member. No ID can be a group's name.
     ended: set[tuple[str, str]] = field(default_factory=set)
 
@@ -67,7 +72,7 @@ class Withdrawals:
         for name, _, hashed, *rest in _rows(file):
             self.tokens.setdefault(name, set()).add(hashed)
             if rest[3:4] == ["t"]:
-                self.erased.add(name)
+                self.erased[name] = set()
 
     def read_audit(self, file: Path) -> None:
         """A share that ended with its cohort has no entry, and so comes back with that."""
@@ -93,13 +98,16 @@ class Withdrawals:
         self._follow(line.entry for line in since if not is_overruled(line.access, line.at))
         for line in since:
             _, action, user, _ = line.entry
-            if action in _OF_TOKENS and not is_overruled(line.access, line.at):
+            stands = not is_overruled(line.access, line.at)
+            if action in _OF_TOKENS and stands:
                 self.tokens.setdefault(user, set()).add("another")
-                if action == "erase":
-                    self.erased.add(user)
-            elif action == "erase":  # the user was let in again, but has not shared everything again
-                shared = (each.access for each in ours if (each.entry[1], each.owner) == ("share", user))
-                self.ended.update(access for access in shared if not is_overruled(access, line.at))
+            if action == "erase":
+                shared = {each.access for each in ours if (each.entry[1], each.owner) == ("share", user)}
+                later = {access for access in shared if is_overruled(access, line.at)}
+                if stands:
+                    self.erased[user] = self.erased.get(user, later) & later
+                else:  # the user was let in again, but has not shared everything again
+                    self.ended.update(shared - later)
 
     def _follow(self, entries: Iterable[_Entry]) -> None:
         last = {(subject, to): action for _, action, subject, to in sorted(entries) if action in _OF_SHARES}
@@ -117,11 +125,14 @@ def apply(connection: psycopg.Connection[Any], later: Withdrawals) -> Withdrawn:
     """In the transaction that loads the rows, so that what was withdrawn never works."""
     holders = connection.execute("SELECT name, token_hash FROM users WHERE token_hash IS NOT NULL")
     ended, erased = list(later.ended), list(later.erased)
+    spared = [access for each in later.erased.values() for access in each]
     values = {
         "revoked": [name for name, own in holders if later.tokens.get(name, {own}) != {own}],
         "subjects": [subject for subject, _ in ended],
         "details": [detail for _, detail in ended],
         "erased": erased,
+        "spared_subjects": [subject for subject, _ in spared],
+        "spared_details": [detail for _, detail in spared],
     }
     tokens = connection.execute(_REVOKE, values).rowcount
     shares = sum(connection.execute(each, values).rowcount for each in (_UNSHARE, _UNPUBLISH, _REMOVE))
