@@ -245,6 +245,15 @@ async def test_what_a_restore_has_brought_back_is_no_longer_called_damaged(sites
     assert copy.desk.server.sql("SELECT job_id FROM tiles WHERE NOT good") == [jobs[1]]
 
 
+async def test_a_cohort_that_rotted_in_the_backup_is_called_damaged(sites: list[Site], tmp_path: Path):
+    original, copy = sites
+    _, rotten = await original.upload(), await original.upload()
+    archive = await original.back_up(tmp_path)
+    (tmp_path / "objects" / keys.cohort_chunk(rotten, chunks.digest(CHUNK))).write_bytes(b"rot")
+    await transfer.restore(copy.config, archive, None, despite_damage=True, progress=lambda *_: None)
+    assert [cohort for cohort, *_ in await copy.desk.ledger.cohorts.damaged(10)] == [rotten]
+
+
 async def test_a_new_store_is_not_called_full_since_the_former_one_was(sites: list[Site], tmp_path: Path):
     original, copy = sites
     await original.desk.ledger.archive.refused(await original.unarchived_table(), "the store is full")

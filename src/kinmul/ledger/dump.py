@@ -75,6 +75,10 @@ ON CONFLICT DO NOTHING
 _SOUND_COHORTS = """
 UPDATE cohorts SET damage = NULL WHERE damage IS NOT NULL AND id IN (SELECT unnest(%s::text[]))
 """
+_DAMAGED_COHORTS = """
+UPDATE cohorts SET damage = 'a part of it was missing from the backup'
+WHERE state = 'ready' AND id IN (SELECT unnest(%s::text[]))
+"""
 _GIVEN_UP = """
 SELECT job_id, tile, digest FROM tiles JOIN jobs ON id = job_id
 WHERE NOT good AND state = 'done' AND NOT repairing
@@ -211,6 +215,7 @@ def _describe_the_new_store(connection: Connection, restored: Collection[str], l
         connection.execute(marks.NOTE_LOSS)
     lacking = {key.split("/")[1] for key in lost}
     connection.execute(_SOUND_COHORTS, [list({key.split("/")[1] for key in restored} - lacking)])
+    connection.execute(_DAMAGED_COHORTS, [list(lacking)])
     given_up = connection.execute(_GIVEN_UP).fetchall()
     found = [(job, tile) for job, tile, digest in given_up if f"tables/{job}/{digest}" in restored]
     values = {"jobs": [job for job, _ in found], "tiles": [tile for _, tile in found]}
