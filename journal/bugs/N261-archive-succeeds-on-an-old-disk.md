@@ -10,4 +10,4 @@ Status: fixed. Found by the review.
 
 **Cost.** One comparison, which takes 10 s if the store is away. The command still succeeds then, unless a mismatch is on record.
 
-**Test.** A check in each of `test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer` and `test_an_old_store_does_not_start_until_its_loss_is_accepted` (`tests/ops/test_wrong_disks.py`). The second failed without the fix, and each has passed once with it.
+**Test.** A check in each of `test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer` and `test_an_old_store_does_not_start_until_its_loss_is_accepted` (`tests/ops/test_wrong_disks.py`). The second failed without the fix, and each has passed 3 times of 3 with it.

@@ -11,4 +11,4 @@ and the collector deleted the colleague's cohort. `accept-loss` of an old ledger
 
 **Cost.** As in N194, the clocks order the two branches. To share again what is already shared leaves no entry in the audit log, and so does not count as later.
 
-**Test.** `test_another_branchs_erasure_spares_what_was_shared_later_with_the_old_token` in `tests/backup/test_incarnations.py`. It failed without the fix, and has passed once with it.
+**Test.** `test_another_branchs_erasure_spares_what_was_shared_later_with_the_old_token` in `tests/backup/test_incarnations.py`. It failed without the fix, and has passed 3 times of 3 with it.

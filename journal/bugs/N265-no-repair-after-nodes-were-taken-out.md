@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** Ceph may now give up on more than a quarter of the nodes. kinmul still forbids that whenever the others may lack the room.
 
-**Test.** `test_lost_copies_return_by_themselves_and_surplus_ones_go` in `tests/store/test_catching_up.py` now has two such nodes in the map. It failed without the fix, and has passed twice with it. The tester's case was not played again.
+**Test.** `test_lost_copies_return_by_themselves_and_surplus_ones_go` in `tests/store/test_catching_up.py` now has two such nodes in the map. It failed without the fix, and has passed 4 times of 4 with it; two more runs were stopped for want of time. The tester's case was not played again.
