@@ -142,9 +142,8 @@ def _relate_alleles(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
     if fitting[0] == "swapped" and any(len(counted) != len(other) for counted, other in (a, b)):
         return "ambiguous"
     # The only allele that one side knows may be the reference, and yet be spelt as the other's indel is.
-    if UNKNOWN_ALLELE in (a[1], b[1]) and any(
-        UNKNOWN_ALLELE not in x and len(x[0]) != len(x[1]) for x in (a, b)
-    ):
+    # In a .bim, either column may hold the reference.
+    if UNKNOWN_ALLELE in (*a, *b) and any(UNKNOWN_ALLELE not in x and len(x[0]) != len(x[1]) for x in (a, b)):
         return "ambiguous"
     return fitting[0]
 
