@@ -192,6 +192,15 @@ def test_dosages_of_people_in_plinks_numbers_are_left_out_on_x_y_and_mt(tmp_path
     assert open_source(path, drop_unusable=True).markers == 7
 
 
+@pytest.mark.parametrize("autosomes", [19, 29])
+def test_dosages_beyond_the_declared_autosomes_are_left_out(tmp_path, autosomes):
+    """N246."""
+    records = [(marker, "DS", list("0121")) for marker in on(*[1] * 8, autosomes, autosomes + 1).markers]
+    line = f"##chrSet=<autosomePairCt={autosomes},X,Y>\n#CHROM"
+    (path := tmp_path / "a.vcf").write_text(vcf_text(DATA.samples, records).replace("#CHROM", line))
+    assert open_source(path, drop_unusable=True).labels.markers == [each for each, _, _ in records[:9]]
+
+
 @pytest.mark.parametrize("packed", [False, True])
 def test_a_vcf_that_plink2_wrote_for_sheep_is_not_damaged(tmp_path, packed):
     line = "##chrSet=<ID=1,autosomePairCt=26,X,Y>\n#CHROM"

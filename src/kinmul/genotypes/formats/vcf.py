@@ -99,8 +99,11 @@ def slabs_of(
     path: Path, records: Iterator[cyvcf2.Variant], samples: int, hard_calls: bool
 ) -> Generator[Slab, None, None]:
     last_autosome = cache(lambda: species.last_autosome(path))
+    declared = cache(lambda: species.declared_autosomes(path))
 
     def is_diploid(chromosome: str) -> bool:
+        if is_beyond(chromosome, declared()):  # PLINK numbers a species' X, Y and MT after its autosomes
+            return False
         return is_autosome(chromosome) or (
             is_beyond(chromosome, 22) and not is_beyond(chromosome, last_autosome())
         )
