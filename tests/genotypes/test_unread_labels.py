@@ -72,6 +72,17 @@ def test_an_array_that_says_that_it_counts_another_allele_than_a_file_is_refused
         open_inputs(*inputs, align=True)
 
 
+@pytest.mark.parametrize("swapped", [(), (3,)])
+def test_beside_ref_the_counted_allele_may_be_alt(tmp_path, swapped):
+    """N247."""
+    path, labelled = write(DATA, tmp_path / "a.vcf"), array(("ALT", "REF"), swapped)
+    labelled = labelled.assign_coords(counted=("variant", [marker.counted for marker in DATA.markers]))
+    for align in (False, True):
+        assert np.array_equal(codes(open_inputs(path, labelled, align=align)[1]), DATA.calls)
+    with pytest.raises(Refused, match="2 minus its genotypes"):
+        open_inputs(path, labelled.assign_coords(counted=labelled.REF))
+
+
 @pytest.mark.parametrize("turned", [4, 6])
 def test_a_slight_majority_does_not_tell_which_allele_an_array_counts(tmp_path, turned):
     path = write(DATA, tmp_path / "a.bed")

@@ -114,7 +114,8 @@ def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, l
     first = "; ".join(f"marker {n + 1:,} is {x} in one and {y} in the other" for n, x, y in differing[:limit])
     if all(not x.counted and x.other and x.alleles == y.alleles[::-1] for _, x, y in differing):
         first += (
-            "; if the two only list their alleles in other orders, exchange the names of one's coordinates"
+            "; if the two only list their alleles in other orders, exchange the names of one's coordinates; "
+            "if they count other alleles, as a COUNTED that differs says, also take 2 minus its genotypes"
         )
     return (
         f"the cohorts differ at {len(differing):,} of their markers ({first}); "

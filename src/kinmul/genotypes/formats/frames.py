@@ -210,6 +210,11 @@ def _are_names(names: list[str] | None) -> bool:
 def _alleles(labels: dict[Hashable, list[object]]) -> list[str] | None:
     """Both alleles of each marker, as in A/G. Which of them is counted, most labels do not say."""
     called = {str(name).lower(): each for name, each in labels.items()}
+    if called.keys() >= {"counted", "alt", "ref"}:  # beside REF, ALT may be the counted one itself
+        triples = zip(called["counted"], called["alt"], called["ref"], strict=True)
+        called["alt"] = [
+            ref if _allele(it).upper() == _allele(alt).upper() else alt for it, alt, ref in triples
+        ]
     for first, second in _ALLELES:
         if first in called and second in called:
             return ["/".join(map(_allele, pair)) for pair in zip(called[first], called[second], strict=True)]
