@@ -222,6 +222,20 @@ def test_a_web_server_among_the_addresses_is_passed_by(cluster, token, status, b
             ask(url, token)
 
 
+def test_an_address_that_once_answered_404_is_tried_again(monkeypatch):
+    """N248. A proxy may answer so while its backend is away."""
+    urls = ["http://one.invalid", "http://two.invalid"]
+    service = ServiceConnection(",".join(urls), "token", ca=None, timeout_s=60)
+    for away in urls * 2:
+
+        def answer(method, url, away=away, **_):
+            request = httpx.Request(method, url)
+            return httpx.Response(404 if url.startswith(away) else 200, json=url, request=request)
+
+        monkeypatch.setattr(service.http, "request", answer)
+        assert not service.call(str, "GET", "/me").startswith(away)
+
+
 def test_a_wrong_url_that_serves_a_page_is_named():
     with listening(agreeing([])) as url, pytest.raises(httpx.ConnectError, match="KINMUL_URL"):
         ask_once(url, "token")

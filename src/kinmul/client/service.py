@@ -115,7 +115,6 @@ class ServiceConnection:
         self._connections = Connections(self._trust)
         self._urls = _coordinators(url)
         self._token, self._ca = token, ca
-        self._possible = set(self._urls)  # those at which no other program has answered
         self._was_reached = False
         if not (token and token.isascii() and token.isprintable() and " " not in token):
             raise Refused("unauthorized", "no usable token; set KINMUL_TOKEN to the one that you were given")
@@ -155,11 +154,12 @@ class ServiceConnection:
         }
         options["headers"] |= headers or {}
         tries: list[str] = []
+        possible = set(self._urls)  # those at which no other program has answered this call
 
         def send(attempt: Attempt) -> T:
             tries.append(url := attempt.endpoint)
             with translating(url):
-                response = self._request(method, url, path, options)
+                response = self._request(method, url, path, options, possible)
             if not response.is_success:
                 raise _error(response, RefusedOnRepeat if len(tries) > 1 else Refused)
             try:
@@ -173,22 +173,24 @@ class ServiceConnection:
         timeout_s = min(timeout_s, self.timeout_s + 4 * work_s)
         return self.connections.calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s)
 
-    def _request(self, method: str, url: str, path: str, options: dict[str, Any]) -> httpx.Response:
+    def _request(
+        self, method: str, url: str, path: str, options: dict[str, Any], possible: set[str]
+    ) -> httpx.Response:
         """Another program at every address means a wrong URL, unless the service has been reached there."""
         root = {ROOT: httpx.URL(url).raw_path.rstrip(b"/")}
         try:
             response = self.http.request(method, f"{url}/v1{path}", extensions=root, **options)
         except NotACoordinator as error:
-            self._possible.discard(url)
-            if self._possible or self._was_reached:
+            possible.discard(url)
+            if possible or self._was_reached:
                 raise
             raise Refused("bad-input", f"{address(url)} does not answer as kinmul does: {error}") from None
         if not _is_a_web_servers(response):
-            self._possible.add(url)
+            possible.add(url)
             self._was_reached = True
             return response
-        self._possible.discard(url)
-        if self._possible:
+        possible.discard(url)
+        if possible:
             raise Unreachable(f"HTTP {response.status_code} from another program")
         return response
 
