@@ -10,4 +10,4 @@ Status: fixed. Found by the review.
 
 **Cost.** None.
 
-**Test.** `test_a_wrong_url_that_serves_a_page_is_refused_at_once` in `tests/client/test_changed_answers.py` has the old test's assertion again. Beside it, `test_a_proxy_that_the_environment_names_is_used` now looks at what the proxy carried, where it passed without any proxy. The programs that `tests/coordinator/test_cut_off.py` runs are ended with their nodes after the same 400 s at which pytest ended only the test.
+**Test.** `test_a_wrong_url_that_serves_a_page_is_refused_at_once` in `tests/client/test_changed_answers.py` has the old test's assertion again. Beside it, `test_a_proxy_that_the_environment_names_is_used` now looks at what the proxy carried, where it passed without any proxy. The programs that `tests/coordinator/test_cut_off.py` runs are ended with their nodes after the same 400 s at which pytest ended only the test. Repeated later, these cases, all but `test_cut_off.py`, passed 7 runs of 7. They have not been repeated on two busy cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A command that is corrected and run again sends its genotypes again. `kinmul upload` avoids that. A refusal waits for the other upload's current request.
 
-**Test.** The last three tests in `tests/client/test_bad_input.py`.
+**Test.** The last three tests in `tests/client/test_bad_input.py`. Repeated later, these cases passed 7 runs of 7. They have not been repeated on two busy cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** Three more fields in the API, which earlier clients ignore, and one more hash of the labels. The page fetches a kinship job's tiles from the store, so while a full store keeps them unarchived it shows that refusal in place of the list. No hash covers `GET /v1/jobs/{id}/pairs`, which kinmul itself no longer uses, nor the descriptive parts of the provenance.
 
-**Test.** `test_a_manifest_that_a_coordinator_changed_is_fetched_again_or_refused` and the next two tests in `tests/client/test_changed_answers.py`, and `test_neither_pairs_nor_sample_ids_are_shown_on_a_coordinators_word` in `tests/api/test_page.py`. The stand-in for the service in `tests/coordinator/test_receipts.py` now answers a completion with the digests; its assertions are the same.
+**Test.** `test_a_manifest_that_a_coordinator_changed_is_fetched_again_or_refused` and the next two tests in `tests/client/test_changed_answers.py`, and `test_neither_pairs_nor_sample_ids_are_shown_on_a_coordinators_word` in `tests/api/test_page.py`. The stand-in for the service in `tests/coordinator/test_receipts.py` now answers a completion with the digests; its assertions are the same. Repeated later, these cases, all but the stand-in's, passed 7 runs of 7. They have not been repeated on two busy cores.

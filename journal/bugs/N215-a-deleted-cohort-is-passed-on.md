@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** Once a colleague's cohort is deleted, its results can be newly shared only with that colleague. Shares that were made before stay.
 
-**Test.** `tests/ledger/test_passing_on.py`.
+**Test.** `tests/ledger/test_passing_on.py`. Repeated later, these cases passed 7 runs of 7. They have not been repeated on two busy cores.

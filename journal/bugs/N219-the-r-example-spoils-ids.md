@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None.
 
-**Test.** `test_the_r_example_keeps_the_samples_apart_in_any_locale` in `tests/examples/test_examples.py`.
+**Test.** `test_the_r_example_keeps_the_samples_apart_in_any_locale` in `tests/examples/test_examples.py`. Repeated later, these cases passed 7 runs of 7. They have not been repeated on two busy cores.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None.
 
-**Test.** `test_a_proxy_may_put_the_service_under_any_path` and the next test in `tests/ops/test_impostors.py`.
+**Test.** `test_a_proxy_may_put_the_service_under_any_path` and the next test in `tests/ops/test_impostors.py`. Repeated later, these cases passed 7 runs of 7. They have not been repeated on two busy cores.
