@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** The room still to be written was reckoned from the share of tiles that remain. But such a job's reservation grows with its tiles, and so has mostly been written. It was counted twice, and [N155](N155-a-second-sparse-job-fails-for-room.md)'s test for jobs that wait for each other fired too early. Also, the larger answer went on, though the other might need less to end.
 
-**Fix.** For a job with a minimum, what is unwritten is its reservation less its tiles. The answer that needs less goes on. None of the 70 cases fails now, with a store of a given size or a measured one. If the upload stays, both jobs can still wait for each other; that is a case of [N203](N203-misleading-first-tiles-fail-a-sparse-job.md).
+**Fix.** For a job with a minimum, what is unwritten is its reservation less its tiles. The answer that needs less beyond its tiles goes on. The first version counted room that was only reserved as if it were filled, and a tester showed that this failed a job that had ended before; `test_room_that_is_only_reserved_puts_no_answer_ahead` has that case. None of the 70 cases fails now, with a store of a given size or a measured one. If the upload stays, both jobs can still wait for each other; that is a case of [N203](N203-misleading-first-tiles-fail-a-sparse-job.md).
 
 **Cost.** Reckoning the free room of a measured store sums the tiles of the running jobs that have a minimum. That was not timed.
 

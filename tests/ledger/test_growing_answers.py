@@ -126,6 +126,13 @@ async def test_two_answers_that_an_upload_crowds_for_a_while_both_end(
     assert [late or early for early, late in zip(before, after, strict=True)] == ["done"] * 2
 
 
+async def test_room_that_is_only_reserved_puts_no_answer_ahead(desk: Desk):
+    growing = Growing(desk)
+    assert await growing.commit(await growing.start(*[2000] * 4))
+    assert not await growing.commit(await growing.start(*[1950] * 4, reserved=2500))
+    assert await growing.run() == ["done"] * 2
+
+
 async def test_answers_that_grow_only_at_their_ends_do_not_wait_for_each_other_for_ever(desk: Desk):
     growing = Growing(desk)
     for _ in range(2):

@@ -241,7 +241,8 @@ _RIVAL = f"""rival AS MATERIALIZED (
         FROM tiles WHERE job_id = jobs.id) AS answer
     WHERE {_MAY_GROW} AND {HAS_MINIMUM} AND id <> %(id)s AND (
         waits_for_bytes IS NOT NULL OR in_the_end > table_bytes
-        AND {_needs("in_the_end")} <= (SELECT {_needs(_IN_THE_END)} FROM jobs WHERE id = %(id)s))
+        AND {needed("in_the_end")} - held
+            <= (SELECT {needed(_IN_THE_END)} - (SELECT held FROM grown) FROM jobs WHERE id = %(id)s))
     ORDER BY held DESC NULLS LAST LIMIT 1)"""
 
 # The first tiles may mislead. If the jobs that wait then leave one of them too little even of an otherwise
