@@ -1,13 +1,13 @@
 # N249: A square table is transposed on one coordinator's word
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** A proxy in place of a coordinator's memory turned on a manifest's `transposed`. For two cohorts of 30 samples the client returned the transpose under the right IDs, with no error.
 
-**Cause.** N214 tests that flag only through the table's shape.
+**Cause.** N214 tested that flag only through the table's shape.
 
-**What is left to do.** Let the provenance take each input's digest from the cohort's own row in the ledger, and let the client and the page test that these are the plan's two digests, in the order that the flag gives. That passed its own tests, but touches every download, and has not been run against all the tests that it affects.
+**Fix.** The provenance takes each input's digest from the cohort's own row in the ledger. The client and the page test that these are the plan's two digests, in the order that the flag gives.
 
-**Test.** `tests/cases/a_square_table_is_transposed.py`.
+**Cost.** None.
 
-**For users.** If two cohorts have the same number of samples, a bit that flips in a coordinator can give you the transpose of their result, with no error. `kinmul verify` compares a result with your files.
+**Test.** `test_a_square_table_is_not_transposed_on_a_coordinators_word` in `tests/client/test_changed_answers.py` and in `tests/api/test_page.py`.

@@ -3,23 +3,22 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 11
+## Open: 10
 
 | | bug | found by |
 | --- | --- | --- |
 | N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
 | N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | the review |
-| N197 | [A table that has lost many tiles needs one failed download for every twenty or so](N197-a-lost-table-needs-many-downloads.md) | a tester |
 | N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
 | N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
 | N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a tester |
+| N265 | [A dead store node's copies are never made again once others were taken out](N265-no-repair-after-nodes-were-taken-out.md) | a tester |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
-| R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 
-## Settled: 249
+## Settled: 262
 
 | | bug | found by |
 | --- | --- | --- |
@@ -201,6 +200,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N194 | [A restore of the newest snapshot ends newer tokens and shares](N194-an-abandoned-branch-overrules-later-grants.md) | a tester |
 | N195 | [A burst of TLS connections is taken for strangers](N195-a-burst-of-tls-connections-is-taken-for-strangers.md) | a tester |
 | N196 | [The single store's node exits if it is started with no free byte](N196-the-single-store-exits-on-a-full-disk.md) | a tester |
+| N197 | [A table that has lost many tiles needs one failed download for every twenty or so](N197-a-lost-table-needs-many-downloads.md) | a tester |
 | N200 | [The refused tiles of a job that waits for room stay on the workers](N200-a-waiting-jobs-refused-tiles-fill-the-workers.md) | the review |
 | N201 | [A stale report that a product is coming discards it](N201-a-stale-coming-discards-a-product.md) | a tester |
 | N202 | [During an upload, one slow holder takes all of the readers' archive streams](N202-one-slow-holder-takes-the-readers-streams.md) | a tester |
@@ -231,6 +231,17 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N242 | [A full temporary disk hides htslib's complaints](N242-a-full-disk-hides-damage.md) | a tester |
 | N243 | [With stderr closed, remarks end up among the data](N243-a-closed-stderr.md) | a tester |
 | N244 | [A `.pvar` that has lost an ALT gives wrong calls](N244-a-pvar-that-has-lost-an-alt.md) | a tester |
+| N245 | [`--align` takes a reference base for a deletion that a `.bim` lists the other way round](N245-a-deletion-that-a-bim-lists-the-other-way.md) | a tester |
+| N246 | [Dosages on another species' numbered X are read as diploid](N246-dosages-on-a-numbered-x.md) | a tester |
+| N247 | [An array with `REF`, `ALT` and `counted` is refused](N247-an-array-that-counts-alt-is-refused.md) | a tester |
+| N248 | [An address that once answered 404 stays written off](N248-an-address-stays-written-off.md) | a tester |
+| N249 | [A square table is transposed on one coordinator's word](N249-a-square-table-is-transposed.md) | a tester |
+| N260 | [A right ledger disk is overwritten if its last changes were confirmed without the store](N260-a-disk-with-changes-made-without-the-store-is-overwritten.md) | a tester |
+| N261 | [`kinmul archive` succeeds while the ledger or the store is on an old disk](N261-archive-succeeds-on-an-old-disk.md) | the review |
+| N262 | [A new store is called full after a restore, since the former one was](N262-a-restored-store-is-called-full.md) | the review |
+| N263 | [A waiting job's lost tiles keep the store "full" for ever](N263-lost-tiles-keep-the-store-full.md) | a tester |
+| N264 | [Another branch's erasure ends shares that were given later](N264-another-branchs-erasure-ends-later-shares.md) | a tester |
+| N266 | [`restore --despite-damage` does not record the cohorts that it knows to be damaged](N266-a-restore-does-not-record-damaged-cohorts.md) | a tester |
 | N280 | [A negative period would delete tables at once](N280-a-negative-period-deletes-at-once.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
@@ -266,6 +277,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R4 | [Cohorts are never scrubbed, and erasure's periods can clash](R4-cohorts-are-never-scrubbed-and-erasures-periods-can-clash.md) | the review |
 | R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
 | R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
+| R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
 | T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | the review |
 | T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
 | T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |

@@ -234,6 +234,23 @@ def test_neither_pairs_nor_sample_ids_are_shown_on_a_coordinators_word(page: Pag
     expect(page.locator("#downloads")).to_have_count(0)
 
 
+def test_a_square_table_is_not_transposed_on_a_coordinators_word(page: Page, ann: Caller):
+    """N249."""
+    a, b = ann.upload(genotypes(7), name="york"), ann.upload(genotypes(8), name="leeds")
+    ann.finish(a, b)
+    ann.finish(b, a)
+
+    def flipping(route):
+        answer = route.fetch()
+        route.fulfill(response=answer, json=answer.json() | {"transposed": False})
+
+    sign_in(page, ann.token)
+    expect(page.locator("#downloads")).to_have_count(1)
+    page.route("**/manifest", flipping)
+    page.reload()
+    expect(page.locator("#table .error")).to_contain_text("arrived damaged")
+
+
 def test_kinship_from_the_form_to_the_plot_and_the_file(page: Page, cluster: Cluster, ann: Caller, tmp_path):
     client = cluster.connect(ann.token)
     york = client.upload(write_bed(tmp_path / "york.bed", relatives()), missing="pairwise")

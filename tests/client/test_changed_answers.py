@@ -6,12 +6,14 @@ import os
 from pathlib import Path
 
 import numpy as np
+import psycopg
 import pytest
 
 import kinmul
 from kinmul.client.deriving import TRIES
 from kinmul.client.stored import READS
 from kinmul.client.table import Table
+from kinmul.ledger import connect
 from tests import matrices
 from tests.client.relay import relay
 from tests.client.support import write_bed
@@ -93,6 +95,23 @@ def test_a_manifest_that_a_coordinator_changed_is_fetched_again_or_refused(clust
         with pytest.raises(kinmul.Corrupt, match="manifest"):
             job.result()
         assert job.result().manifest == right
+
+
+@pytest.mark.parametrize("where", ["manifest", "ledger"])
+def test_a_square_table_is_not_transposed_on_a_coordinators_word(cluster, where):
+    """N249."""
+    client, other = cluster.connect(), matrices.cohort(30, 200, seed=len(where))
+    job = client.submit(client.upload(SMALL), client.upload(other))
+    assert np.array_equal(job.result(120)[:], matrices.product(SMALL, other))
+    if where == "ledger":
+        with psycopg.connect(connect.dsn(cluster.config)) as ledger:
+            ledger.execute("UPDATE jobs SET transposed = true WHERE id = %s", [job.id])
+    flips = READS if where == "manifest" else 0
+    with (
+        relay(cluster.url, changing("/manifest", b'"transposed":false', b'"transposed":true', flips)) as url,
+        pytest.raises(kinmul.Corrupt, match="order of its table"),
+    ):
+        kinmul.connect(url, cluster.token).job(job.id).result()
 
 
 @pytest.mark.parametrize(("before", "after"), [(b'"york2"', b'"york3"'), (b'"rs2"', b'"rs3"')])

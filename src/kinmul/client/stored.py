@@ -177,6 +177,9 @@ def _fault_of(manifest: models.Manifest) -> str | None:
         (n, manifest.markers) for n in manifest.shape
     ]:
         return "has another shape than its cohorts"
+    plan = cast(dict[str, dict[str, str]], manifest.provenance["plan"])
+    if [each["digest"] for each in inputs] != [plan[side]["digest"] for side in "ab"]:
+        return "does not have its cohorts in the order of its table"
     down, across = (-(-size // step) for size, step in zip(manifest.shape, manifest.chunk_shape, strict=True))
     tiles = {
         row * across + column for row in range(down) for column in range(row * manifest.symmetric, across)

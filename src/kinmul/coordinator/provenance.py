@@ -24,7 +24,7 @@ def provenance(
         "computed_by": table.table_id,
         "computed_at": table.computed_at.isoformat(),
         "transposed": table.transposed,
-        "inputs": [_input(table.a, a, rows), _input(table.b, b, columns)],
+        "inputs": [_input(table.a, table.a_digest, a, rows), _input(table.b, table.b_digest, b, columns)],
         "plan": msgspec.to_builtins(plan) | {"digest": plan.digest},
         "primes": list(plan.primes),
         "check": {"test": "Freivalds", "error_bound_log2": ERROR_BOUND_LOG2, "for_each": "chunk"},
@@ -69,9 +69,11 @@ def _inputs(*sides: models.Labels) -> str:
     return " ".join(sentences)
 
 
-def _input(cohort_id: str, cohort: CohortFacts, labels: models.Labels) -> dict[str, Any]:
+def _input(cohort_id: str, digest: str | None, cohort: CohortFacts, labels: models.Labels) -> dict[str, Any]:
+    """The digest does not come from the plan, so that clients can test `transposed` by the two."""
     described = {
         "id": cohort_id,
+        "digest": digest or cohort.digest,
         "sources": labels.sources,
         "alignment": labels.alignment,
         "steps": [step.model_dump() for step in labels.steps],

@@ -23,6 +23,8 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     tiles: dict[int, str]
     a: str
     b: str
+    a_digest: str | None  # of its genotypes, from the cohort's own row
+    b_digest: str | None
     row_labels: bytes
     column_labels: bytes
     row_digest: str | None = None
@@ -49,6 +51,7 @@ _STORED = "job_id AS table_id, tile, digest, size_bytes, good"
 _TABLE = f"""
 {_LOGGED}
 SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j.a, j.b,
+    a.facts ->> 'digest' AS a_digest, b.facts ->> 'digest' AS b_digest,
     a.sample_labels AS row_labels, b.sample_labels AS column_labels,
     a.label_digests ->> 'samples' AS row_digest, b.label_digests ->> 'samples' AS column_digest,
     (SELECT json_object_agg(tile, digest ORDER BY tile) FROM tiles WHERE job_id = j.table_id) AS tiles

@@ -20,6 +20,7 @@ export async function checkedManifest(job) {
   const sound =
     ["row", "column"].every(hasIds) &&
     provenance.inputs.every((input, side) => input.samples === shapeOf(manifest)[side] && input.markers === markers) &&
+    provenance.inputs.every((input, side) => input.digest === provenance.plan[(manifest.transposed ? "ba" : "ab")[side]].digest) &&
     grid.every((bands, side) => bands === Math.ceil(shape[side] / chunk_shape[side])) &&
     tiles.length === (symmetric ? (grid[0] * (grid[0] + 1)) / 2 : grid[0] * grid[1]) &&
     tiles.every(isTile);
