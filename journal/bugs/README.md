@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 10
+## Open: 9
 
 | | bug | found by |
 | --- | --- | --- |
@@ -13,12 +13,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
 | N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
 | N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a tester |
-| N265 | [A dead store node's copies are never made again once others were taken out](N265-no-repair-after-nodes-were-taken-out.md) | a tester |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 
-## Settled: 262
+## Settled: 263
 
 | | bug | found by |
 | --- | --- | --- |
@@ -241,6 +240,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N262 | [A new store is called full after a restore, since the former one was](N262-a-restored-store-is-called-full.md) | the review |
 | N263 | [A waiting job's lost tiles keep the store "full" for ever](N263-lost-tiles-keep-the-store-full.md) | a tester |
 | N264 | [Another branch's erasure ends shares that were given later](N264-another-branchs-erasure-ends-later-shares.md) | a tester |
+| N265 | [A dead store node's copies are never made again once others were taken out](N265-no-repair-after-nodes-were-taken-out.md) | a tester |
 | N266 | [`restore --despite-damage` does not record the cohorts that it knows to be damaged](N266-a-restore-does-not-record-damaged-cohorts.md) | a tester |
 | N280 | [A negative period would delete tables at once](N280-a-negative-period-deletes-at-once.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |

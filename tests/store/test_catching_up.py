@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -177,6 +178,9 @@ async def test_lost_copies_return_by_themselves_and_surplus_ones_go(tmp_path: Pa
         store, (lost, *staying) = Store(stores.config), stores.names
         objects = await fill(store, "lost", 60)
         assert stores.holdings(lost, objects)
+        for former in 4, 5:  # nodes that were taken out stay in Ceph's map
+            stores.ceph(lost, "osd", "new", uuid.uuid4(), former)
+        stores.ceph(lost, "osd", "out", 4, 5)
         stores.kill(lost)
         await until(lambda: asyncio.to_thread(lambda: not short_of_copies(stores, objects, *staying)))
         stores.start(lost)

@@ -259,6 +259,8 @@ class Ceph:
             "mon_host": " ".join(self._monitors.values()),
             "mon_osd_down_out_interval": max(1, round(self._config.store.repair_after_s)),
         }
+        if len(self._config.nodes_of("store")) > COPIES:
+            settings["mon_osd_min_in_ratio"] = 0  # it counts the nodes that were taken out for good too
         if tls := self._config.tls:
             settings |= {f"ms_{link}_mode": "secure" for link in _LINKS}
             configure.write_private(RUN / "public.pem", tls.certificate + tls.key)
