@@ -197,3 +197,7 @@ both end in a measured store, which N233's test now does. Of the fixes N190 to N
 N192, N195, N200 to N202, N205, N210, N219 and N231 were only read.
 
 The first cases of L1 to L17, H1 to H18 and S1 to S11 were played again at 26815b4, and none showed its bug. For L2 a copy that restores into a new store stood in again, at e921299.
+W1 to W15 were played again at 6dc2fb0, with the same outcome. The testers' scripts for N245 to N249 and N263 to N265 pass with the fixes.
+
+Two further testers attacked the fixes from N233 on, each for about ten minutes, and found one regression, in N233. They found no changed test less strict.
+They only read N245, N247, N262 to N265 and N280, and nobody tried N239. One could not set up N260's main case, which has so been shown only by the developer who fixed it.

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None.
 
-**Test.** `test_a_square_table_is_not_transposed_on_a_coordinators_word` in `tests/client/test_changed_answers.py` and in `tests/api/test_page.py`.
+**Test.** `test_a_square_table_is_not_transposed_on_a_coordinators_word` in `tests/client/test_changed_answers.py` and in `tests/api/test_page.py`. The tester's case no longer shows the bug.

@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 9
+## Open: 10
 
 | | bug | found by |
 | --- | --- | --- |
@@ -16,6 +16,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
+| R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |
 
 ## Settled: 263
 
