@@ -201,3 +201,30 @@ W1 to W15 were played again at 6dc2fb0, with the same outcome. The testers' scri
 
 Two further testers attacked the fixes from N233 on, each for about ten minutes, and found one regression, in N233. They found no changed test less strict.
 They only read N245, N247, N262 to N265 and N280, and nobody tried N239. One could not set up N260's main case, which has so been shown only by the developer who fixed it.
+
+## After the last fix, at 3b406fc
+
+Six runs went side by side, as the fifth tester had laid them out, at a load average of up to 183. No record broke a promise, and each promise was observed in at least two.
+[The verdicts](../docs/promises.md#the-independent-check) also count the open bugs, by that tester's judgment, to which N234 and N203's stall were added.
+
+| layout | seed | faults | jobs | reads compared | not observed |
+| --- | --- | --- | --- | --- | --- |
+| default | 7601 | 71 | 1,371 | 2,424 | P34 |
+| replicated | 7602 | 81 | 1,231 | 2,383 | P3, P18, P24, P28 |
+| default | 7603 | 80 | 1,276 | 2,270 | P29, P30, P34, P36, P37, P41, P46, P48, P49 |
+| replicated | 7604 | 95 | 1,268 | 2,333 | P10, P28, P29, P30, P36, P37, P41, P46, P48, P49 |
+| default | 7605 | 65 | 1,188 | 2,207 | P10, P24, P28, P30, P34, P36, P37, P46, P48, P49 |
+| replicated | 7606 | 94 | 1,103 | 2,016 | P3, P10, P24, P28, P30, P36, P37, P46, P48, P49 |
+
+```sh
+run.py --seed 7601 --workers 8 --seconds 0 --episodes only_disk_emptied,drill,holders,spares/processes,power_cut,no_workers,storm,one_node_away/worker/pause,sick_disk/store/full,takeover,storm,drill
+run.py --seed 7602 --replicated --workers 8 --seconds 0 --episodes storm,one_node_away/ledger/old,one_node_away/store/old,power_cut,takeover,one_node_away/ledger/full,one_of_each/kill,storm
+run.py --seed 7603 --workers 8 --seconds 0 --no-trials --episodes storm,sick_disk/ledger/full,spares/cut:worker,blackout,sick_disk/store/hang,one_node_away/worker/hang,only_disk_emptied,holders,bad_network/reset,single_processes,storm,drill
+run.py --seed 7604 --replicated --workers 8 --seconds 0 --no-trials --episodes half_alive,drill,failovers,holders,one_node_away/store/hang,spares/processes,blackout,no_workers,storm
+run.py --seed 7605 --workers 8 --seconds 0 --no-trials --episodes power_cut,half_alive,no_workers,drill,sick_disk/worker/full,store_again,flapping,standstill,sick_disk/ledger/hang,spares/cut
+run.py --seed 7606 --replicated --workers 8 --seconds 0 --no-trials --episodes one_node_away/coordinator/cut,storm,one_node_away/store/empty,one_node_away/ledger/cut:ledger,one_node_away/head/power,sick_disk/store/full,one_node_away/ledger/empty,storm,drill,storm
+```
+
+The faults were 108 kills, 102 cuts, 76 pauses, 48 power cuts, 42 empty, 29 full, 26 hung and 24 old disks, 30 stops by SIGTERM, and one spell of reset connections.
+
+At the same commit, the new fault tests of N190, N191, N194, N197, N242, N248, N260 to N264 and N266, and the client's test of N249, passed 10 runs of 10, three of them on two busy cores.
