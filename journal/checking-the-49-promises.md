@@ -205,7 +205,7 @@ They only read N245, N247, N262 to N265 and N280, and nobody tried N239. One cou
 ## After the last fix, at 3b406fc
 
 Six runs went side by side, as the fifth tester had laid them out, at a load average of up to 183. No record broke a promise, and each promise was observed in at least two.
-[The verdicts](../docs/promises.md#the-independent-check) also count the open bugs, by that tester's judgment, to which N234 and N203's stall were added.
+[The verdicts](../docs/promises.md#the-independent-check) also count the open bugs, by that tester's judgment, to which N234, N281 and N203's stall were added.
 
 | layout | seed | faults | jobs | reads compared | not observed |
 | --- | --- | --- | --- | --- | --- |
@@ -228,3 +228,5 @@ run.py --seed 7606 --replicated --workers 8 --seconds 0 --no-trials --episodes o
 The faults were 108 kills, 102 cuts, 76 pauses, 48 power cuts, 42 empty, 29 full, 26 hung and 24 old disks, 30 stops by SIGTERM, and one spell of reset connections.
 
 At the same commit, the new fault tests of N190, N191, N194, N197, N242, N248, N260 to N264 and N266, and the client's test of N249, passed 10 runs of 10, three of them on two busy cores.
+
+From a fresh clone of 98272a0, `make test` passed as root, and `make demo` as an ordinary user. That user's `make test` had 4,540 tests pass, 41 skipped, and one fail, which showed [N281](bugs/N281-a-recent-copy-of-a-store-disk-is-trusted.md).
