@@ -9,6 +9,7 @@ The same was then done on purpose with three nodes. One was away while objects w
 
 **Fix.** None has been tried, for want of time. Counting faster would only narrow the gap. To close it, a node that was killed while another was away would have to wait as if its disk were old, and the store would then stay down until all three are back.
 
-**Test.** `tests/cases/a_recent_copy_of_a_store_disk_is_trusted.py`, which is expected to fail. The test named above is unchanged, and so can fail again for this reason if it writes its objects in under a second.
+**Test.** `tests/cases/a_recent_copy_of_a_store_disk_is_trusted.py`, which is expected to fail.
+The test named above, and `test_an_old_disk_makes_no_majority_with_a_node_that_was_away`, met either this case or an older copy, as chance had it. Both now wait until the copy is older, with the same assertions, and the script plays the recent copy on purpose. That mends nothing in the system.
 
 **For users.** If you put an earlier copy of a Ceph node's folder back, start that node only while all the others are up. Or start it on an empty folder. A copy from the last second before it died is not recognised as old, and confirmed objects can then be missing.

@@ -29,6 +29,12 @@ def copy_disk(stores: Stores, name: str) -> None:
         subprocess.run(["cp", "-a", stores.root / name / "data", stores.root / "old"], check=True)
 
 
+def let_the_copy_age(stores: Stores, name: str) -> None:
+    """A copy from a node's last second is not recognised. That is N281, which tests/cases shows."""
+    copied = int((stores.root / "old/count").read_text())
+    wait_until(lambda: int((stores.root / name / "data/count").read_text()) > copied + 1, "it to count")
+
+
 def put_old_disk_back(stores: Stores, name: str) -> None:
     shutil.rmtree(stores.root / name / "data")
     (stores.root / "old").rename(stores.root / name / "data")
@@ -83,6 +89,7 @@ async def test_an_old_disk_makes_no_majority_with_a_node_that_was_away(stores: S
     copy_disk(stores, old)
     signal_all(stores.family(away), fault)
     new = await fill(store, "meanwhile", 30)
+    let_the_copy_age(stores, old)
     stores.kill(*stores.names)
     put_old_disk_back(stores, old)
 
@@ -111,6 +118,7 @@ async def test_an_old_disk_does_not_speak_for_objects_of_which_the_monitors_know
         copy_disk(stores, old)
         stores.kill(away)
         objects = await fill(Store(stores.config), "meanwhile", 100)
+        let_the_copy_age(stores, old)
         stores.kill(old, current)
         put_old_disk_back(stores, old)
         stores.spawn(old), stores.spawn(away)
