@@ -15,9 +15,9 @@ $(BIN)/uv:
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet uv
 
-.venv/installed: $(BIN)/uv pyproject.toml requirements.txt $(wildcard src/kinmul/*/c/*)
+.venv/installed: $(BIN)/uv pyproject.toml requirements.txt $(shell find src -name "*.[ch]")
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python -r requirements.txt
-	rm -f src/kinmul/*/_compiled.*
+	find src -name "_compiled.*" -delete
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps --reinstall --editable .
 	$(BIN)/python -m compileall -q src
 	touch $@

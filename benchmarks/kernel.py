@@ -25,12 +25,12 @@ from typing import get_args
 import numpy as np
 
 from benchmarks.cohorts import FOUNDERS, Population, Values, founders
-from kinmul import kernel
+from kinmul.arithmetic import kernel
+from kinmul.arithmetic.coding.grid import Weights, spare_weights
+from kinmul.arithmetic.kernel import Packed, Share
+from kinmul.arithmetic.kernel.operand import CENTRED, DOSAGE, GenotypeCoding
 from kinmul.check.codings import ALLELES
 from kinmul.check.sums import Sums
-from kinmul.coding.grid import Weights, spare_weights
-from kinmul.kernel import Packed, Share
-from kinmul.kernel.operand import CENTRED, DOSAGE, GenotypeCoding
 
 LARGEST_PRIME = (1 << 31) - 1
 TURNS = 5

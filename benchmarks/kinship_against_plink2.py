@@ -22,8 +22,8 @@ from benchmarks import options as shared
 from benchmarks.cohorts import Cohort, Population
 from benchmarks.on_kinmul import Kinmul, open_kinmul
 from benchmarks.service import folder, say
-from kinmul.genotypes.formats.bed import MAGIC
-from kinmul.genotypes.packing import pack, transpose
+from kinmul.data.formats.bed import MAGIC
+from kinmul.data.packing import pack, transpose
 
 CORES = len(os.sched_getaffinity(0))
 KINMUL = Path(sys.executable).with_name("kinmul")

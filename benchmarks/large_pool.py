@@ -24,8 +24,8 @@ from aiohttp import web
 from benchmarks import nodes, options, workload
 from benchmarks.on_kinmul import Kinmul, open_kinmul
 from kinmul.config import GIB, Config, load
+from kinmul.data.chunks import chunk_count
 from kinmul.engine.messages import Answer, Call, Roster, encode
-from kinmul.genotypes.chunks import chunk_count
 from kinmul.net import tls
 from kinmul.planning import costs
 from kinmul.planning.plan import Plan
@@ -34,7 +34,7 @@ from kinmul.protocol import tasks
 from kinmul.protocol.members import Member
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.protocol.vouchers import voucher
-from kinmul.worker.turns import Gate
+from kinmul.worker.resources.turns import Gate
 
 RATE = 1e12  # multiply-adds a second
 CHECK_S = 0.02

@@ -21,9 +21,9 @@ from benchmarks.service import folder, say
 from benchmarks.year_of_jobs import BUSIEST, cohort_id, job_id
 from kinmul.config import Config, load
 from kinmul.coordinator import maintenance
+from kinmul.data import chunks
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import KinmulError
-from kinmul.genotypes import chunks
-from kinmul.genotypes.sources import open_source
 from kinmul.ledger import Ledger
 from kinmul.ledger.connect import short_connection
 from kinmul.store import keys

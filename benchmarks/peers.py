@@ -12,7 +12,7 @@ from kinmul.ops import configure
 from kinmul.protocol.replies import Tag, seal
 from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
-from kinmul.worker.heap import Heap
+from kinmul.worker.resources.heap import Heap
 
 TAG = Tag("0" * 16, "0" * 64, 1, 2, 3, 4, 5)
 AT_ONCE = 8

@@ -29,7 +29,7 @@ import kinmul
 from benchmarks import cohorts, options
 from benchmarks.cohorts import Cohort, Population
 from benchmarks.on_kinmul import Kinmul, open_kinmul
-from kinmul.reducers.storage import expand_tile
+from kinmul.analyses.storage import expand_tile
 
 WAIT_S = 1800
 

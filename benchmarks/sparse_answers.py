@@ -18,8 +18,8 @@ import kinmul
 from benchmarks import options as shared
 from benchmarks.on_kinmul import open_kinmul
 from benchmarks.service import folder
-from kinmul.genotypes.formats.bed import MAGIC
-from kinmul.genotypes.packing import pack
+from kinmul.data.formats.bed import MAGIC
+from kinmul.data.packing import pack
 from kinmul.protocol.models import Submission
 
 RELATED_SHARE = 0.3

@@ -9,7 +9,7 @@ from collections import Counter
 import numpy as np
 
 from kinmul.config import Config
-from kinmul.ledger import members
+from kinmul.ledger.records import members
 from kinmul.net import http, tls
 from kinmul.net.policy import Attempt
 from tests import matrices

@@ -21,7 +21,7 @@ from typing import Any
 
 import psycopg
 
-from kinmul.ledger.garbage import SUM_UP_TOTALS
+from kinmul.ledger.records.garbage import SUM_UP_TOTALS
 
 USERS = 40
 BUSIEST = "user-0"

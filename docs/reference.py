@@ -11,4 +11,6 @@ import kinmul
 vars(kinmul).update({name: getattr(kinmul, name) for name in kinmul.__all__})
 
 pdoc.render.configure(docformat="google", show_source=False, footer_text=f"kinmul {kinmul.__version__}")
-pdoc.pdoc("kinmul", "kinmul.client.stored", "kinmul.protocol.models", output_directory=Path(sys.argv[1]))
+pdoc.pdoc(
+    "kinmul", "kinmul.client.tiles.stored", "kinmul.protocol.models", output_directory=Path(sys.argv[1])
+)

@@ -22,8 +22,9 @@ import psutil
 import kinmul
 from kinmul.config import Config, Role, load
 from kinmul.engine import stock
-from kinmul.ops import children, configure, ports
-from kinmul.ops.children import alive, send, tail
+from kinmul.ops import configure
+from kinmul.supervision import children, ports
+from kinmul.supervision.children import alive, send, tail
 from tests import health, logs, matrices, needs
 from tests.waiting import wait_until
 

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import HealthCheck, settings
 from threadpoolctl import threadpool_limits
 
-from kinmul.ops import ports
+from kinmul.supervision import ports
 from tests.cluster import Cluster, free_segments, running
 
 # Timings belong in benchmarks: a busy machine must not fail a property.

@@ -10,8 +10,8 @@ from typing import TypeVar
 
 import pytest
 
-from kinmul.ops.ceph.programs import require_installed
-from kinmul.ops.children import NodeFailed
+from kinmul.bundled.ceph.programs import require_installed
+from kinmul.supervision.children import NodeFailed
 from tests import quick
 
 Report = TypeVar("Report", pytest.TestReport, pytest.CollectReport)

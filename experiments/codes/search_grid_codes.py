@@ -1,4 +1,4 @@
-"""Finds the table of grid codes in src/kinmul/coding/grid.py, and prints it.
+"""Finds the table of grid codes in src/kinmul/arithmetic/coding/grid.py, and prints it.
 
     python experiments/codes/search_grid_codes.py
 
@@ -11,7 +11,7 @@ import math
 
 import numpy as np
 
-from kinmul.coding.grid import MOST_WEIGHT, PRIMES, Point, lagrange_weights
+from kinmul.arithmetic.coding.grid import MOST_WEIGHT, PRIMES, Point, lagrange_weights
 
 SHAPES = [(1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (2, 4), (3, 3), (3, 4), (4, 4), (4, 5)]
 SPARES = 4

@@ -7,15 +7,15 @@ from kinmul.errors import Corrupt, JobFailed, KinmulError, Refused, Unavailable
 
 if TYPE_CHECKING:
     from kinmul.client.analyses import grm, kinship, multiply
-    from kinmul.client.cohort import Cohort
+    from kinmul.client.cohorts.cohort import Cohort
     from kinmul.client.connection import Client, connect
-    from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
     from kinmul.client.job import Job
-    from kinmul.client.pairs import Pairs
     from kinmul.client.records import JobReport, Provenance
-    from kinmul.client.sparse import SparseTable
-    from kinmul.client.table import Table
-    from kinmul.client.verification import Verified, verify
+    from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+    from kinmul.client.results.pairs import Pairs
+    from kinmul.client.results.sparse import SparseTable
+    from kinmul.client.results.table import Table
+    from kinmul.client.verify.verification import Verified, verify
 
 __version__ = "0.1.0"
 __all__ = [
@@ -45,21 +45,21 @@ __all__ = [
 # The client is imported only when it is used, because every node imports this package.
 _MODULES = {
     "Client": "connection",
-    "Cohort": "cohort",
+    "Cohort": "cohorts.cohort",
     "Job": "job",
     "JobReport": "records",
-    "Pairs": "pairs",
+    "Pairs": "results.pairs",
     "Provenance": "records",
-    "RelationshipMatrix": "grm",
-    "SparseTable": "sparse",
-    "SparseRelationshipMatrix": "grm",
-    "Table": "table",
-    "Verified": "verification",
+    "RelationshipMatrix": "results.grm",
+    "SparseTable": "results.sparse",
+    "SparseRelationshipMatrix": "results.grm",
+    "Table": "results.table",
+    "Verified": "verify.verification",
     "connect": "connection",
     "grm": "analyses",
     "kinship": "analyses",
     "multiply": "analyses",
-    "verify": "verification",
+    "verify": "verify.verification",
 }
 
 

@@ -10,8 +10,8 @@ from typing import Any
 import httpx
 import numpy as np
 
-from kinmul.genotypes import chunks
-from kinmul.genotypes.sources import open_source
+from kinmul.data import chunks
+from kinmul.data.cohorts.sources import open_source
 from kinmul.store.client import Store
 from tests import matrices
 from tests.cluster import Cluster, wait_until

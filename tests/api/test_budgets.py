@@ -2,7 +2,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from kinmul.coordinator.http.gate import RequestLimit
+from kinmul.coordinator.api.gate import RequestLimit
 from kinmul.errors import Unavailable
 
 

@@ -12,14 +12,14 @@ import httpx
 import numpy as np
 import pytest
 
+from kinmul.analyses import kinship, storage
+from kinmul.bundled.seaweed import front
 from kinmul.config import MIB
-from kinmul.coordinator.http import sparse
-from kinmul.coordinator.http.gate import RequestGate
-from kinmul.genotypes import chunks
+from kinmul.coordinator.api import sparse
+from kinmul.coordinator.api.gate import RequestGate
+from kinmul.data import chunks
 from kinmul.ops import configure
-from kinmul.ops.seaweed import front
 from kinmul.protocol import count_sums
-from kinmul.reducers import kinship, storage
 from tests.api.caller import Caller
 from tests.cluster import Cluster, running
 

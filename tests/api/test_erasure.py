@@ -8,8 +8,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from kinmul.genotypes import chunks
-from kinmul.genotypes.sources import open_source
+from kinmul.data import chunks
+from kinmul.data.cohorts.sources import open_source
 from kinmul.store.client import Store
 from tests import matrices
 from tests.cluster import command_line, running, signal_all, wait_until

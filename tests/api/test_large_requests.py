@@ -7,9 +7,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from kinmul.coordinator import labels
-from kinmul.coordinator.http import completion
-from kinmul.coordinator.turns import AT_ONCE, COSTLY_S, Turns
+from kinmul.coordinator.api import completion
+from kinmul.coordinator.cohorts import labels
+from kinmul.coordinator.user_limits import AT_ONCE, COSTLY_S, Turns
 from kinmul.errors import Refused
 from kinmul.protocol import models
 from tests.api.caller import Caller, genotypes

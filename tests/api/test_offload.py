@@ -1,7 +1,7 @@
 import asyncio
 
-from kinmul.coordinator.http import tables
-from kinmul.coordinator.http.offload import INLINE_BYTES, Offload
+from kinmul.coordinator.api import tables
+from kinmul.coordinator.offload import INLINE_BYTES, Offload
 
 
 async def test_a_process_that_was_prepared_has_imported_the_module_of_its_work():

@@ -12,9 +12,9 @@ import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 import kinmul
-from kinmul.genotypes.chunks import digest
+from kinmul.analyses.storage import compress, compress_tile
+from kinmul.data.chunks import digest
 from kinmul.ledger import connect
-from kinmul.reducers.storage import compress, compress_tile
 from kinmul.store import keys
 from tests import needs
 from tests.api.caller import Caller, genotypes, in_store

@@ -6,8 +6,8 @@ import numpy as np
 import psycopg
 import pytest
 
-from kinmul.coordinator.http.gate import BODY_BYTES
-from kinmul.genotypes.chunks import digest
+from kinmul.coordinator.api.gate import BODY_BYTES
+from kinmul.data.chunks import digest
 from kinmul.ledger import connect
 from tests.api.caller import Caller, genotypes, in_store, packed_chunks
 from tests.cluster import Cluster, wait_until

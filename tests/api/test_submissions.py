@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from kinmul.client import facts
-from kinmul.genotypes.chunks import digest
+from kinmul.data.chunks import digest
 from tests.api.caller import Caller, genotypes, packed_chunks
 from tests.cluster import Cluster, running, wait_until
 from tests.matrices import product

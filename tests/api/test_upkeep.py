@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from kinmul.coordinator.maintenance import COLLECT_EVERY_S
-from kinmul.genotypes.chunks import digest
+from kinmul.data.chunks import digest
 from kinmul.ledger import connect
 from kinmul.ops import doctor
 from kinmul.store import keys

@@ -1,8 +1,8 @@
 """The archiver's decisions, on a clock that the test sets."""
 
-from kinmul.coordinator.archive import backlog as rules
-from kinmul.coordinator.archive.backlog import Backlog, Call
-from kinmul.ledger.archive import UnarchivedTile
+from kinmul.coordinator.results import backlog as rules
+from kinmul.coordinator.results.backlog import Backlog, Call
+from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.protocol.tiles import Copied
 
 POOL = {f"w{number}" for number in range(8)}

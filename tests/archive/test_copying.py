@@ -7,13 +7,13 @@ from pathlib import Path
 
 import pytest
 
+from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
-from kinmul.genotypes.chunks import digest
 from kinmul.protocol.tiles import Copied, Copy, Release
 from kinmul.store import client, keys
-from kinmul.worker import tile_files
-from kinmul.worker.archiving import Copier
-from kinmul.worker.tile_files import TileFiles
+from kinmul.worker.segments import tile_files
+from kinmul.worker.segments.archiving import Copier
+from kinmul.worker.segments.tile_files import TileFiles
 from tests.cluster import wait_until
 from tests.store.rig import Stores
 

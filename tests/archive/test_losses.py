@@ -1,6 +1,6 @@
 """How often a table's job is started afresh while its tiles are being found lost."""
 
-from kinmul.coordinator.archive.losses import Losses
+from kinmul.coordinator.results.losses import Losses
 
 
 def reopenings(found_at):

@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from kinmul.ops import configure, ports
+from kinmul.supervision import ports
+from kinmul.supervision.private_files import save_config
 from tests import matrices
 from tests.archive.support import A, B, upload
 from tests.cluster import running
@@ -13,7 +14,7 @@ def test_a_coordinator_archives_the_tiles_of_holders_that_are_cut_off_from_the_s
         cohorts, config, own = upload(cluster), cluster.config, cluster.dir / "cut-off.toml"
         nowhere = next(ports.free_blocks())
         nodes = tuple(replace(node, port=nowhere) if node.role == "store" else node for node in config.nodes)
-        configure.save(replace(config, nodes=nodes), own)
+        save_config(replace(config, nodes=nodes), own)
         for node in cluster.workers:
             node.argv[node.argv.index("--config") + 1] = str(own)
             node.restart()

@@ -5,15 +5,15 @@ from unittest.mock import MagicMock, Mock
 
 import msgspec
 
-from kinmul.coordinator.archive.archiver import Archiver
-from kinmul.coordinator.pool import Pool
+from kinmul.coordinator.results.archiver import Archiver
+from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
-from kinmul.genotypes.chunks import digest
-from kinmul.ledger.archive import UnarchivedTile
+from kinmul.ledger.records.archive import UnarchivedTile
+from kinmul.pool.sessions import Pool
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Assignment, Report
 from kinmul.protocol.tiles import Release
-from kinmul.worker.tile_files import TileFiles
+from kinmul.worker.segments.tile_files import TileFiles
 
 DATA = b"a tile"
 

@@ -10,8 +10,8 @@ import httpx
 import numpy as np
 import pytest
 
-from kinmul.genotypes.chunks import digest
-from kinmul.ledger.archive import unarchived_tiles
+from kinmul.data.chunks import digest
+from kinmul.ledger.records.archive import unarchived_tiles
 from tests import matrices
 from tests.api.caller import Caller
 from tests.archive.support import A, B, done_but_unarchived, store_down, tile_files, upload

@@ -16,21 +16,22 @@ import msgspec
 import pytest
 
 from kinmul.config import Config
-from kinmul.coordinator import bucket, maintenance, marks
-from kinmul.coordinator.archive.archiver import Archiver
-from kinmul.coordinator.examiner import Examiner
+from kinmul.coordinator import maintenance
+from kinmul.coordinator.results.archiver import Archiver
+from kinmul.coordinator.results.examiner import Examiner
+from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.genotypes import chunks
+from kinmul.integrity import bucket, claims, marks
 from kinmul.ledger import dump
-from kinmul.ledger.cohorts import PackedLabels
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.records.cohorts import PackedLabels
+from kinmul.ledger.records.ownership import JobProgress
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
 from kinmul.ops.backup.archive import Archive
 from kinmul.ops.backup.choice import choose
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol.tiles import Copied, Copy
-from kinmul.store import claims, keys
+from kinmul.store import keys
 from kinmul.store.client import Store
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
 from tests.ledger.desk import Desk, Server, verified

@@ -18,17 +18,17 @@ import pytest
 import typer
 
 from kinmul.cli import backup
-from kinmul.coordinator import maintenance, marks, memory
-from kinmul.coordinator.archive import archiver
-from kinmul.coordinator.examiner import Examiner
-from kinmul.coordinator.owned import OwnedJob
+from kinmul.coordinator import maintenance
+from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.results import archiver
+from kinmul.coordinator.results.examiner import Examiner
 from kinmul.coordinator.runner import Runner
+from kinmul.data import chunks
 from kinmul.errors import Refused, Unavailable
-from kinmul.genotypes import chunks
+from kinmul.integrity import agreement, marks, memory
 from kinmul.ledger import Ledger, dump
 from kinmul.ledger.marks import Marks, Position
-from kinmul.ledger.ownership import JobProgress
-from kinmul.ops import agreement
+from kinmul.ledger.records.ownership import JobProgress
 from kinmul.ops.backup import transfer
 from kinmul.ops.backup.archive import Archive
 from kinmul.store import keys
@@ -665,7 +665,7 @@ async def test_a_restore_whose_ledger_goes_away_once_it_is_loaded(
 
     monkeypatch.setattr(Ledger, "migrate", fail_the_second_time)
     if away == "for long":
-        monkeypatch.setattr("kinmul.ops.agreement.OUTAGE_S", -1)
+        monkeypatch.setattr("kinmul.integrity.agreement.OUTAGE_S", -1)
         with pytest.raises(Unavailable, match="the snapshot was loaded"):
             await copy.restore(archive)
     else:

@@ -5,13 +5,14 @@ from pathlib import Path
 
 import pytest
 
-from kinmul.genotypes.chunks import digest
+from kinmul.data.chunks import digest
+from kinmul.integrity import claims
 from kinmul.ledger import dump
 from kinmul.protocol.tiles import Copied, Copy
-from kinmul.store import claims, keys
+from kinmul.store import keys
 from kinmul.store.client import Store
-from kinmul.worker.archiving import Copier
-from kinmul.worker.tile_files import TileFiles
+from kinmul.worker.segments.archiving import Copier
+from kinmul.worker.segments.tile_files import TileFiles
 from tests.api.caller import Caller, genotypes, in_store, packed_chunks
 from tests.backup.test_backup import empty_prefix
 from tests.cluster import Cluster, running

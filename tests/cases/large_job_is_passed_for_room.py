@@ -13,7 +13,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[2]))
 from msgspec.structs import replace
 
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import TILES, Desk, Server
 
 DATES = "accepted_at", "started_at", "ended_at", "expires_at"

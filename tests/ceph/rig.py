@@ -27,8 +27,8 @@ import psutil
 import pytest
 
 from kinmul.net import certificates
-from kinmul.ops import ports
-from kinmul.ops.children import alive, tail
+from kinmul.supervision import ports
+from kinmul.supervision.children import alive, tail
 from tests import logs
 from tests.cluster import freeze_tree, kill_tree, signal_all, wait_until
 

@@ -15,8 +15,8 @@ from blake3 import blake3
 
 import kinmul
 from kinmul.config import Config
+from kinmul.data.chunks import chunk_bytes
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.genotypes.chunks import chunk_bytes
 from kinmul.net import certificates
 from kinmul.ops import configure
 from kinmul.store import durability, keys

@@ -16,20 +16,21 @@ import msgspec
 import numpy as np
 
 import kinmul
-from kinmul import kernel
+from kinmul.analyses import storage, terms
+from kinmul.analyses.kinds import BY_KIND
+from kinmul.analyses.kinship import PAIR
+from kinmul.arithmetic import kernel
+from kinmul.arithmetic.kernel.forms import Form
 from kinmul.config import Node
-from kinmul.genotypes import chunks, packing
-from kinmul.kernel.forms import Form
+from kinmul.data import chunks, packing
 from kinmul.ops import configure
 from kinmul.planning import planner
 from kinmul.planning.plan import CohortFacts, Plan, Request
 from kinmul.protocol.tasks import DECODED, Address, Audit, Check, Decode, JobSpec, Multiply, Source
-from kinmul.reducers import storage, terms
-from kinmul.reducers.kinds import BY_KIND
-from kinmul.reducers.kinship import PAIR
-from kinmul.worker import auditing, multiplying, service, tile_tasks
-from kinmul.worker.context import JobContext
-from kinmul.worker.turns import Effort
+from kinmul.worker import service
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.tasks import auditing, multiplying, tile_tasks
+from kinmul.worker.tasks.context import JobContext
 from tests import matrices
 
 SAMPLES = 150, 210  # neither fills its last tile, nor its last input chunk

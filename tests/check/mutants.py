@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import kinmul
-from kinmul import kernel
+from kinmul.arithmetic import kernel
 
 
 @dataclass(frozen=True)
@@ -23,11 +23,11 @@ class Mutant:
         assert code.count(self.text) == 1, f"{self.file} has changed: say here where the bug goes now"
         (package / self.file).write_text(code.replace(self.text, self.instead))
         if self.file.endswith(".h"):
-            (library,) = package.glob("kernel/_compiled*")
+            (library,) = package.glob("arithmetic/kernel/_compiled*")
             unused = "avx512.c" if kernel.name() == "avx2" else "avx2.c"  # it would double the time
-            sources = [path for path in package.glob("kernel/c/*.c") if path.name != unused]
+            sources = [path for path in package.glob("arithmetic/kernel/c/*.c") if path.name != unused]
             subprocess.run(["cc", "-O0", "-shared", "-fPIC", *sources, "-o", library], check=True)
-        in_numpy = self.file == "kernel/portable.py"
+        in_numpy = self.file == "arithmetic/kernel/portable.py"
         return {"PYTHONPATH": str(folder), **({"KINMUL_KERNEL": "numpy"} if in_numpy else {})}
 
     @property
@@ -36,7 +36,7 @@ class Mutant:
 
 
 _BUGS = {
-    "kernel/c/shuffles.h": {
+    "arithmetic/kernel/c/shuffles.h": {
         "offset in 13 bits": ("memcpy(&x, row + at, WIDTH)", "memcpy(&x, row + (at & 8191), WIDTH)", "rare"),
         "offset in 15 bits": ("memcpy(&x, row + at, WIDTH)", "memcpy(&x, row + (at & 32767), WIDTH)", "long"),
         "ones past a row's end": ("vec x = all(-1);", "vec x = all(0x55555555);", "common"),
@@ -44,11 +44,11 @@ _BUGS = {
         "code 2 read as 0": ("coding[i >> 2 & 3]", "coding[i >> 2 & 1]", "common"),
         "wrong nibble": ("OP(srli_epi16)(packed, 4)", "OP(srli_epi16)(packed, 3)", "bytes"),
     },
-    "kernel/c/weigh.h": {
+    "arithmetic/kernel/c/weigh.h": {
         "one marker of two unpacked twice": ("coding.tables[place % 2]", "coding.tables[0]", "bytes"),
         "high limb takes the low weights": ("spread(weights + limb * stride +", "spread(weights +", "words"),
     },
-    "kernel/c/lists.h": {
+    "arithmetic/kernel/c/lists.h": {
         "a carry is lost": (
             "planes[i] = old ^ carry, carry &= old",
             "planes[i] = old ^ carry, carry = all(0)",
@@ -58,7 +58,7 @@ _BUGS = {
         "a borrow is counted as a carry": ("= ~add_sixteen(", "= add_sixteen(", "differences"),
         "rows gain the columns' offset": ("slab.centred = NULL;", "", "centred"),
     },
-    "kernel/c/terms.h": {
+    "arithmetic/kernel/c/terms.h": {
         "lists of terms padded with a marker": ("next[i] = NO_TERMS * TERM_UNIT", "next[i] = 0", "grm"),
         "the usual term is counted twice": ("subtract(x[other + 1], x[0])", "x[other + 1]", "grm"),
         "the usual row's sums are lost": (
@@ -76,20 +76,20 @@ _BUGS = {
             "grm parity",
         ),
     },
-    "kernel/c/differences.h": {
+    "arithmetic/kernel/c/differences.h": {
         "a difference of two counts once": ("twos[1] & ~twos[0]", "all(0)", "differences"),
         "a weight of two counts once": ("times = abs(weight)", "times = 1", "differences"),
         "third bits of odd markers lost": (" | (sums[1] & mask), i)", ", i)", "differences"),
     },
-    "kernel/c/lines.h": {
+    "arithmetic/kernel/c/lines.h": {
         "signed bytes totalled as unsigned": ("is_signed ? -128 : 0", "0", "small"),
         "only the last block counts": ("block ? line[4 * v + place] :", "0 ? line[4 * v + place] :", "small"),
     },
-    "kernel/c/tile.h": {
+    "arithmetic/kernel/c/tile.h": {
         "fields overflow": ("BIAS = 64, ", "BIAS = 4, ", "common"),
         "borrow of a limb is lost": ("OP(srai_epi16)(low, 15)", "all(0)", "words"),
     },
-    "kernel/c/product.h": {
+    "arithmetic/kernel/c/product.h": {
         "complement of two bits for three": ("? 7 : 3", "? 3 : 3", "differences"),
         "last slab skipped": (
             "at < width && !stopped(p)",
@@ -97,18 +97,18 @@ _BUGS = {
             "common",
         ),
     },
-    "kernel/c/side.h": {
+    "arithmetic/kernel/c/side.h": {
         "turning is not put right": ("if (slab.turned) side->offsets", "if (0) side->offsets", "turned"),
         "centring is not put right": ("if (slab.centred) x &=", "if (0) x &=", "centred"),
         "totals of one slab only": ("side->totals[row] += (", "side->totals[row] = (", "missing"),
     },
-    "kernel/c/field.h": {
+    "arithmetic/kernel/c/field.h": {
         "negative residues": ("add(x, OP(srai_epi32)(x, 31) & field.prime)", "x", "spares"),
     },
-    "kernel/c/combine.h": {
+    "arithmetic/kernel/c/combine.h": {
         "sign spills into the next piece": ("(low & all(0xFFFF)) |", "low |", "spares"),
     },
-    "kernel/c/residues.h": {
+    "arithmetic/kernel/c/residues.h": {
         "wrong inverse of a prime": (
             "inverse_of(primes[j], primes[i])",
             "inverse_of(primes[i], primes[j])",
@@ -116,7 +116,7 @@ _BUGS = {
         ),
         "inverse is transposed": ("matrix[row * size + i] = x <", "matrix[i * size + row] = x <", "spares"),
     },
-    "kernel/operand.py": {
+    "arithmetic/kernel/operand.py": {
         "dosage counts carriers": (
             "DOSAGE: GenotypeCoding = (0, 1, 2, 0)",
             "DOSAGE: GenotypeCoding = (0, 1, 1, 0)",
@@ -138,7 +138,7 @@ _BUGS = {
             "kinship",
         ),
     },
-    "kernel/library.py": {
+    "arithmetic/kernel/library.py": {
         "width rounded down": ("self.width = (markers + 3) // 4", "self.width = markers // 4", "common"),
         "one row of each chunk repeated": (
             "address(part), part.strides[0], len(part)",
@@ -147,10 +147,10 @@ _BUGS = {
         ),
         "blocks not interleaved": (".reshape(len(blocks), -1).T.ravel()", ".ravel()", "bytes"),
     },
-    "kernel/forms.py": {
+    "arithmetic/kernel/forms.py": {
         "sums run too long": ("_run(2 * reaches[0] * reaches[1])", "_run(2 * reaches[0])", "words"),
     },
-    "kernel/native.py": {
+    "arithmetic/kernel/native.py": {
         "missing calls have terms": (
             "by_code[block, :markers, :3, :3] = each",
             "by_code[block, :markers, 1:, 1:] = each",
@@ -164,7 +164,7 @@ _BUGS = {
             "words",
         ),
     },
-    "kernel/portable.py": {
+    "arithmetic/kernel/portable.py": {
         "markers misread in numpy": ("np.array([0, 2, 4, 6])", "np.array([0, 2, 4, 4])", "rare"),
         "float32 rounds": ("SLAB * largest < 1 << 24", "SLAB * largest < 1 << 53", "spares"),
         "only the last block's terms in numpy": ("chosen += by_code", "chosen = by_code", "grm parity"),
@@ -175,7 +175,7 @@ _BUGS = {
             "missing",
         ),
     },
-    "coding/encode.py": {
+    "arithmetic/coding/encode.py": {
         "raw entries in 16 bits": (
             "WIDE, stop).view(np.int32)",
             "65521, stop).astype(np.int32)",
@@ -207,10 +207,10 @@ _BUGS = {
             "bytes",
         ),
     },
-    "coding/code.py": {
+    "arithmetic/coding/code.py": {
         "blocks in the wrong order": ("np.outer(v, u)", "np.outer(u, v)", "spares"),
     },
-    "coding/decode.py": {
+    "arithmetic/coding/decode.py": {
         "blocks transposed": ("j, i = divmod(index, code.p)", "i, j = divmod(index, code.p)", "spares"),
         "pieces in the wrong order": (
             "reshape(-1) for point in points]",
@@ -257,14 +257,14 @@ _BUGS = {
         ),
         "too few primes": ("> self.high - self.low:", "> (self.high - self.low) // 16:", "long"),
     },
-    "reducers/storage.py": {
+    "analyses/storage.py": {
         "entries stored in 16 bits": ("(laid_out, b", '(laid_out.astype("<u2").astype("<i4"), b', "long"),
     },
-    "reducers/grm.py": {
+    "analyses/grm.py": {
         "frequencies count the missing calls": ("counts[:, :3].sum(axis=1)", "counts.sum(axis=1)", "grm"),
         "the variance is twice as large": ("(2 * called - copies) / 2", "(2 * called - copies)", "grm"),
     },
-    "reducers/terms.py": {
+    "analyses/terms.py": {
         "a limb's borrow is lost": ("rest = higher", "rest = rest >> limb_bits", "grm rare"),
         "terms lose their last bits": (
             "* 2.0**fraction_bits).astype(np.int64)",
@@ -279,17 +279,17 @@ _BUGS = {
             "grm parity",
         ),
     },
-    "worker/inputs.py": {
+    "worker/inputs/rows.py": {
         "rows in reverse": (
             "step) : span.stop - index * step])",
             "step) : span.stop - index * step][::-1])",
             "common",
         ),
     },
-    "worker/gathering.py": {
+    "worker/tasks/gathering.py": {
         "raw replies are not reduced": ("(entries % prime).astype(", "entries.astype(", "long parity"),
     },
-    "worker/multiplying.py": {
+    "worker/tasks/multiplying.py": {
         "a raw reply's codings swapped": (
             "(each.left, each.right), plan",
             "(each.right, each.left), plan",
@@ -301,4 +301,4 @@ _BUGS = {
 MUTANTS = {name: Mutant(file, *bug) for file, bugs in _BUGS.items() for name, bug in bugs.items()}
 
 # Kinship takes these counts beside the products, where Freivalds' test does not reach.
-MISCOUNT = Mutant("kernel/c/sums.h", "counts[code] += tally", "counts[code] = tally", "kinship")
+MISCOUNT = Mutant("arithmetic/kernel/c/sums.h", "counts[code] += tally", "counts[code] = tally", "kinship")

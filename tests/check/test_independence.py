@@ -14,12 +14,18 @@ from kinmul.worker import service
 from tests.check.jobs import JOBS, Rig
 
 PACKAGE = Path(kinmul.__file__).parent
-PRODUCT = "kernel/", "coding/", "planning/geometry.py", "worker/multiplying.py", "worker/inputs.py:Input."
+PRODUCT = (
+    "arithmetic/kernel/",
+    "arithmetic/coding/",
+    "planning/geometry.py",
+    "worker/tasks/multiplying.py",
+    "worker/inputs/rows.py:Input.",
+)
 # Every task has a flag to stop or pause it, and reckons how much memory it needs.
 HOUSEKEEPING = {
-    "kernel/operand.py:Stop.__init__",
-    "kernel/operand.py:Stop.pause",
-    "kernel/operand.py:residue_type",
+    "arithmetic/kernel/operand.py:Stop.__init__",
+    "arithmetic/kernel/operand.py:Stop.pause",
+    "arithmetic/kernel/operand.py:residue_type",
 }
 
 
@@ -68,14 +74,14 @@ async def test_the_product_the_check_and_verify_run_no_code_of_each_other(job, r
     with recorder.watching() as verify:
         assert rig.verifies(digests)
     assert all(among(product, part) for part in PRODUCT)
-    assert among(check, "check/") and among(verify, "client/recheck.py")
+    assert among(check, "check/") and among(verify, "client/verify/recheck.py")
     assert not among(product, "check/", "client/")
     assert among(check, *PRODUCT, "client/") <= HOUSEKEEPING
     assert not among(verify, *PRODUCT, "check/", "worker/")
 
 
 def test_the_two_c_libraries_have_no_header_in_common():
-    for folder in (PACKAGE / "kernel" / "c", PACKAGE / "check" / "c"):
+    for folder in (PACKAGE / "arithmetic" / "kernel" / "c", PACKAGE / "check" / "c"):
         files = list(folder.glob("*.[ch]"))
         included = {name for file in files for name in re.findall(r'#\s*include\s*"(.*)"', file.read_text())}
         assert files and included <= {file.name for file in files}
@@ -89,6 +95,6 @@ async def test_the_check_of_a_relationship_matrix_makes_its_own_terms(recorder, 
         digests = await rig.make_tiles()
     with recorder.watching() as check:
         assert [await rig.check(tile) for tile in digests] == ["done"] * 4
-    terms = "reducers/grm.py:GrmReducer.terms", "reducers/terms.py:_cut", "reducers/terms.py:unpack_counts"
+    terms = "analyses/grm.py:GrmReducer.terms", "analyses/terms.py:_cut", "analyses/terms.py:unpack_counts"
     assert among(product, *terms) >= set(terms) and not among(product, "check/")
     assert among(check, "check/terms.py") and among(check, *PRODUCT, *terms) <= HOUSEKEEPING

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from kinmul import kernel
+from kinmul.arithmetic import kernel
 from tests.check.jobs import JOBS
 from tests.check.mutants import MISCOUNT, MUTANTS, Mutant
 

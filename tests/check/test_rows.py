@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from kinmul.check import rows
-from kinmul.genotypes import chunks
+from kinmul.data import chunks
 
 
 @given(st.integers(1, 10**7), st.integers(1, 10**7))

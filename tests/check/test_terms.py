@@ -5,13 +5,14 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from kinmul.arithmetic.coding import encode
 from kinmul.check import codings, freivalds, terms, trial
 from kinmul.check.sums import Sums, usable_paths
-from kinmul.coding import encode
-from kinmul.genotypes.packing import pack
+from kinmul.data.packing import pack
 from kinmul.protocol.tasks import Audit
-from kinmul.worker import auditing, service
-from kinmul.worker.turns import Effort
+from kinmul.worker import service
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.tasks import auditing
 from tests.check.jobs import JOBS, Rig
 
 

@@ -164,7 +164,7 @@ def test_a_stored_cohort_is_filtered_in_the_service_and_its_matrix_can_be_fetche
 def test_rows_that_are_too_long_for_one_write_come_out_the_same(client, tmp_path, monkeypatch):
     matrix = kinmul.grm(DATA.calls, client)
     assert matrix.manifest.grid[0] > 2
-    monkeypatch.setattr("kinmul.client.grm._BLOCK_ENTRIES", 2 * matrix.tile_shape[0] ** 2)
+    monkeypatch.setattr("kinmul.client.results.grm._BLOCK_ENTRIES", 2 * matrix.tile_shape[0] ** 2)
     matrix.save(tmp_path / "a")
     lower = matrix.to_numpy()[np.tril_indices(len(matrix))]
     assert np.array_equal(np.fromfile(tmp_path / "a.grm.bin", "<f4"), lower.astype("<f4"))

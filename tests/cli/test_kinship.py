@@ -13,9 +13,9 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client import kinship as kin0
+from kinmul.client.export import kin0
+from kinmul.data.labels import Marker
 from kinmul.errors import Corrupt
-from kinmul.genotypes.labels import Marker
 from tests import needs
 from tests.cluster import KINMUL
 from tests.genotypes.writers import Study, study, write

@@ -11,7 +11,7 @@ import pytest
 
 import kinmul
 from kinmul.cli.display import remark
-from kinmul.coordinator import labels
+from kinmul.coordinator.cohorts import labels
 from kinmul.protocol import models
 from tests import matrices
 from tests.client.support import run

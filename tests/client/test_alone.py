@@ -10,13 +10,13 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client.upload import WORTH_RESUMING
+from kinmul.client.cohorts.upload import WORTH_RESUMING
 from tests import matrices
 from tests.client.support import write_bed
 
 ROOT = Path(__file__).parents[2]
 UV = Path(sys.executable).with_name("uv")
-CLIENT = ("cli", "client", "genotypes", "reducers", "protocol", "planning", "coding", "kernel", "check")
+CLIENT = ("cli", "client", "data", "analyses", "protocol", "planning", "arithmetic", "check")
 SERVER_PACKAGES = ("ray", "psycopg", "postgres", "pgserver", "patroni", "seaweedfs", "obstore", "fastapi")
 
 

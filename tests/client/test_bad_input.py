@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.genotypes.chunks import MAX_MARKERS
+from kinmul.data.chunks import MAX_MARKERS
 from tests import matrices
 from tests.client.support import MISSING, write_bed
 from tests.cluster import wait_until

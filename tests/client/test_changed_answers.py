@@ -10,9 +10,9 @@ import psycopg
 import pytest
 
 import kinmul
-from kinmul.client.deriving import TRIES
-from kinmul.client.stored import READS
-from kinmul.client.table import Table
+from kinmul.client.cohorts.deriving import TRIES
+from kinmul.client.results.table import Table
+from kinmul.client.tiles.stored import READS
 from kinmul.ledger import connect
 from tests import matrices
 from tests.client.relay import relay

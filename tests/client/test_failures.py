@@ -13,10 +13,10 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client import upload
-from kinmul.client.transfer import Transfer
-from kinmul.genotypes.chunks import chunk_count, compress
-from kinmul.genotypes.sources import open_source
+from kinmul.client.cohorts import upload
+from kinmul.client.transport.transfer import Transfer
+from kinmul.data.chunks import chunk_count, compress
+from kinmul.data.cohorts.sources import open_source
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests import matrices

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from kinmul.client.indexing import split_index
+from kinmul.client.tiles.indexing import split_index
 
 
 @pytest.mark.parametrize("rows", [(), (1,), (2, 0), [1], ((0, 1), (2, 2))])

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 import kinmul
-from kinmul.client.service import RefusedOnRepeat
+from kinmul.client.transport.service import RefusedOnRepeat
 from kinmul.protocol import models
 
 

@@ -9,14 +9,14 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from kinmul.client import transfer
-from kinmul.client.transfer import Transfer, in_parallel
-from kinmul.coordinator.http import tables
-from kinmul.coordinator.readers import Readers
+from kinmul.client.transport import transfer
+from kinmul.client.transport.transfer import Transfer, in_parallel
+from kinmul.coordinator.api import tables
+from kinmul.coordinator.results.readers import Readers
+from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
-from kinmul.genotypes.chunks import digest
-from kinmul.ledger.archive import UnarchivedTile
-from kinmul.ledger.tables import StoredTile
+from kinmul.ledger.records.archive import UnarchivedTile
+from kinmul.ledger.records.tables import StoredTile
 from kinmul.ops.configure import fresh, with_settings
 from kinmul.protocol.models import RENEW_STREAMS_S, TileRequest
 from tests.cluster import wait_until

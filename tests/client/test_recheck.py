@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from kinmul.client import recheck
+from kinmul.client.verify import recheck
 from tests.kernel import plain
 
 

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client import deriving
-from kinmul.client.transfer import Transfer
+from kinmul.client.cohorts import deriving
+from kinmul.client.transport.transfer import Transfer
 from kinmul.protocol import numbers
 from tests import matrices
 from tests.client.support import run

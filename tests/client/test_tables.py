@@ -10,8 +10,8 @@ import pytest
 import zarr
 
 import kinmul
+from kinmul.analyses.storage import compress_tile, expand_tile
 from kinmul.client import records
-from kinmul.reducers.storage import compress_tile, expand_tile
 from kinmul.store import keys
 from tests import matrices
 from tests.client.support import erase, overwrite, write_bed

@@ -13,9 +13,9 @@ import pytest
 import zstandard
 
 import kinmul
-from kinmul.client.service import ServiceConnection
-from kinmul.client.transfer import Transfer
-from kinmul.genotypes import chunks
+from kinmul.client.transport.service import ServiceConnection
+from kinmul.client.transport.transfer import Transfer
+from kinmul.data import chunks
 from kinmul.protocol import models
 from kinmul.store import keys
 from tests import matrices

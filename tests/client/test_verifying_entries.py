@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client import pair_verification
+from kinmul.client.verify import pair_verification
 
 RNG = np.random.default_rng(0)
 A, B = (np.where(RNG.random((n, 4101)) < 0.02, np.nan, RNG.integers(0, 3, (n, 4101))) for n in (40, 70))

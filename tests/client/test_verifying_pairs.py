@@ -5,8 +5,8 @@ import gzip
 import pytest
 
 import kinmul
-from kinmul.client import kinship as kin0
-from kinmul.client import pair_verification
+from kinmul.client.export import kin0
+from kinmul.client.verify import pair_verification
 from tests.reducers.families import related_cohort
 from tests.reducers.test_kinship_counts import reduce
 

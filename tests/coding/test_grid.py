@@ -8,11 +8,11 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from kinmul.coding import encode, grid
-from kinmul.coding.code import Code
-from kinmul.coding.decode import decode_block
-from kinmul.genotypes.sources import open_source
-from kinmul.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS
+from kinmul.arithmetic.coding import encode, grid
+from kinmul.arithmetic.coding.code import Code
+from kinmul.arithmetic.coding.decode import decode_block
+from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS
+from kinmul.data.cohorts.sources import open_source
 from tests import matrices
 
 SHAPES = [(p, q) for p, q in itertools.product(range(1, 17), repeat=2) if grid.spare_weights(p, q)]

@@ -8,12 +8,12 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
-from kinmul.coding import encode
-from kinmul.coding.code import Code, root_order
-from kinmul.coding.decode import decode
-from kinmul.coding.field import primes_below
-from kinmul.genotypes.sources import open_source
-from kinmul.kernel.operand import CENTRED, DOSAGE
+from kinmul.arithmetic.coding import encode
+from kinmul.arithmetic.coding.code import Code, root_order
+from kinmul.arithmetic.coding.decode import decode
+from kinmul.arithmetic.coding.field import primes_below
+from kinmul.arithmetic.kernel.operand import CENTRED, DOSAGE
+from kinmul.data.cohorts.sources import open_source
 from tests import matrices
 
 

@@ -7,16 +7,16 @@ import msgspec
 import numpy as np
 import pytest
 
-from kinmul.client.deriving import count_calls
+from kinmul.analyses.grm import GrmReducer
+from kinmul.client.cohorts.deriving import count_calls
 from kinmul.coordinator import admission
-from kinmul.coordinator.deriving import Deriver
-from kinmul.coordinator.http import deriving as routes
+from kinmul.coordinator.api import deriving as routes
+from kinmul.coordinator.cohorts.deriving import Deriver
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.planning import planner
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.protocol import count_sums, numbers
 from kinmul.protocol.tasks import CountCalls
-from kinmul.reducers.grm import GrmReducer
 from tests import matrices
 from tests.coordinator.test_agreeing import Workers
 from tests.scheduling.examples import pool

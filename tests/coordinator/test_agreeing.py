@@ -6,8 +6,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from kinmul.coordinator import deriving
-from kinmul.coordinator.selecting import Selector
+from kinmul.coordinator.cohorts import deriving
+from kinmul.coordinator.results.selecting import Selector
 from kinmul.engine.client import CALL_S
 from kinmul.errors import Unavailable
 from kinmul.planning.plan import CohortFacts

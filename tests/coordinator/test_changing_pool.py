@@ -9,7 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 import kinmul
-from kinmul.ops import configure, doctor, ports
+from kinmul.ops import doctor
+from kinmul.supervision import ports
+from kinmul.supervision.private_files import save_config
 from tests.cluster import wait_until
 from tests.coordinator.long_job import cohorts, exact, uploaded
 from tests.links import link
@@ -95,7 +97,7 @@ def links_to_the_head(cluster):
             moved = replace(head, port=next(ports.free_blocks()))
             cuts[node.name] = stack.enter_context(link(moved.port + 1, head.port + 1))
             own = cluster.dir / f"{node.name}.toml"
-            configure.save(replace(config, nodes=tuple(moved if n == head else n for n in config.nodes)), own)
+            save_config(replace(config, nodes=tuple(moved if n == head else n for n in config.nodes)), own)
             stack.callback(node.restart)
             stack.callback(setattr, node, "argv", node.argv)
             node.argv = [str(own) if word == str(path) else word for word in node.argv]

@@ -12,13 +12,13 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from kinmul.coordinator import confirming
+from kinmul.coordinator.cohorts import confirming
+from kinmul.data.chunks import Chunk, chunk_rows, digest
 from kinmul.errors import Refused, Unavailable
-from kinmul.genotypes.chunks import Chunk, chunk_rows, digest
+from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address, Confirm
-from kinmul.scheduling.spreading import Homes
 from kinmul.store.client import Missing
-from kinmul.worker.confirming import Confirmations
+from kinmul.worker.requests.confirming import Confirmations
 
 MARKERS, CHUNKS = 4, 12
 CHUNK = bytes(chunk_rows(MARKERS))

@@ -9,15 +9,16 @@ import httpx
 import msgspec
 import pytest
 
-from kinmul.client.service import ServiceConnection
-from kinmul.coordinator import pool, turns
+from kinmul.client.transport.service import ServiceConnection
+from kinmul.coordinator import user_limits as turns
 from kinmul.errors import Unavailable
 from kinmul.planning.plan import Request
 from kinmul.planning.planner import plan
+from kinmul.pool import ring
+from kinmul.pool import sessions as pool
 from kinmul.protocol import models
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Assignment, Report
-from kinmul.scheduling import ring
 from kinmul.scheduling.events import TimePassed
 from kinmul.scheduling.job import JobScheduler
 from kinmul.scheduling.state import SlotState

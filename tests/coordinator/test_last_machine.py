@@ -4,7 +4,8 @@ import psycopg
 import pytest
 
 from kinmul.errors import Refused
-from kinmul.ledger import connect, members
+from kinmul.ledger import connect
+from kinmul.ledger.records import members
 from kinmul.ops import doctor
 from tests import matrices
 from tests.cluster import running, wait_until

@@ -6,13 +6,13 @@ from unittest.mock import AsyncMock, Mock, patch
 import msgspec
 import pytest
 
-from kinmul.coordinator.owned import OwnedJob
-from kinmul.coordinator.pool import Pool
-from kinmul.coordinator.watchdog import Watchdog
+from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.jobs.watchdog import Watchdog
 from kinmul.errors import Unavailable
-from kinmul.ledger.ownership import Claim, Fenced
+from kinmul.ledger.records.ownership import Claim, Fenced
 from kinmul.planning.plan import Request
 from kinmul.planning.planner import plan
+from kinmul.pool.sessions import Pool
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Report
 from kinmul.protocol.tiles import VerifiedTile

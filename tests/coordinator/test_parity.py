@@ -8,21 +8,21 @@ import numpy as np
 import psutil
 import pytest
 
-from kinmul.coding import grid
+from kinmul.arithmetic.coding import grid
 from tests import matrices, needs
 from tests.client.support import MISSING, write_bed
 from tests.cluster import Cluster, running
 
 # Each is set beyond reach in the coordinator.
 LIMITS = [
-    ("kinmul.scheduling.lateness", "SLACK_S"),
-    ("kinmul.scheduling.tiles", "SILENCE_S"),
-    ("kinmul.coordinator.pool", "GRACE_S"),
-    ("kinmul.coordinator.pool", "SLOW_FACTOR"),
+    ("kinmul.scheduling.policies.lateness", "SLACK_S"),
+    ("kinmul.scheduling.policies.tiles", "SILENCE_S"),
+    ("kinmul.pool.sessions", "GRACE_S"),
+    ("kinmul.pool.sessions", "SLOW_FACTOR"),
 ]
 SITE = f"""
 import importlib, sys
-if sys.orig_argv[-2:] == ["kinmul.ops.programs", "coordinator"]:
+if sys.orig_argv[-2:] == ["kinmul.ops.nodes.programs", "coordinator"]:
     for module, name in {LIMITS!r}:
         setattr(importlib.import_module(module), name, 1e6)
 """

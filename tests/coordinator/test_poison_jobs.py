@@ -12,7 +12,7 @@ import pytest
 
 import kinmul
 from kinmul.errors import JobFailed
-from kinmul.ledger.ownership import MAX_FAILURES
+from kinmul.ledger.records.ownership import MAX_FAILURES
 from tests import matrices
 from tests.cluster import Cluster, command_line, running, wait_until
 
@@ -29,8 +29,8 @@ BUGS = {
 }
 SITE = """
 import ctypes, pathlib, resource, sys, time
-if sys.orig_argv[-2:] == ["kinmul.ops.programs", "coordinator"]:
-    from kinmul.coordinator import watchdog
+if sys.orig_argv[-2:] == ["kinmul.ops.nodes.programs", "coordinator"]:
+    from kinmul.coordinator.jobs import watchdog
     from kinmul.scheduling.job import JobScheduler
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     watchdog.STEP_CPU_S, watchdog.STEP_BYTES = 1, 20 << 20

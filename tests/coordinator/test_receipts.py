@@ -9,16 +9,16 @@ import msgspec
 import numpy as np
 import pytest
 
-from kinmul.client import deriving
-from kinmul.client.service import ServiceConnection
-from kinmul.coordinator.deriving import Deriver
-from kinmul.coordinator.http import deriving as routes
+from kinmul.client.cohorts import deriving
+from kinmul.client.transport.service import ServiceConnection
+from kinmul.coordinator.api import deriving as routes
+from kinmul.coordinator.cohorts.deriving import Deriver
+from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused
-from kinmul.genotypes import chunks
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import label_digests, models, numbers
 from kinmul.protocol.tasks import Derive
-from kinmul.worker.deriving import Derivations
+from kinmul.worker.requests.deriving import Derivations
 from tests.coordinator.test_agreeing import Workers
 
 PACKED = np.random.default_rng(1).integers(0, 256, (40, 8), np.uint8)

@@ -6,11 +6,11 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
-from kinmul.coordinator import confirming
+from kinmul.coordinator.cohorts import confirming
+from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
-from kinmul.genotypes.chunks import digest
 from kinmul.protocol.tasks import Confirmed
-from kinmul.worker import confirming as worker
+from kinmul.worker.requests import confirming as worker
 from tests.coordinator.test_confirming_under_load import CHUNK, MARKERS, Service
 
 MISCOUNT = Confirmed(missing=1)

@@ -2,14 +2,14 @@
 
 from unittest.mock import AsyncMock, Mock
 
-from kinmul.coordinator.owned import OwnedJob
-from kinmul.coordinator.watchdog import Watchdog
-from kinmul.genotypes.chunks import digest
-from kinmul.ledger.ownership import Claim
+from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.jobs.watchdog import Watchdog
+from kinmul.data.chunks import digest
+from kinmul.ledger.records.ownership import Claim
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Multiply, Outcome
-from kinmul.worker.tile_files import TileFiles
+from kinmul.worker.segments.tile_files import TileFiles
 from tests.scheduling.examples import cohort, pool
 
 VIEWS = pool(2)

@@ -5,9 +5,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from kinmul.coordinator.owned import OwnedJob
-from kinmul.coordinator.watchdog import Watchdog
-from kinmul.ledger.ownership import Claim
+from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.jobs.watchdog import Watchdog
+from kinmul.ledger.records.ownership import Claim
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from kinmul.coordinator import watchdog
+from kinmul.coordinator.jobs import watchdog
 
 
 @pytest.mark.parametrize(

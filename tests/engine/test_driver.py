@@ -14,8 +14,8 @@ from kinmul.engine import driver, messages
 from kinmul.engine.client import Engine
 from kinmul.engine.messages import LEAVE_S, Answer, Call, encode
 from kinmul.errors import Unavailable
-from kinmul.ops import ray_node
-from kinmul.ops.children import Children
+from kinmul.ops.nodes import ray_node
+from kinmul.supervision.children import Children
 from tests.engine.fake_ray import CONFIG
 
 

@@ -16,8 +16,8 @@ import numpy as np
 import psutil
 import pytest
 
-from kinmul.ledger import members
-from kinmul.ops import ports
+from kinmul.ledger.records import members
+from kinmul.supervision import ports
 from tests import logs, matrices
 from tests.cluster import Cluster, kill_tree, running, thread_heaps, tree, wait_until
 from tests.ops.products import multiplies

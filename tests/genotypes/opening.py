@@ -1,5 +1,5 @@
-from kinmul.client.inputs import read_inputs
-from kinmul.genotypes.reading import Reading
+from kinmul.client.cohorts.inputs import read_inputs
+from kinmul.data.cohorts.reading import Reading
 
 
 def open_inputs(a, b=None, **options):

@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
+from kinmul.data.cohorts.alignment import align_markers, match
+from kinmul.data.cohorts.sources import open_source
+from kinmul.data.labels import Marker, marker_differences
 from kinmul.errors import Refused
-from kinmul.genotypes.alignment import align_markers, match
-from kinmul.genotypes.labels import Marker, marker_differences
-from kinmul.genotypes.sources import open_source
 from tests.genotypes.writers import Study, codes, study, write
 
 FLIP = str.maketrans("ACGT", "TGCA")

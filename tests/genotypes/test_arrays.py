@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 import zarr
 
+from kinmul.data.chunks import MAX_MARKERS
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused
-from kinmul.genotypes.chunks import MAX_MARKERS
-from kinmul.genotypes.sources import open_source
 from tests.genotypes.writers import codes, study
 
 CALLS = study(37, 101).calls

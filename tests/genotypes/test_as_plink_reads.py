@@ -8,11 +8,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from kinmul.client.export import check_file, whole_text
+from kinmul.client.export.destinations import check_file, whole_text
+from kinmul.data.cohorts.files import is_path
+from kinmul.data.cohorts.patterns import cohorts_in, in_pattern_order
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused
-from kinmul.genotypes.files import is_path
-from kinmul.genotypes.patterns import cohorts_in, in_pattern_order
-from kinmul.genotypes.sources import open_source
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.writers import codes, study, write
 

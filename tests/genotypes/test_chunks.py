@@ -4,8 +4,8 @@ import tracemalloc
 import numpy as np
 import zstandard
 
-from kinmul.genotypes.chunks import compress, digest, expand
-from kinmul.genotypes.packing import pack
+from kinmul.data.chunks import compress, digest, expand
+from kinmul.data.packing import pack
 
 PACKED = b"genotypes" * 1000
 

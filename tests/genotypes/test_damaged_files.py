@@ -16,10 +16,10 @@ import pytest
 import zarr
 from zarr.codecs import BloscCodec
 
+from kinmul.data.cohorts.files import open_panel
+from kinmul.data.cohorts.sources import open_source
+from kinmul.data.formats import isolated
 from kinmul.errors import Refused
-from kinmul.genotypes.files import open_panel
-from kinmul.genotypes.formats import isolated
-from kinmul.genotypes.sources import open_source
 from tests.cluster import command_line
 from tests.genotypes.writers import SUFFIXES, codes, study, write, write_pgen_labels
 
@@ -163,7 +163,7 @@ def test_a_reader_that_dies_or_hangs_is_a_refusal_and_leaves_no_process(blow, wh
 
 READ_WITHOUT_ROOM = """
 import pathlib, resource, sys, tempfile
-from kinmul.genotypes.files import open_panel
+from kinmul.data.cohorts.files import open_panel
 tempfile.gettempdir()
 resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
 print(sum(len(slab.markers) for slab in open_panel(pathlib.Path(sys.argv[1])).slabs))

@@ -13,12 +13,13 @@ import xarray as xr
 import zarr
 import zstandard
 
-from kinmul.client import deriving, kinship
-from kinmul.coordinator import labels
+from kinmul.client.cohorts import deriving
+from kinmul.client.export import kin0
+from kinmul.coordinator.cohorts import labels
+from kinmul.data.cohorts.alignment import align_markers, match
+from kinmul.data.cohorts.sources import open_source
+from kinmul.data.labels import Marker, SourceLabels
 from kinmul.errors import Refused
-from kinmul.genotypes.alignment import align_markers, match
-from kinmul.genotypes.labels import Marker, SourceLabels
-from kinmul.genotypes.sources import open_source
 from kinmul.protocol import models
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.writers import codes, study, vcf_text, write
@@ -179,9 +180,9 @@ def test_a_file_without_markers_is_refused_among_others_too():
 
 def test_an_unrelated_set_is_not_written_if_an_id_in_it_also_means_a_relative():
     pairs = SimpleNamespace(shape=(3, 3), identities=lambda: [{"IID1": ["a", "b", "b"]}])
-    assert kinship.save_samples(pairs, [1, 2], Path("both")) == 2
+    assert kin0.save_samples(pairs, [1, 2], Path("both")) == 2
     with pytest.raises(Refused, match="'b'"):
-        kinship.save_samples(pairs, [0, 1], Path("one"))
+        kin0.save_samples(pairs, [0, 1], Path("one"))
     assert not Path("one").exists()
 
 

@@ -7,9 +7,9 @@ import pgenlib
 import pytest
 import zarr
 
+from kinmul.data.cohorts.files import is_path
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused
-from kinmul.genotypes.files import is_path
-from kinmul.genotypes.sources import open_source
 from tests import needs
 from tests.genotypes.writers import SUFFIXES, codes, study, vcf_text, write, write_pgen_labels
 
@@ -166,7 +166,7 @@ def test_haploid_calls_are_homozygous_half_calls_missing_and_polyploid_ones_refu
 
 def test_a_full_scratch_disk_is_reported_with_the_remedy(tmp_path):
     path = write(study(400, 400), tmp_path / "a.bed")
-    script = f"from kinmul.genotypes.sources import open_source; open_source({str(path)!r})"
+    script = f"from kinmul.data.cohorts.sources import open_source; open_source({str(path)!r})"
     child = subprocess.run(
         [sys.executable, "-B", "-c", script],
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (10_000, 10_000)),

@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 import xarray as xr
 
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused
-from kinmul.genotypes.sources import open_source
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.writers import codes, study, write
 

@@ -5,8 +5,8 @@ import subprocess
 import numpy as np
 import pytest
 
-from kinmul.genotypes.packing import count_by_marker, pack
-from kinmul.genotypes.sources import open_source
+from kinmul.data.cohorts.sources import open_source
+from kinmul.data.packing import count_by_marker, pack
 from tests import needs
 from tests.genotypes.writers import codes, study, write
 

@@ -10,13 +10,14 @@ import pytest
 import xarray as xr
 
 import kinmul
-from kinmul.client import grm, grm_verification
-from kinmul.client.export import check_text
+from kinmul.client.export.destinations import check_text
+from kinmul.client.results import grm
+from kinmul.client.verify import grm_verification
+from kinmul.data.cohorts.patterns import in_pattern_order
+from kinmul.data.cohorts.sources import open_source
+from kinmul.data.formats import frames
+from kinmul.data.labels import Marker, is_autosome
 from kinmul.errors import Refused
-from kinmul.genotypes.formats import frames
-from kinmul.genotypes.labels import Marker, is_autosome
-from kinmul.genotypes.patterns import in_pattern_order
-from kinmul.genotypes.sources import open_source
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.writers import Study, codes, study, vcf_text, write
 

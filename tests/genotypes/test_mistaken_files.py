@@ -7,8 +7,8 @@ import pgenlib
 import pytest
 import zarr
 
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused
-from kinmul.genotypes.sources import open_source
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.writers import codes, study, vcf_text, write, write_pgen_labels
 

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from kinmul.genotypes.packing import count_missing, count_other_allele, pack, transpose, unpack
+from kinmul.data.packing import count_missing, count_other_allele, pack, transpose, unpack
 
 SHAPES = [(1, 1), (3, 5), (4, 4), (130, 67), (2, 70_001), (70_001, 2), (1031, 4099)]
 

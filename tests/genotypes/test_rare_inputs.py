@@ -10,12 +10,12 @@ import pytest
 import xarray as xr
 import zarr
 
-from kinmul.client import recount
+from kinmul.analyses.kinship import PAIR, coefficients
+from kinmul.client.verify import recount
+from kinmul.data.cohorts.sources import open_source
+from kinmul.data.formats import bed
+from kinmul.data.labels import Marker, is_autosome
 from kinmul.errors import Refused
-from kinmul.genotypes.formats import bed
-from kinmul.genotypes.labels import Marker, is_autosome
-from kinmul.genotypes.sources import open_source
-from kinmul.reducers.kinship import PAIR, coefficients
 from tests.genotypes.writers import codes, study, write, write_pgen_labels
 
 DATA = study(9, 30, missing=0.1)

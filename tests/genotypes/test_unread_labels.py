@@ -11,13 +11,13 @@ import xarray as xr
 import zarr
 import zstandard
 
-from kinmul.client import grm
-from kinmul.client.deriving import open_stored
-from kinmul.client.upload import labels_of
-from kinmul.coordinator import labels
+from kinmul.client.cohorts.deriving import open_stored
+from kinmul.client.cohorts.upload import labels_of
+from kinmul.client.results import grm
+from kinmul.coordinator.cohorts import labels
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.sources import open_source, read_source
 from kinmul.errors import Refused
-from kinmul.genotypes.reading import Reading
-from kinmul.genotypes.sources import open_source, read_source
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.writers import codes, study, vcf_text, write
 

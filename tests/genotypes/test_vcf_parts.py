@@ -12,11 +12,11 @@ import numpy as np
 import psutil
 import pytest
 
+from kinmul.data.cohorts.files import open_panel
+from kinmul.data.cohorts.sources import open_source
+from kinmul.data.formats import isolated
+from kinmul.data.panel import PartEdge
 from kinmul.errors import Refused
-from kinmul.genotypes.files import open_panel
-from kinmul.genotypes.formats import isolated
-from kinmul.genotypes.formats.panel import PartEdge
-from kinmul.genotypes.sources import open_source
 from tests.cluster import command_line
 from tests.genotypes.vcf_fuzzing import bgzf
 from tests.genotypes.writers import codes, study, vcf_text, write

@@ -19,10 +19,10 @@ from pathlib import Path
 
 import cyvcf2
 
-from kinmul.genotypes.formats import parts, vcf, vcf_parts
-from kinmul.genotypes.formats.panel import PartEdge
-from kinmul.genotypes.labels import Marker
-from kinmul.genotypes.packing import unpack
+from kinmul.data.formats import parts, vcf, vcf_parts
+from kinmul.data.labels import Marker
+from kinmul.data.packing import unpack
+from kinmul.data.panel import PartEdge
 from tests.genotypes.test_damaged_files import cut, flip, overwrite, remove
 from tests.genotypes.writers import vcf_text
 

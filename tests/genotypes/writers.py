@@ -10,8 +10,8 @@ import numpy as np
 import pgenlib
 import zarr
 
-from kinmul.genotypes.labels import Marker
-from kinmul.genotypes.packing import unpack
+from kinmul.data.labels import Marker
+from kinmul.data.packing import unpack
 
 SUFFIXES = (".bed", ".pgen", ".vcf", ".vcf.gz", ".vcf.bgz", ".bcf", ".vcz")
 

@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import kinmul
-from kinmul.ops import ports
+from kinmul.supervision import ports
 from tests.cluster import KINMUL, running, wait_until
 from tests.history.record import Fault, Recorder
 from tests.history.schedule import LONG_SHARE, Machines, Schedule

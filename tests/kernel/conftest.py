@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from kinmul.kernel import chosen
-from kinmul.kernel.forms import Form
-from kinmul.kernel.native import Native
+from kinmul.arithmetic.kernel import chosen
+from kinmul.arithmetic.kernel.forms import Form
+from kinmul.arithmetic.kernel.native import Native
 
 FREE, DEAR = 1e-9, 1e9
 

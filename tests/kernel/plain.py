@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from kinmul.kernel.operand import Share
+from kinmul.arithmetic.kernel.operand import Share
 
 
 def pack(codes):

@@ -5,9 +5,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from kinmul.arithmetic.kernel import chosen, library
+from kinmul.arithmetic.kernel.operand import Share
 from kinmul.check import sums
-from kinmul.kernel import chosen, library
-from kinmul.kernel.operand import Share
 from tests import needs
 
 

@@ -7,8 +7,17 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kinmul.kernel import portable
-from kinmul.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, Share, Stop, Stopped, residue_type
+from kinmul.arithmetic.kernel import portable
+from kinmul.arithmetic.kernel.operand import (
+    CALLED,
+    CENTRED,
+    DOSAGE,
+    HETEROZYGOUS,
+    Share,
+    Stop,
+    Stopped,
+    residue_type,
+)
 from tests.kernel import plain
 
 LARGEST = (1 << 31) - 1

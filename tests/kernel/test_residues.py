@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kinmul.kernel.operand import Singular, residue_type
+from kinmul.arithmetic.kernel.operand import Singular, residue_type
 
 PRIMES = [2, 3, 251, 257, 1021, 2903, 65521, 65537]
 

@@ -8,11 +8,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kinmul.coding import grid
-from kinmul.kernel import chosen, library
-from kinmul.kernel.forms import Form
-from kinmul.kernel.native import Native
-from kinmul.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, Share, Stop, Stopped
+from kinmul.arithmetic.coding import grid
+from kinmul.arithmetic.kernel import chosen, library
+from kinmul.arithmetic.kernel.forms import Form
+from kinmul.arithmetic.kernel.native import Native
+from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, Share, Stop, Stopped
 from tests.kernel import plain
 
 LARGEST = (1 << 31) - 1

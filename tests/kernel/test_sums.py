@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kinmul.kernel.operand import residue_type
+from kinmul.arithmetic.kernel.operand import residue_type
 from tests.kernel import plain
 
 

@@ -3,8 +3,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import numpy as np
 import pytest
 
-from kinmul.genotypes.packing import pack
-from kinmul.kernel import Stop, Stopped
+from kinmul.arithmetic.kernel import Stop, Stopped
+from kinmul.data.packing import pack
 
 
 def plainly(left, right, terms):

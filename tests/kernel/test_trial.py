@@ -3,9 +3,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from kinmul import kernel
-from kinmul.kernel import library, native, trial
-from kinmul.kernel.forms import Form
+from kinmul.arithmetic import kernel
+from kinmul.arithmetic.kernel import library, native, trial
+from kinmul.arithmetic.kernel.forms import Form
 from tests import needs
 
 

@@ -8,19 +8,19 @@ import msgspec
 import psutil
 import psycopg
 
+from kinmul.analyses.above import AboveReducer
+from kinmul.analyses.table import TableReducer
+from kinmul.arithmetic.kernel.operand import DOSAGE
 from kinmul.config import PolicySettings
-from kinmul.kernel.operand import DOSAGE
 from kinmul.ledger import Ledger, connect
-from kinmul.ledger.cohorts import PackedLabels
-from kinmul.ledger.jobs import JobRecord, JobRequest, Work
-from kinmul.ledger.ownership import Claim, JobProgress
-from kinmul.ledger.users import User
-from kinmul.ops import configure
+from kinmul.ledger.access.users import User
+from kinmul.ledger.records.cohorts import PackedLabels
+from kinmul.ledger.records.jobs import JobRecord, JobRequest, Work
+from kinmul.ledger.records.ownership import Claim, JobProgress
 from kinmul.planning.plan import CohortFacts, Plan, Product
 from kinmul.protocol.members import Member
 from kinmul.protocol.tiles import VerifiedTile
-from kinmul.reducers.above import AboveReducer
-from kinmul.reducers.table import TableReducer
+from kinmul.supervision.private_files import save_config
 from tests.cluster import KINMUL, Node, local_configuration, wait_until
 
 
@@ -34,7 +34,7 @@ TILES = [verified(tile) for tile in range(4)]
 class Server:
     def __init__(self, root: Path) -> None:
         self.config = local_configuration({"ledger": 1})
-        configure.save(self.config, root / "cluster.toml")
+        save_config(self.config, root / "cluster.toml")
         argv = [
             *KINMUL,
             "node",

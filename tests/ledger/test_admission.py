@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from kinmul.coordinator import reports
 from kinmul.errors import Refused
-from kinmul.ledger import Ledger, room
-from kinmul.ledger.cohorts import OPEN_UPLOADS, PackedLabels
-from kinmul.ledger.ownership import Fenced, JobProgress
+from kinmul.ledger import Ledger
+from kinmul.ledger.records import room
+from kinmul.ledger.records.cohorts import OPEN_UPLOADS, PackedLabels
+from kinmul.ledger.records.ownership import Fenced, JobProgress
 from kinmul.planning.plan import CohortFacts
 from tests.ledger.desk import TILES, Desk, job_request
 

@@ -5,11 +5,11 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from kinmul.coordinator.owned import OwnedJob
-from kinmul.coordinator.watchdog import Watchdog
+from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.jobs.watchdog import Watchdog
 from kinmul.ledger import Ledger
-from kinmul.ledger.archive import UnarchivedTile
-from kinmul.ledger.ownership import Fenced, JobProgress
+from kinmul.ledger.records.archive import UnarchivedTile
+from kinmul.ledger.records.ownership import Fenced, JobProgress
 from kinmul.protocol.tiles import Release
 from tests.ledger.desk import TILES, Desk, job_request
 

@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from kinmul.ledger import Ledger, connect, schema
-from kinmul.ledger.cohorts import PackedLabels
+from kinmul.ledger.records.cohorts import PackedLabels
 from kinmul.planning.plan import CohortFacts
 from tests.cluster import wait_until
 from tests.ledger.desk import Desk

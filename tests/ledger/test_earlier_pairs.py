@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from kinmul.genotypes.packing import pack
-from kinmul.kernel import count_codes
-from kinmul.ledger.ownership import JobProgress
-from kinmul.reducers.interface import ExactTile
+from kinmul.analyses.interface import ExactTile
+from kinmul.arithmetic.kernel import count_codes
+from kinmul.data.packing import pack
+from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import TILES, Desk, job_request
 
 # Five heterozygous calls each, and a distance of 8, which is a kinship of 0.1.

@@ -4,8 +4,8 @@ from random import Random
 
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger
-from kinmul.ledger.garbage import FIRST_RESCAN_S, SCAN_LEASE_S
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.records.garbage import FIRST_RESCAN_S, SCAN_LEASE_S
+from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import TILES, Desk, job_request
 
 

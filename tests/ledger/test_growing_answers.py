@@ -6,8 +6,8 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from kinmul.ledger import room
-from kinmul.ledger.ownership import Fenced, JobProgress
+from kinmul.ledger.records import room
+from kinmul.ledger.records.ownership import Fenced, JobProgress
 from tests.ledger.desk import TILES, Desk
 
 WRITTEN = """SELECT coalesce(sum(tiles.size_bytes), 0)::int FROM tiles JOIN jobs ON id = job_id

@@ -4,8 +4,9 @@ import msgspec
 import pytest
 
 from kinmul.config import Node
-from kinmul.ledger import dump, members
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger import dump
+from kinmul.ledger.records import members
+from kinmul.ledger.records.ownership import JobProgress
 from kinmul.protocol.members import Member
 from tests.ledger.desk import TILES
 

@@ -12,16 +12,17 @@ import psycopg
 
 from benchmarks import year_of_jobs
 from benchmarks.year_of_jobs import BUSIEST, cohort_id, job_id
-from kinmul.ledger import Ledger, cohorts, connect, database, garbage
-from kinmul.ledger.archive import Archive
-from kinmul.ledger.audit import Audit
+from kinmul.ledger import Ledger, connect, database
+from kinmul.ledger.access.audit import Audit
+from kinmul.ledger.access.sharing import Sharing
+from kinmul.ledger.access.users import User, Users
 from kinmul.ledger.database import Database
-from kinmul.ledger.erasure import Erasure
-from kinmul.ledger.jobs import Jobs
-from kinmul.ledger.ownership import JobProgress, Ownership
-from kinmul.ledger.sharing import Sharing
-from kinmul.ledger.tables import Tables
-from kinmul.ledger.users import User, Users
+from kinmul.ledger.records import cohorts, garbage
+from kinmul.ledger.records.archive import Archive
+from kinmul.ledger.records.erasure import Erasure
+from kinmul.ledger.records.jobs import Jobs
+from kinmul.ledger.records.ownership import JobProgress, Ownership
+from kinmul.ledger.records.tables import Tables
 from tests.ledger.desk import TILES, Desk, job_request
 
 # The smallest set that grows with the history is the busiest user's 900 or so cohorts.
@@ -81,7 +82,7 @@ async def metered_history(desk: Desk, jobs: int) -> AsyncIterator[Meter]:
         with (
             mock.patch.object(Database, "run", metered),
             mock.patch.object(cohorts, "LISTED", 100),
-            mock.patch("kinmul.ledger.jobs.SEARCHED", 100),
+            mock.patch("kinmul.ledger.records.jobs.SEARCHED", 100),
         ):
             yield meter
 

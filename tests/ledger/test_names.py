@@ -5,10 +5,11 @@ import asyncio
 import pytest
 
 from kinmul.errors import Refused
-from kinmul.ledger import Ledger, cohorts, schema
-from kinmul.ledger.cohorts import PackedLabels
+from kinmul.ledger import Ledger, schema
 from kinmul.ledger.database import as_json
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.records import cohorts
+from kinmul.ledger.records.cohorts import PackedLabels
+from kinmul.ledger.records.ownership import JobProgress
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.planning.planner import plan
 from tests.ledger.desk import Desk, verified

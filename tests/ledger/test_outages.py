@@ -8,14 +8,14 @@ import pytest
 
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger, schema
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import Desk, Server
 
 # An owner that does nothing but write, so that wherever it is frozen it is likely to be inside a call.
 BUSY_OWNER = """
 import asyncio, pickle, sys
 from kinmul.ledger import Ledger
-from kinmul.ledger.ownership import Fenced, JobProgress
+from kinmul.ledger.records.ownership import Fenced, JobProgress
 
 async def main(config):
     ownership = Ledger(config).ownership

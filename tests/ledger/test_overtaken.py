@@ -6,7 +6,7 @@ import pytest
 
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger
-from kinmul.ledger.users import User
+from kinmul.ledger.access.users import User
 from kinmul.protocol.models import OVERTAKEN
 from tests.ledger.desk import Desk
 

@@ -12,10 +12,10 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from kinmul.bundled.postgres import server as postgres
 from kinmul.config import External
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import connect, dump, schema
-from kinmul.ops import postgres
 from kinmul.ops.backup.archive import file_digest
 from tests.cluster import wait_until
 from tests.ledger.desk import Desk, Server

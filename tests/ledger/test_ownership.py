@@ -4,7 +4,7 @@ import pytest
 
 from kinmul.ledger import Ledger
 from kinmul.ledger.database import Database
-from kinmul.ledger.ownership import Fenced, JobProgress
+from kinmul.ledger.records.ownership import Fenced, JobProgress
 from tests.ledger.desk import TILES, Desk, verified
 
 

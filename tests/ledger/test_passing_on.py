@@ -3,7 +3,7 @@
 import pytest
 
 from kinmul.errors import Refused
-from kinmul.ledger.users import User
+from kinmul.ledger.access.users import User
 from tests.ledger.desk import Desk
 
 

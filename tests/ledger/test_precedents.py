@@ -3,7 +3,7 @@
 import pytest
 
 from kinmul.ledger import Ledger
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import TILES, Desk
 
 

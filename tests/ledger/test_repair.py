@@ -5,10 +5,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from kinmul.coordinator import maintenance, reports
-from kinmul.coordinator.examiner import Examiner
+from kinmul.coordinator.results.examiner import Examiner
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.records.ownership import JobProgress
 from kinmul.store.client import GivenUp
 from tests.ledger.desk import TILES, Desk, job_request
 

@@ -11,8 +11,8 @@ import pytest
 
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
-from kinmul.ledger.ownership import JobProgress
-from kinmul.ledger.users import User
+from kinmul.ledger.access.users import User
+from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import TILES, Desk
 from tests.ops import ledgers
 

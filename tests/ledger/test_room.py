@@ -5,8 +5,9 @@ import asyncio
 import pytest
 
 from kinmul.errors import Refused
-from kinmul.ledger import Ledger, room
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger import Ledger
+from kinmul.ledger.records import room
+from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import TILES, Desk
 
 

@@ -9,8 +9,8 @@ from benchmarks import year_of_jobs
 from benchmarks.year_of_jobs import BUSIEST, cohort_id
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger, connect
-from kinmul.ledger.erasure import ERASED_PER_PASS, SHARES_PER_CALL
-from kinmul.ledger.users import User
+from kinmul.ledger.access.users import User
+from kinmul.ledger.records.erasure import ERASED_PER_PASS, SHARES_PER_CALL
 from tests.ledger.desk import Desk
 
 JOBS = 5000

@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-TIMED_MODULES = ("kinmul.net.policy", "kinmul.worker.gathering")
+TIMED_MODULES = ("kinmul.net.policy", "kinmul.worker.tasks.gathering")
 
 
 class Clock(selectors.DefaultSelector):

@@ -9,11 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from kinmul.client.service import ServiceConnection
-from kinmul.client.transfer import Transfer, in_parallel
+from kinmul.client.transport.service import ServiceConnection
+from kinmul.client.transport.transfer import Transfer, in_parallel
 from kinmul.config import Config, External, Node
+from kinmul.data.chunks import digest
 from kinmul.errors import Refused, Unavailable
-from kinmul.genotypes.chunks import digest
 from kinmul.net import certificates
 from kinmul.store.client import Store
 from tests.cluster import local_configuration
@@ -189,7 +189,7 @@ async def test_an_operators_own_authority_is_trusted_by_workers_and_for_signed_u
 
 
 def test_a_reader_asks_for_the_next_urls_before_it_has_used_up_the_last(monkeypatch):
-    monkeypatch.setattr("kinmul.client.transfer.BATCH", 8)
+    monkeypatch.setattr("kinmul.client.transport.transfer.BATCH", 8)
     with fake_s3(1) as s3:
         s3.objects = {str(n): os.urandom(KB) for n in range(16)}
         service, asked, second = researcher(s3), [], threading.Event()

@@ -14,14 +14,15 @@ import psutil
 import psycopg
 from psycopg.conninfo import make_conninfo
 
+from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
 from kinmul.ledger.connect import SUPERUSER
-from kinmul.ops import configure, doctor
-from kinmul.ops.children import alive
-from kinmul.ops.credentials import Credentials
-from kinmul.ops.postgres_ha.etcd import Etcd
+from kinmul.ops import doctor
+from kinmul.supervision.children import alive
+from kinmul.supervision.credentials import Credentials
+from kinmul.supervision.private_files import save_config
 from tests import logs
 from tests.cluster import KINMUL, freeze_tree, local_configuration, signal_all, tree, wait_until
 
@@ -48,7 +49,7 @@ class Ledgers:
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.confirmed: set[int] = set()
         self._numbers = itertools.count(1)
-        configure.save(config, root / "cluster.toml")
+        save_config(config, root / "cluster.toml")
 
     def start(self, *nodes: Node) -> None:
         for node in nodes:

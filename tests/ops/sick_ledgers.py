@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from kinmul.config import MIB, Node
-from kinmul.ledger import positions
+from kinmul.ledger.replicas import positions
 from tests import needs
 from tests.ops.ledgers import Ledgers, until
 from tests.store.images import mounted

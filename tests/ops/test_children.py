@@ -6,8 +6,8 @@ import sys
 import psutil
 import pytest
 
-from kinmul.ops import children, ports
-from kinmul.ops.children import Children, NodeFailed, alive
+from kinmul.supervision import children, ports
+from kinmul.supervision.children import Children, NodeFailed, alive
 
 
 def test_a_child_that_ignores_sigterm_is_killed_with_what_it_left_behind(tmp_path):
@@ -49,5 +49,5 @@ def test_a_log_stays_bounded_while_its_writer_goes_on(tmp_path):
 
 def test_a_block_of_ports_that_nobody_listens_on_yet_is_not_given_out_twice():
     ours = next(ports.free_blocks())
-    other = f"from kinmul.ops import ports; print(ports.take({ours}))"
+    other = f"from kinmul.supervision import ports; print(ports.take({ours}))"
     assert subprocess.check_output([sys.executable, "-c", other], text=True) == "False\n"

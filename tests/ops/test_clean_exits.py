@@ -5,8 +5,8 @@ from unittest.mock import Mock
 import pytest
 
 from kinmul.engine.messages import Status
-from kinmul.ops import worker_node
-from kinmul.ops.children import NodeFailed
+from kinmul.ops.nodes import worker_node
+from kinmul.supervision.children import NodeFailed
 
 
 @pytest.mark.parametrize("cleanly", [True, False])

@@ -10,7 +10,7 @@ import msgspec
 import psutil
 
 from kinmul.config import Config
-from kinmul.ledger import members
+from kinmul.ledger.records import members
 from tests.cluster import kill_tree, running, signal_all, tree, wait_until
 
 ROOT = Path(__file__).parents[2]

@@ -13,12 +13,12 @@ import pytest
 from msgspec.structs import replace
 
 import kinmul
-from kinmul.client.service import ServiceConnection
+from kinmul.client.transport.service import ServiceConnection
 from kinmul.engine import stock
 from kinmul.errors import Refused, Unavailable
 from kinmul.net import owners, proof, tls
 from kinmul.ops import layout
-from kinmul.ops.ray_node import Drivers
+from kinmul.ops.nodes.ray_node import Drivers
 from tests.client.relay import relay
 from tests.cluster import running, wait_until
 

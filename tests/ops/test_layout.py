@@ -1,6 +1,7 @@
 """The configuration that `kinmul up` carries on from."""
 
-from kinmul.ops import configure, layout
+from kinmul.ops import layout
+from kinmul.supervision.private_files import save_config
 
 
 def test_a_folder_that_has_tried_an_operators_ray_gets_its_head_back(tmp_path):
@@ -13,4 +14,4 @@ def test_a_folder_that_has_tried_an_operators_ray_gets_its_head_back(tmp_path):
             path, workers=workers, replicated=False, tls=False, settings=settings, **unset
         )
         assert (len(config.nodes_of("head")), layout.worker_count(config)) == (heads, 3)
-        configure.save(config, path)
+        save_config(config, path)

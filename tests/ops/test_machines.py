@@ -14,11 +14,12 @@ from cryptography.exceptions import InvalidSignature
 from msgspec.structs import replace
 
 from kinmul.config import load
-from kinmul.ledger import members
+from kinmul.ledger.records import members
 from kinmul.net import certificates, tls
-from kinmul.ops import layout, ports
+from kinmul.ops import layout
 from kinmul.ops.admin import admin_client
-from kinmul.ops.ray_node import self_certified
+from kinmul.ops.nodes.ray_node import self_certified
+from kinmul.supervision import ports
 from tests import needs
 from tests.cluster import KINMUL, Cluster, kill_tree, tree, wait_until
 from tests.ops.products import multiplies

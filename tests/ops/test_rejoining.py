@@ -6,11 +6,11 @@ import signal
 import psutil
 import pytest
 
-from kinmul.ledger import members
 from kinmul.ledger.connect import short_connection
-from kinmul.ops import ports
-from kinmul.ops.children import alive
-from kinmul.ops.ray_node import Drivers
+from kinmul.ledger.records import members
+from kinmul.ops.nodes.ray_node import Drivers
+from kinmul.supervision import ports
+from kinmul.supervision.children import alive
 from tests import matrices
 from tests.cluster import Cluster, Node, command_line, of_those_left, running, wait_until
 from tests.ops.products import multiplies

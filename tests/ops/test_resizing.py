@@ -7,10 +7,11 @@ from types import SimpleNamespace
 import pytest
 
 from kinmul.config import Node
-from kinmul.ops import configure, programs, up
-from kinmul.ops.node import try_lock
+from kinmul.ops import configure, up
+from kinmul.ops.nodes import programs
+from kinmul.ops.nodes.node import try_lock
 from kinmul.protocol.tiles import Release
-from kinmul.worker.former import FormerTiles
+from kinmul.worker.segments.leftovers import FormerTiles
 from tests import matrices
 from tests.cluster import running, wait_until
 

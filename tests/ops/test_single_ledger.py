@@ -15,8 +15,9 @@ import pytest
 from kinmul import disks
 from kinmul.config import External
 from kinmul.errors import Unavailable
-from kinmul.ledger import connect, durability
+from kinmul.ledger import connect
 from kinmul.ledger.connect import short_connection
+from kinmul.ledger.replicas import durability
 from tests.ops.ledgers import Ledgers, configuration, running, until
 
 

@@ -6,8 +6,8 @@ import time
 import psutil
 import pytest
 
-from kinmul.ledger import members
-from kinmul.ops.ray_node import Drivers
+from kinmul.ledger.records import members
+from kinmul.ops.nodes.ray_node import Drivers
 from tests.cluster import Cluster, running, wait_until
 from tests.ops.products import multiplies
 

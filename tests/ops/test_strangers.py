@@ -19,8 +19,9 @@ import kinmul
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
 from kinmul.net import tls
-from kinmul.ops import layout, ports
+from kinmul.ops import layout
 from kinmul.ops.admin import admin_client
+from kinmul.supervision import ports
 from tests import health, logs
 from tests.cluster import KINMUL, Cluster, local_configuration, wait_until
 from tests.ops.products import multiplies

@@ -14,9 +14,10 @@ import numpy as np
 import psutil
 import pytest
 
-from kinmul.ops import configure, doctor
-from kinmul.ops.children import alive
+from kinmul.ops import doctor
 from kinmul.ops.configure import with_settings
+from kinmul.supervision.children import alive
+from kinmul.supervision.private_files import save_config
 from tests import health, logs
 from tests.cluster import KINMUL, Cluster, command_line, local_configuration, tree, wait_until
 from tests.ops.products import multiplies
@@ -150,7 +151,7 @@ def test_options_with_which_it_cannot_start_are_not_remembered(cluster):
 
 
 def test_tls_is_refused_for_a_ledger_that_its_postgresql_cannot_read(tmp_path):
-    configure.save(local_configuration({"ledger": 1, "coordinator": 1}), saved := tmp_path / "cluster.toml")
+    save_config(local_configuration({"ledger": 1, "coordinator": 1}), saved := tmp_path / "cluster.toml")
     before = saved.read_text()
     (data := tmp_path / "ledger-0" / "data").mkdir(parents=True)
     (data / "PG_VERSION").write_text("99\n")

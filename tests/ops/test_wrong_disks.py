@@ -9,7 +9,7 @@ import httpx
 import numpy as np
 import pytest
 
-from kinmul.coordinator import memory
+from kinmul.integrity import memory
 from kinmul.ops import doctor
 from tests.api.caller import Caller, genotypes
 from tests.cluster import KINMUL, Cluster, Node, running, wait_until

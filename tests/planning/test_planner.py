@@ -5,13 +5,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from kinmul.analyses.grm import GrmReducer
+from kinmul.analyses.kinds import BY_KIND
+from kinmul.analyses.terms import Rounding
 from kinmul.errors import Refused
 from kinmul.planning import geometry, planner
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.planning.pool import WorkerView
-from kinmul.reducers.grm import GrmReducer
-from kinmul.reducers.kinds import BY_KIND
-from kinmul.reducers.terms import Rounding
 from tests.scheduling.examples import cohort, pool
 
 sizes = st.one_of(st.integers(1, 300), st.integers(1, 200_000))

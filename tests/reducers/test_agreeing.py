@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from numcodecs import blosc
 
-from kinmul.reducers import storage
-from kinmul.reducers.kinship import KinshipReducer
+from kinmul.analyses import storage
+from kinmul.analyses.kinship import KinshipReducer
 from kinmul.worker import service
 from tests.check.jobs import JOBS, Rig
 

@@ -5,9 +5,9 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
+from kinmul.analyses.centring import Centring
+from kinmul.data.packing import pack
 from kinmul.errors import Refused
-from kinmul.genotypes.packing import pack
-from kinmul.reducers.centring import Centring
 
 
 @pytest.mark.parametrize(("samples", "markers"), [(2, 1), (9, 33), (1000, 40_001), (1_000_000, 100_003)])

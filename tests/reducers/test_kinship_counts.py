@@ -3,12 +3,12 @@ import itertools
 import numpy as np
 import pytest
 
-from kinmul.genotypes.chunks import MAX_MARKERS
-from kinmul.genotypes.packing import pack
-from kinmul.kernel import count_codes
-from kinmul.reducers import kinship
-from kinmul.reducers.interface import ExactTile
-from kinmul.reducers.kinship import PAIR, KinshipReducer
+from kinmul.analyses import kinship
+from kinmul.analyses.interface import ExactTile
+from kinmul.analyses.kinship import PAIR, KinshipReducer
+from kinmul.arithmetic.kernel import count_codes
+from kinmul.data.chunks import MAX_MARKERS
+from kinmul.data.packing import pack
 
 
 def cohort(samples, markers, has_missing, seed=0):

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client.transfer import Transfer
+from kinmul.client.transport.transfer import Transfer
 from kinmul.store import keys
 from tests import matrices
 from tests.archive.support import store_down

@@ -12,18 +12,18 @@ from typing import get_args
 import numpy as np
 from blake3 import blake3
 
-from kinmul import kernel
+from kinmul.analyses import storage
+from kinmul.analyses.above import AboveReducer
+from kinmul.analyses.centring import Centring
+from kinmul.analyses.grm import GrmReducer
+from kinmul.analyses.interface import ExactTile, Kind
+from kinmul.analyses.kinds import BY_KIND
+from kinmul.analyses.kinship import KinshipReducer
+from kinmul.analyses.table import TableReducer
+from kinmul.analyses.terms import Rounding, choose_rounding
+from kinmul.arithmetic import kernel
 from kinmul.check import codings
-from kinmul.genotypes.packing import pack
-from kinmul.reducers import storage
-from kinmul.reducers.above import AboveReducer
-from kinmul.reducers.centring import Centring
-from kinmul.reducers.grm import GrmReducer
-from kinmul.reducers.interface import ExactTile, Kind
-from kinmul.reducers.kinds import BY_KIND
-from kinmul.reducers.kinship import KinshipReducer
-from kinmul.reducers.table import TableReducer
-from kinmul.reducers.terms import Rounding, choose_rounding
+from kinmul.data.packing import pack
 
 MARKERS = 500
 # Each with whether its cohort has missing calls, and the hash of its tile.

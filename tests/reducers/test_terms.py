@@ -7,14 +7,14 @@ from functools import partial
 import numpy as np
 import pytest
 
-from kinmul import kernel
+from kinmul.analyses.grm import GrmReducer
+from kinmul.analyses.terms import LARGEST_SUM, MOST_ERROR, choose_rounding, pack_counts
+from kinmul.arithmetic import kernel
+from kinmul.arithmetic.coding import encode, grid
+from kinmul.arithmetic.coding.code import Code
 from kinmul.check import terms as check
-from kinmul.coding import encode, grid
-from kinmul.coding.code import Code
+from kinmul.data.packing import pack
 from kinmul.errors import Refused
-from kinmul.genotypes.packing import pack
-from kinmul.reducers.grm import GrmReducer
-from kinmul.reducers.terms import LARGEST_SUM, MOST_ERROR, choose_rounding, pack_counts
 
 METHODS = "gcta", "vanraden"
 

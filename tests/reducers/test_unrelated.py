@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from kinmul.reducers import kinship, unrelated
+from kinmul.analyses import kinship, unrelated
 from tests import needs
 from tests.genotypes.writers import write
 from tests.reducers.families import Pedigree, related_cohort

@@ -18,14 +18,14 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from kinmul.kernel.operand import DOSAGE
+from kinmul.analyses.kinship import KinshipReducer
+from kinmul.analyses.table import TableReducer
+from kinmul.arithmetic.kernel.operand import DOSAGE
 from kinmul.planning import planner
 from kinmul.planning.plan import Plan, Product, Request
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.replies import Tag, flaw, seal
 from kinmul.protocol.tasks import Fault, Multiply, Outcome, Probe
-from kinmul.reducers.kinship import KinshipReducer
-from kinmul.reducers.table import TableReducer
 from kinmul.scheduling.events import Outranked, PoolSeen, TaskEnded, TimePassed, WorkerDown, WorkerUp
 from kinmul.scheduling.job import JobScheduler
 from tests.scheduling.examples import cohort, pool

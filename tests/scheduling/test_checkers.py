@@ -5,7 +5,7 @@ from collections.abc import Collection
 import pytest
 from msgspec.structs import replace
 
-from kinmul.coding.code import Basis
+from kinmul.arithmetic.coding.code import Basis
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.planning.pool import WorkerView

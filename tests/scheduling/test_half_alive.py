@@ -11,7 +11,7 @@ from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Fault, Multiply, Outcome
 from kinmul.scheduling.job import JobScheduler
-from kinmul.scheduling.lateness import HUNG_S
+from kinmul.scheduling.policies.lateness import HUNG_S
 from kinmul.worker.peers import TRICKLE_TIMEOUTS
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, FLAKY, LIES, RAISES, Lasting, simulate

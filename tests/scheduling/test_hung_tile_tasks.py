@@ -8,7 +8,7 @@ from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Check, Multiply, Outcome
 from kinmul.scheduling.events import TaskEnded, TimePassed, WorkerDown
 from kinmul.scheduling.job import JobScheduler
-from kinmul.scheduling.tiles import MOST_AT_ONCE
+from kinmul.scheduling.policies.tiles import MOST_AT_ONCE
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.simulator import promise_bounded
 

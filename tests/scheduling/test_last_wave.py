@@ -6,9 +6,9 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from kinmul.analyses.kinship import KinshipReducer
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
-from kinmul.reducers.kinship import KinshipReducer
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.timed import Timed
 

@@ -5,8 +5,8 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
+from kinmul.pool import ring
 from kinmul.protocol.tasks import Check
-from kinmul.scheduling import ring
 from tests.scheduling.examples import pool
 from tests.scheduling.test_checkers import OneStripe
 

@@ -12,7 +12,7 @@ from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Check, Decode, Multiply
 from kinmul.scheduling.events import Outranked, WorkerDown, WorkerUp
-from kinmul.scheduling.lateness import Pace
+from kinmul.scheduling.policies.lateness import Pace
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.timed import Timed, Worker
 

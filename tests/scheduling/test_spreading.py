@@ -1,8 +1,8 @@
 from collections import Counter
 
-from kinmul.genotypes.chunks import digest
+from kinmul.data.chunks import digest
+from kinmul.pool.spreading import Homes, Routes
 from kinmul.protocol.tasks import Address
-from kinmul.scheduling.spreading import Homes, Routes
 
 POOL = [Address(f"worker-{n}", "", n) for n in range(110)]
 HOMES = Homes(POOL)

@@ -21,9 +21,9 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from kinmul.bundled.ceph import reports, rules
 from kinmul.config import MIB
 from kinmul.errors import Unavailable
-from kinmul.ops.ceph import reports, rules
 from kinmul.store.client import DEADLINE_S, Store
 from tests import matrices
 from tests.cluster import KINMUL, Cluster, Node, free_segments, wait_until

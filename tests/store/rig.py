@@ -17,12 +17,13 @@ import psutil
 from blake3 import blake3
 from obstore.store import S3Store
 
+from kinmul.bundled.ceph import reports, rules
 from kinmul.config import Config, Node
 from kinmul.ops import configure
-from kinmul.ops.ceph import reports, rules
-from kinmul.ops.children import alive
 from kinmul.store import keys
 from kinmul.store.client import Store, connect
+from kinmul.supervision.children import alive
+from kinmul.supervision.private_files import save_config
 from tests import health, logs, needs
 from tests.cluster import (
     free_segments,
@@ -133,7 +134,7 @@ class Stores:
     def spawn(self, name: str) -> subprocess.Popen[bytes]:
         (self.root / name / "ready").unlink(missing_ok=True)
         file = self.root / "cluster.toml"
-        configure.save(self.config, file)
+        save_config(self.config, file)
         command = ["node", self.node(name).role, "--config", file, "--dir", self.root / name, "--name", name]
         with (self.root / f"{name}.out").open("ab") as output:
             self._output_from[name] = output.tell()

@@ -19,13 +19,13 @@ from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
+from kinmul.bundled.ceph import reports
 from kinmul.config import PORTS
 from kinmul.errors import Unavailable
 from kinmul.net import certificates
-from kinmul.ops import credentials
-from kinmul.ops.ceph import reports
 from kinmul.store import keys
 from kinmul.store.client import Store
+from kinmul.supervision import credentials
 from tests.cluster import command_line, of_those_left, wait_until
 from tests.store.rig import Stores, chunk, fill, unreadable
 

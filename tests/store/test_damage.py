@@ -14,11 +14,11 @@ from pathlib import Path
 import psutil
 import pytest
 
+from kinmul.bundled.seaweed import names, volumes
+from kinmul.bundled.seaweed.disk import Disk
+from kinmul.bundled.seaweed.progress import Progress
 from kinmul.config import StoreSettings
 from kinmul.errors import Unavailable
-from kinmul.ops.seaweed import names, volumes
-from kinmul.ops.seaweed.disk import Disk
-from kinmul.ops.seaweed.progress import Progress
 from kinmul.store import durability
 from kinmul.store.client import Store
 from tests.cluster import wait_until

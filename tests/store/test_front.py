@@ -11,8 +11,8 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
+from kinmul.bundled.seaweed import front
 from kinmul.net.listener import Listener
-from kinmul.ops.seaweed import front
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests.cluster import local_configuration, of_those_left

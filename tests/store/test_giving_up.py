@@ -6,8 +6,8 @@ import contextlib
 import pytest
 from aiohttp import web
 
+from kinmul.data.chunks import digest
 from kinmul.errors import Corrupt, Unavailable
-from kinmul.genotypes.chunks import digest
 from kinmul.ops import configure
 from kinmul.store import keys
 from kinmul.store.client import Store

@@ -11,8 +11,8 @@ import psycopg
 import pytest
 
 import kinmul
-from kinmul.client.transfer import Transfer
-from kinmul.genotypes import chunks
+from kinmul.client.transport.transfer import Transfer
+from kinmul.data import chunks
 from kinmul.ledger import connect
 from kinmul.protocol import numbers
 from kinmul.store import keys

@@ -15,8 +15,10 @@ from msgspec.structs import replace
 
 from kinmul.config import MIB, Node
 from kinmul.errors import Refused, Unavailable
-from kinmul.ops import configure, ports
+from kinmul.ops import configure
 from kinmul.store.client import Missing, Store
+from kinmul.supervision import ports
+from kinmul.supervision.private_files import save_config
 from tests.client.support import run
 from tests.cluster import local_configuration, signal_all, wait_until
 from tests.store.rig import Stores, fill, short_of_copies, unreadable, until
@@ -62,7 +64,7 @@ def test_a_folder_of_the_earlier_replicated_store_is_refused_and_left_alone(tmp_
 
 def test_a_cluster_of_the_earlier_replicated_store_is_refused_before_any_node_starts(tmp_path: Path) -> None:
     config, file = local_configuration({"store": 3, "ledger": 1, "coordinator": 1}), tmp_path / "cluster.toml"
-    configure.save(replace(config, secrets=replace(config.secrets, ceph_key="")), file)
+    save_config(replace(config, secrets=replace(config.secrets, ceph_key="")), file)
     before = file.read_text()
     for command in (["up", "--dir", tmp_path], ["node", "ledger", "--config", file, "--dir", tmp_path / "l"]):
         assert "`kinmul backup` with that version" in " ".join(run({}, *command, status=1).stderr.split())

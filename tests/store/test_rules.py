@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
+from kinmul.bundled.ceph import rules
+from kinmul.bundled.ceph.reports import Group, Report
 from kinmul.config import Node
-from kinmul.ops.ceph import rules
-from kinmul.ops.ceph.reports import Group, Report
 
 A, B, C, D = NODES = [Node(name=f"store-{n}", role="store", host=f"host-{n}", port=7300) for n in range(4)]
 

@@ -5,10 +5,10 @@ import time
 from pathlib import Path
 from unittest.mock import Mock
 
+from kinmul.bundled.seaweed.disk import Disk
+from kinmul.bundled.seaweed.node import Upkeep
 from kinmul.config import MIB
 from kinmul.ops.configure import fresh, with_settings
-from kinmul.ops.seaweed.disk import Disk
-from kinmul.ops.seaweed.node import Upkeep
 from kinmul.store.client import DEADLINE_S, SLOWEST_BYTES_S
 
 

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import httpx
 
+from kinmul.bundled.seaweed import survey as store_survey
+from kinmul.bundled.seaweed.survey import Survey
 from kinmul.config import GIB, Node, StoreSettings
-from kinmul.ops.polling import Poll
-from kinmul.ops.seaweed import survey as store_survey
-from kinmul.ops.seaweed.survey import Survey
+from kinmul.supervision.polling import Poll
 from tests.cluster import wait_until
 
 

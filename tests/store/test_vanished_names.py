@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from kinmul.ops.seaweed import names, volumes
+from kinmul.bundled.seaweed import names, volumes
 from kinmul.store import durability, keys
 from tests import matrices
 from tests.api.caller import in_store

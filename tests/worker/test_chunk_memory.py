@@ -2,10 +2,10 @@
 
 import asyncio
 
-from kinmul.genotypes.chunks import digest
-from kinmul.worker import chunk_memory
-from kinmul.worker.cache import DiskCache
-from kinmul.worker.chunk_memory import ChunkMemory
+from kinmul.data.chunks import digest
+from kinmul.worker.inputs import chunk_memory
+from kinmul.worker.inputs.cache import DiskCache
+from kinmul.worker.inputs.chunk_memory import ChunkMemory
 
 CHUNKS = {digest(data): data for data in (bytes([n]) * 1000 for n in range(4))}
 

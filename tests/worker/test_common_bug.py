@@ -13,7 +13,7 @@ BUGS = {
     "a decoded tile is wrong": (MUTANTS["blocks overlap"], "lagrange"),
     "a raw tile cannot be read": (
         Mutant(
-            "worker/multiplying.py",
+            "worker/tasks/multiplying.py",
             "drill.product(entries)",
             "drill.product(entries[: 1 if plan.p > 1 else None])",
             "",

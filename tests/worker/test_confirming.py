@@ -6,10 +6,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from kinmul.genotypes import chunks
+from kinmul.data import chunks
 from kinmul.protocol.tasks import Confirm
 from kinmul.store.client import Missing
-from kinmul.worker.confirming import Confirmations
+from kinmul.worker.requests.confirming import Confirmations
 
 PACKED = bytes(4096)
 

@@ -6,16 +6,17 @@ from collections import Counter
 
 import pytest
 
+from kinmul.data import chunks
 from kinmul.errors import Unavailable
-from kinmul.genotypes import chunks
 from kinmul.net import http
 from kinmul.planning.plan import CohortFacts
+from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address
-from kinmul.scheduling.spreading import Homes
-from kinmul.worker import inputs, peers
-from kinmul.worker.cache import DiskCache
-from kinmul.worker.fetching import Fetcher
-from kinmul.worker.turns import Effort
+from kinmul.worker import peers
+from kinmul.worker.inputs import rows as inputs
+from kinmul.worker.inputs.cache import DiskCache
+from kinmul.worker.inputs.fetching import Fetcher
+from kinmul.worker.resources.turns import Effort
 from tests import matrices
 from tests.cluster import running, wait_until
 

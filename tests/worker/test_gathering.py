@@ -9,9 +9,9 @@ import pytest
 from kinmul.errors import Unavailable
 from kinmul.protocol.replies import Tag, seal
 from kinmul.protocol.tasks import Address, Decode, Source
-from kinmul.worker import gathering
 from kinmul.worker.drills import Drill
 from kinmul.worker.peers import Peers
+from kinmul.worker.tasks import gathering
 from tests.net.clock import in_simulated_time
 
 NEEDED, POINTS = 16, 24

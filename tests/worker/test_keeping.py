@@ -2,11 +2,11 @@
 
 import asyncio
 
-from kinmul.genotypes.chunks import digest
+from kinmul.data.chunks import digest
 from kinmul.protocol.replies import Tag, seal
-from kinmul.worker.cache import DiskCache
-from kinmul.worker.held import Held, Result
-from kinmul.worker.turns import Gate
+from kinmul.worker.inputs.cache import DiskCache
+from kinmul.worker.resources.turns import Gate
+from kinmul.worker.segments.held import Held, Result
 
 
 def test_the_disk_cache_keeps_the_latest_within_its_bound_also_after_a_restart(tmp_path):

@@ -8,15 +8,17 @@ import msgspec
 import numpy as np
 import pytest
 
+from kinmul.analyses.terms import pack_counts
+from kinmul.data import chunks
 from kinmul.errors import Corrupt, KinmulError
-from kinmul.genotypes import chunks
 from kinmul.planning import memory
 from kinmul.protocol import count_sums, numbers
 from kinmul.protocol.tasks import CountCalls, Multiply
-from kinmul.reducers.terms import pack_counts
-from kinmul.worker import deriving, marker_counts, multiplying, service
-from kinmul.worker.fetching import Fetcher
-from kinmul.worker.turns import Effort
+from kinmul.worker import service
+from kinmul.worker.inputs.fetching import Fetcher
+from kinmul.worker.requests import deriving
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.tasks import marker_counts, multiplying
 from tests.check.jobs import JOBS, Rig
 
 

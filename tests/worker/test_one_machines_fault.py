@@ -6,8 +6,9 @@ import msgspec
 import pytest
 
 from kinmul.protocol.tasks import Audit, Check
-from kinmul.worker import auditing, service, tile_tasks
-from kinmul.worker.turns import Effort
+from kinmul.worker import service
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.tasks import auditing, tile_tasks
 from tests.check.jobs import JOBS, Rig
 
 

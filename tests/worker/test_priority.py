@@ -6,10 +6,10 @@ import threading
 import numpy as np
 import pytest
 
-from kinmul import kernel
-from kinmul.coding import encode
-from kinmul.kernel.operand import DOSAGE
-from kinmul.worker.turns import Cores, Demand, Effort, Gate, Threads
+from kinmul.arithmetic import kernel
+from kinmul.arithmetic.coding import encode
+from kinmul.arithmetic.kernel.operand import DOSAGE
+from kinmul.worker.resources.turns import Cores, Demand, Effort, Gate, Threads
 
 URGENT, OTHER = 100.0, 200.0
 

@@ -2,8 +2,8 @@ import random
 
 import pytest
 
-from kinmul.coordinator.pool import STALLED
-from kinmul.worker.pulse import BEAT_S, Pulse
+from kinmul.pool.sessions import STALLED
+from kinmul.worker.resources.pulse import BEAT_S, Pulse
 
 SLICE_S = 0.02
 

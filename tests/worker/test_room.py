@@ -8,7 +8,7 @@ from kinmul.net import http
 from kinmul.protocol.replies import WHOLE, Tag, seal
 from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
-from kinmul.worker.room import Room
+from kinmul.worker.resources.room import Room
 
 TAG = Tag("job", "plan", 1, 0, WHOLE, 0, 7)
 

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.genotypes import chunks
-from kinmul.genotypes.sources import open_source
+from kinmul.data import chunks
+from kinmul.data.cohorts.sources import open_source
 from kinmul.ledger.connect import short_connection
 from tests import matrices
 from tests.client.support import MISSING, write_bed

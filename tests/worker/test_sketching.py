@@ -7,14 +7,15 @@ import numpy as np
 import pytest
 
 from kinmul.config import Node
-from kinmul.genotypes import chunks, packing
+from kinmul.data import chunks, packing
 from kinmul.ops import configure
 from kinmul.planning import planner
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.protocol.tasks import Address, JobSpec
-from kinmul.worker import service, sketching
-from kinmul.worker.context import JobContext
-from kinmul.worker.turns import Effort
+from kinmul.worker import service
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.tasks import sketching
+from kinmul.worker.tasks.context import JobContext
 from tests import matrices
 from tests.scheduling.examples import pool
 

@@ -68,8 +68,8 @@ def test_only_a_change_that_matters_for_placing_is_news():
 
 SITE = """
 import sys
-if sys.orig_argv[-2:] == ["kinmul.ops.programs", "coordinator"]:
-    from kinmul.coordinator import pool
+if sys.orig_argv[-2:] == ["kinmul.ops.nodes.programs", "coordinator"]:
+    from kinmul.pool import sessions as pool
     pool.SHORTEST_HOLD_S = pool.LONGEST_HOLD_S = 1e6
 """
 

@@ -10,7 +10,7 @@ import typer
 from kinmul.cli import options
 from kinmul.cli.display import confirm, print_json, print_rows, remark
 from kinmul.client import facts
-from kinmul.client.cohort import Cohort
+from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.connection import Client, connect
 from kinmul.client.job import Job
 from kinmul.errors import Refused

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from kinmul.cli.display import remark
-from kinmul.genotypes.patterns import cohorts_in
+from kinmul.data.cohorts.patterns import cohorts_in
 
 Named = str | list[str]  # one argument, or a cohort's several files
 

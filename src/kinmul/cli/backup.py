@@ -78,7 +78,7 @@ def restore(
 
 def archive(config_file: ConfigFile) -> None:
     """Wait until every table that is done is in the store, as before an upgrade or a shutdown."""
-    from kinmul.ops.agreement import known_mismatch
+    from kinmul.integrity.agreement import known_mismatch
     from kinmul.ops.draining import drain_archive
 
     config = load(config_file)

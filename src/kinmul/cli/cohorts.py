@@ -9,9 +9,9 @@ from kinmul.cli import access, options
 from kinmul.cli.display import Terminal, bar, confirm, print_json, print_rows, remark
 from kinmul.client import facts
 from kinmul.client.connection import connect
-from kinmul.genotypes.patterns import in_pattern_order
-from kinmul.genotypes.reading import Reading
-from kinmul.genotypes.sources import mostly_not_found, read_source
+from kinmul.data.cohorts.patterns import in_pattern_order
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.sources import mostly_not_found, read_source
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
 

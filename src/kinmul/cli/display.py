@@ -10,11 +10,11 @@ import typer
 from pydantic_core import to_json
 from rich.console import Console
 
-from kinmul.client.deriving import StoredSource
+from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.job import Job
 from kinmul.client.requests import Monitor
-from kinmul.client.transfer import Progress
-from kinmul.genotypes.sources import Source, describe
+from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.sources import Source, describe
 from kinmul.protocol import models
 
 INTERRUPTED = 130

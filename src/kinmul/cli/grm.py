@@ -5,18 +5,18 @@ from typing import Annotated
 
 import typer
 
+from kinmul.analyses.grm import Method
 from kinmul.cli import options
 from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.jobs import show_dry_run
-from kinmul.client import grm as matrices
 from kinmul.client.connection import connect
-from kinmul.client.export import check_apart
-from kinmul.client.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.export.destinations import check_apart
 from kinmul.client.job import Job
 from kinmul.client.requests import Computing, deleted_if_refused, request_grm
-from kinmul.genotypes.patterns import in_pattern_order
-from kinmul.genotypes.reading import Reading
-from kinmul.reducers.grm import Method
+from kinmul.client.results import grm as matrices
+from kinmul.client.results.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.data.cohorts.patterns import in_pattern_order
+from kinmul.data.cohorts.reading import Reading
 
 _FILES = typer.Argument(help="A genotype file, one for each chromosome, or a stored cohort.")
 _OUT = typer.Option("--out", "-o", metavar="PREFIX", help="Write PREFIX.grm.bin, .grm.N.bin and .grm.id.")

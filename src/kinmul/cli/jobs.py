@@ -10,8 +10,8 @@ from kinmul.cli.display import Terminal, confirm, follow, print_facts, print_jso
 from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.client.requests import Computing, request_table
+from kinmul.data.cohorts.reading import Reading
 from kinmul.errors import Refused
-from kinmul.genotypes.reading import Reading
 from kinmul.protocol import models
 
 Wait = Annotated[bool, typer.Option("--wait", help="Wait until the job ends, and exit 1 if it fails.")]

@@ -10,12 +10,12 @@ from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.jobs import show_dry_run
 from kinmul.client.connection import connect
-from kinmul.client.export import check_apart, check_text, sidecar
+from kinmul.client.export.destinations import check_apart, check_text, sidecar
+from kinmul.client.export.kin0 import check_unrelated, save
 from kinmul.client.job import Job
-from kinmul.client.kinship import check_unrelated, save
-from kinmul.client.pairs import Pairs
 from kinmul.client.requests import Computing, request_kinship
-from kinmul.genotypes.reading import Reading
+from kinmul.client.results.pairs import Pairs
+from kinmul.data.cohorts.reading import Reading
 
 _OUT = typer.Option("--out", "-o", help="The .kin0 file to write. Its provenance goes to FILE.json.")
 _MIN = typer.Option(
@@ -91,7 +91,7 @@ def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | Non
     pairs = job.result()
     lists = {unrelated: pairs.unrelated()} if unrelated else {}
     with bar(f"fetch {out.name}") as progress:
-        count = save(pairs, out, progress, lists)
+        count = save(pairs, pairs.tiles(progress), out, lists)
     answer = {**job.info.model_dump(), "out": out, "pairs": count}
     told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, exact and checked."
     if unrelated:

@@ -56,7 +56,8 @@ def up(
     settings: Settings = None,
 ) -> None:
     """Run a whole cluster on this machine until Ctrl-C."""
-    from kinmul.ops import layout, node, up
+    from kinmul.ops import layout, up
+    from kinmul.ops.nodes import node
 
     directory = directory.absolute()
     node.occupy(directory, withheld=0o022)  # each node closes its own folder to readers too
@@ -140,7 +141,8 @@ def node(
     settings: Settings = None,
 ) -> None:
     """Run one node of a cluster in the foreground."""
-    from kinmul.ops import configure, node
+    from kinmul.ops import configure
+    from kinmul.ops.nodes import node
 
     config = configure.with_settings(load(config_file), settings or [])
     directory = directory.absolute()
@@ -167,8 +169,8 @@ def doctor(
 
 def accept_loss(config_file: ConfigFile) -> None:
     """Go on with a ledger or store that is on an old or a new disk, and give up what it lacks."""
-    from kinmul.ops import agreement
-    from kinmul.ops.postgres_ha import promotion
+    from kinmul.bundled.postgres import promotion
+    from kinmul.integrity import agreement
 
     config = load(config_file)
     if of_replicas := promotion.accept_loss(config):  # first, since there is no primary to ask until then

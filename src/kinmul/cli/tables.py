@@ -11,15 +11,16 @@ from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.grm import download_matrix
 from kinmul.cli.jobs import show_dry_run
 from kinmul.cli.kinship import download_pairs
-from kinmul.client import export, facts
+from kinmul.client import facts
 from kinmul.client.connection import connect
-from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.export import destinations
 from kinmul.client.job import Job
-from kinmul.client.pairs import Pairs
 from kinmul.client.requests import Computing, request_above, request_table
-from kinmul.client.sparse import SparseTable
-from kinmul.client.table import Table
-from kinmul.genotypes.reading import Reading
+from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.sparse import SparseTable
+from kinmul.client.results.table import Table
+from kinmul.data.cohorts.reading import Reading
 
 _OUT = typer.Option("--out", "-o", help="The .zarr or .npy to write. The labels of a .npy go to FILE.json.")
 _ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
@@ -54,11 +55,11 @@ def multiply(
 ) -> None:
     """Compute the exact table A·Bᵀ, or A·Aᵀ: upload, submit, wait and download."""
     if out:
-        (export.check_destination if above is None else export.check_text)(out)
+        (destinations.check_destination if above is None else destinations.check_text)(out)
     elif not dry_run:
         raise typer.BadParameter("give the .zarr or .npy file to write", param_hint="--out")
     a, b = a_and_b(files, align=align)
-    export.check_apart([out, out and export.sidecar(out)], [a, b, keep, extract])
+    destinations.check_apart([out, out and destinations.sidecar(out)], [a, b, keep, extract])
     reading = Reading(
         missing=missing,
         align=align,
@@ -90,7 +91,7 @@ def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json 
     elif job.info.reducer == "grm":
         download_matrix(cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, "gcta", json)
     else:
-        (export.check_destination if job.info.reducer == "table" else export.check_text)(out)
+        (destinations.check_destination if job.info.reducer == "table" else destinations.check_text)(out)
         _download(cast(Job[Table | SparseTable], job), out, json)
 
 
@@ -122,7 +123,7 @@ def verify(
 
     It needs no service.
     """
-    from kinmul.client import verification  # Zarr takes a while to import
+    from kinmul.client.verify import verification  # Zarr takes a while to import
 
     a, b = a_and_b(files, align=align)
     with bar(f"verify {table.name}") as progress:

@@ -4,12 +4,11 @@ import os
 from pathlib import Path
 from typing import overload
 
+from kinmul.analyses.grm import Method
+from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client, connect
-from kinmul.client.export import check_apart
-from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
-from kinmul.client.inputs import Input
-from kinmul.client.kinship import check_unrelated
-from kinmul.client.pairs import Pairs
+from kinmul.client.export.destinations import check_apart
+from kinmul.client.export.kin0 import check_unrelated
 from kinmul.client.requests import (
     Computing,
     Monitor,
@@ -18,11 +17,12 @@ from kinmul.client.requests import (
     request_kinship,
     request_table,
 )
-from kinmul.client.sparse import SparseTable
-from kinmul.client.table import Table
-from kinmul.genotypes.reading import Missing, Names, Reading
+from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.sparse import SparseTable
+from kinmul.client.results.table import Table
+from kinmul.data.cohorts.reading import Missing, Names, Reading
 from kinmul.planning.plan import Scheme
-from kinmul.reducers.grm import Method
 
 
 @overload

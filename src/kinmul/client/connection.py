@@ -7,22 +7,22 @@ import warnings
 from contextlib import suppress
 from typing import Literal, Self, cast
 
-from kinmul.client.cohort import Cohort
-from kinmul.client.deriving import StoredSource, counting_s, derive
+from kinmul.analyses.above import least_above
+from kinmul.arithmetic.coding.code import Basis
+from kinmul.client.cohorts.cohort import Cohort
+from kinmul.client.cohorts.deriving import StoredSource, counting_s, derive
+from kinmul.client.cohorts.upload import upload
 from kinmul.client.job import Job
-from kinmul.client.pairs import Pairs
-from kinmul.client.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, path_of, validated
-from kinmul.client.sparse import SparseTable
-from kinmul.client.table import Table
-from kinmul.client.transfer import Progress
-from kinmul.client.upload import upload
-from kinmul.coding.code import Basis
+from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.sparse import SparseTable
+from kinmul.client.results.table import Table
+from kinmul.client.transport.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, path_of, validated
+from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.reading import Missing, Names, Reading
+from kinmul.data.cohorts.sources import Genotypes, mostly_not_found, read_source
 from kinmul.errors import Refused, Unavailable
-from kinmul.genotypes.reading import Missing, Names, Reading
-from kinmul.genotypes.sources import Genotypes, mostly_not_found, read_source
 from kinmul.planning.plan import Scheme
 from kinmul.protocol import models
-from kinmul.reducers.above import least_above
 
 DAY_S = 86400
 

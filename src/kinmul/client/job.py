@@ -8,17 +8,17 @@ from typing import Generic, cast
 
 from typing_extensions import TypeVar
 
+from kinmul.analyses.interface import Kind
 from kinmul.client import facts
-from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix, open_matrix
-from kinmul.client.pairs import Pairs
 from kinmul.client.records import JobReport
-from kinmul.client.service import ServiceConnection, path_of
-from kinmul.client.sparse import SparseTable
-from kinmul.client.stored import StoredResult, fetch_manifest
-from kinmul.client.table import Table
+from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix, open_matrix
+from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.sparse import SparseTable
+from kinmul.client.results.table import Table
+from kinmul.client.tiles.stored import StoredResult, fetch_manifest
+from kinmul.client.transport.service import ServiceConnection, path_of
 from kinmul.errors import Corrupt, JobFailed, KinmulError, Unavailable
 from kinmul.protocol import models
-from kinmul.reducers.interface import Kind
 
 # A long poll is kept short: until it is over, a frozen coordinator looks just like a waiting one.
 POLL_S = 2.0

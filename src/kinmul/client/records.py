@@ -2,9 +2,9 @@
 
 from typing import TypedDict
 
+from kinmul.analyses.interface import Kind
 from kinmul.planning.plan import Scheme
 from kinmul.protocol.models import State
-from kinmul.reducers.interface import Kind
 
 
 class PlanReport(TypedDict):

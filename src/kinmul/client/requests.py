@@ -7,26 +7,26 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 from dataclasses import dataclass, replace
 from typing import Generic, cast
 
-from kinmul.client.cohort import Cohort
+from kinmul.analyses.above import least_above
+from kinmul.analyses.grm import Method
+from kinmul.client.cohorts.cohort import Cohort
+from kinmul.client.cohorts.deriving import StoredSource
+from kinmul.client.cohorts.inputs import Input, read_inputs
 from kinmul.client.connection import Client
-from kinmul.client.deriving import StoredSource
-from kinmul.client.grm import RelationshipMatrix, SparseRelationshipMatrix
-from kinmul.client.inputs import Input, read_inputs
 from kinmul.client.job import Job, ResultT
-from kinmul.client.pairs import Pairs
-from kinmul.client.service import validated
-from kinmul.client.sparse import SparseTable
-from kinmul.client.table import Table
-from kinmul.client.transfer import Progress
+from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.sparse import SparseTable
+from kinmul.client.results.table import Table
+from kinmul.client.transport.service import validated
+from kinmul.client.transport.transfer import Progress
+from kinmul.data.chunks import chunk_count
+from kinmul.data.cohorts import files
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.sources import Source, mostly_not_found
 from kinmul.errors import KinmulError, Refused
-from kinmul.genotypes import files
-from kinmul.genotypes.chunks import chunk_count
-from kinmul.genotypes.reading import Reading
-from kinmul.genotypes.sources import Source, mostly_not_found
 from kinmul.planning.plan import Scheme
 from kinmul.protocol import models
-from kinmul.reducers.above import least_above
-from kinmul.reducers.grm import Method
 
 
 @dataclass(frozen=True, kw_only=True)

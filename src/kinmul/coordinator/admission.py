@@ -10,21 +10,22 @@ import msgspec
 import numpy as np
 
 import kinmul
-from kinmul.coordinator import bucket, labels
+from kinmul.analyses import terms
+from kinmul.analyses.centring import Centring
+from kinmul.analyses.kinds import BY_KIND, AnyReducer
+from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
+from kinmul.data.chunks import compress, digest
 from kinmul.errors import Refused, Unavailable
-from kinmul.genotypes.chunks import compress, digest
-from kinmul.ledger.cohorts import CohortRecord
-from kinmul.ledger.jobs import JobRecord, JobRequest, StoredTable, Work, key_spent, too_many
+from kinmul.integrity import bucket
+from kinmul.ledger.records.cohorts import CohortRecord
+from kinmul.ledger.records.jobs import JobRecord, JobRequest, StoredTable, Work, key_spent, too_many
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Forecast, predict, tile_count
 from kinmul.planning.plan import CohortFacts, Plan, Request
 from kinmul.planning.planner import plan_for
 from kinmul.protocol import count_sums, models
-from kinmul.reducers import terms
-from kinmul.reducers.centring import Centring
-from kinmul.reducers.kinds import BY_KIND, AnyReducer
 from kinmul.scheduling import fairness
 from kinmul.store import keys
 

@@ -13,17 +13,18 @@ from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from kinmul.config import Config, Node
 from kinmul.coordinator import maintenance
-from kinmul.coordinator.examiner import Examiner
-from kinmul.coordinator.http import app
-from kinmul.coordinator.http.gate import SERVING
-from kinmul.coordinator.marks import Witness
-from kinmul.coordinator.memory import Memory
+from kinmul.coordinator.api import app
+from kinmul.coordinator.api.gate import SERVING
+from kinmul.coordinator.jobs.watchdog import noted_crash
+from kinmul.coordinator.results.examiner import Examiner
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
-from kinmul.coordinator.watchdog import noted_crash
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
-from kinmul.ledger import Ledger, heartbeats
+from kinmul.integrity.marks import Witness
+from kinmul.integrity.memory import Memory
+from kinmul.ledger import Ledger
+from kinmul.ledger.replicas import heartbeats
 from kinmul.net.listener import Listener
 from kinmul.net.tls import api_context
 from kinmul.store.client import Store

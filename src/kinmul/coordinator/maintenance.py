@@ -8,14 +8,14 @@ import contextlib
 import logging
 
 from kinmul.config import MIB
-from kinmul.coordinator import bucket, marks
 from kinmul.coordinator.service import Service
+from kinmul.data.chunks import read_index
 from kinmul.errors import Corrupt, KinmulError, Unavailable
-from kinmul.genotypes.chunks import read_index
+from kinmul.integrity import bucket, marks
 from kinmul.ledger import Ledger
-from kinmul.ledger import durability as ledger_durability
+from kinmul.ledger.records.tables import StoredTile
+from kinmul.ledger.replicas import durability as ledger_durability
 from kinmul.ledger.schema import NoTables
-from kinmul.ledger.tables import StoredTile
 from kinmul.protocol import models
 from kinmul.store import durability as store_durability
 from kinmul.store.client import GivenUp, Store

@@ -2,9 +2,9 @@
 
 from kinmul.coordinator.service import Service
 from kinmul.errors import Unavailable
-from kinmul.ledger.jobs import JobRecord
-from kinmul.ledger.limits import backlog_limit
-from kinmul.ledger.ownership import JobProgress
+from kinmul.ledger.records.jobs import JobRecord
+from kinmul.ledger.records.limits import backlog_limit
+from kinmul.ledger.records.ownership import JobProgress
 from kinmul.planning.plan import Plan
 from kinmul.protocol import models
 

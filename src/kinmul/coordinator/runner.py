@@ -12,23 +12,23 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from kinmul.config import Config
-from kinmul.coordinator import bucket
-from kinmul.coordinator.archive.archiver import Archiver
-from kinmul.coordinator.archive.relay import Relay
-from kinmul.coordinator.confirming import Confirmer
-from kinmul.coordinator.deriving import Deriver
-from kinmul.coordinator.owned import OwnedJob
-from kinmul.coordinator.pool import TICK_S, Pool, WorkerSession
-from kinmul.coordinator.readers import Readers
-from kinmul.coordinator.selecting import Selector
-from kinmul.coordinator.watchdog import Crash, Watchdog
+from kinmul.coordinator.cohorts.confirming import Confirmer
+from kinmul.coordinator.cohorts.deriving import Deriver
+from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.jobs.watchdog import Crash, Watchdog
+from kinmul.coordinator.results.archiver import Archiver
+from kinmul.coordinator.results.readers import Readers
+from kinmul.coordinator.results.relay import Relay
+from kinmul.coordinator.results.selecting import Selector
 from kinmul.engine.client import Engine
 from kinmul.errors import Unavailable
+from kinmul.integrity import bucket
 from kinmul.ledger import Ledger
-from kinmul.ledger.ownership import Claim
+from kinmul.ledger.records.ownership import Claim
 from kinmul.planning import costs
 from kinmul.planning.census import Census
 from kinmul.planning.pool import WorkerView
+from kinmul.pool.sessions import TICK_S, Pool, WorkerSession
 from kinmul.protocol.members import Member
 from kinmul.store.client import Store
 

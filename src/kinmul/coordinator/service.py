@@ -8,16 +8,16 @@ from typing import Annotated, ParamSpec, TypeVar, cast
 from fastapi import Depends, Path, Request
 
 from kinmul.config import Config
-from kinmul.coordinator.endings import Endings
-from kinmul.coordinator.examiner import Examiner
-from kinmul.coordinator.http.offload import Offload
-from kinmul.coordinator.marks import Witness
+from kinmul.coordinator.jobs.endings import Endings
 from kinmul.coordinator.metrics import Metrics
+from kinmul.coordinator.offload import Offload
+from kinmul.coordinator.results.examiner import Examiner
 from kinmul.coordinator.runner import Runner
-from kinmul.coordinator.turns import Turns
+from kinmul.coordinator.user_limits import Turns
 from kinmul.errors import Refused
+from kinmul.integrity.marks import Witness
 from kinmul.ledger import Ledger
-from kinmul.ledger.users import User
+from kinmul.ledger.access.users import User
 from kinmul.protocol import models
 from kinmul.store.client import Store
 from kinmul.store.upload_guard import UploadGuard

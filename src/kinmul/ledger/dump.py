@@ -13,8 +13,10 @@ from psycopg import sql
 
 from kinmul.config import MIB, Config
 from kinmul.errors import Refused, Unavailable
-from kinmul.ledger import garbage, marks, members, schema, withdrawals
+from kinmul.ledger import marks, schema
+from kinmul.ledger.access import withdrawals
 from kinmul.ledger.connect import barrier, current_connection, short_connection
+from kinmul.ledger.records import garbage, members
 
 Connection = psycopg.Connection[Any]
 Rows = Mapping[Path, str]  # the files of a snapshot, each with the digest that it had when it was dumped

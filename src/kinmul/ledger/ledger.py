@@ -1,20 +1,21 @@
 """A coordinator's view of the ledger. Every call has a deadline, and raises `Unavailable` past it."""
 
 from kinmul.config import Config
-from kinmul.ledger import room, schema
-from kinmul.ledger.archive import Archive
-from kinmul.ledger.audit import Audit
-from kinmul.ledger.cohorts import Cohorts
+from kinmul.ledger import schema
+from kinmul.ledger.access.audit import Audit
+from kinmul.ledger.access.sharing import Sharing
+from kinmul.ledger.access.users import Users
 from kinmul.ledger.database import Database
-from kinmul.ledger.erasure import Erasure
-from kinmul.ledger.garbage import Garbage
-from kinmul.ledger.jobs import Jobs
 from kinmul.ledger.marks import Marks
-from kinmul.ledger.members import Members, known_machines
-from kinmul.ledger.ownership import Ownership
-from kinmul.ledger.sharing import Sharing
-from kinmul.ledger.tables import Tables
-from kinmul.ledger.users import Users
+from kinmul.ledger.records import room
+from kinmul.ledger.records.archive import Archive
+from kinmul.ledger.records.cohorts import Cohorts
+from kinmul.ledger.records.erasure import Erasure
+from kinmul.ledger.records.garbage import Garbage
+from kinmul.ledger.records.jobs import Jobs
+from kinmul.ledger.records.members import Members, known_machines
+from kinmul.ledger.records.ownership import Ownership
+from kinmul.ledger.records.tables import Tables
 
 
 class Ledger:

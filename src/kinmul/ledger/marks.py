@@ -1,4 +1,4 @@
-"""The ledger's record of the marks in the store. `coordinator/marks.py` explains them."""
+"""The ledger's record of the marks in the store. `integrity/marks.py` explains them."""
 
 import asyncio
 import time

@@ -1,17 +1,15 @@
 """Making, changing and saving a cluster's configuration."""
 
-import os
 import secrets
 import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
-import tomli_w
 
-from kinmul import disks
 from kinmul.config import Config, Node, Role, Secrets
-from kinmul.ops.children import NodeFailed
+from kinmul.supervision.children import NodeFailed
+from kinmul.supervision.private_files import save_config
 
 LOOPBACK = "127.0.0.1"
 
@@ -58,26 +56,11 @@ def _value(text: str) -> object:
     return int(value) if isinstance(value, float) and value.is_integer() else value  # allows 1e9 bytes
 
 
-def save(config: Config, path: Path) -> None:
-    write_private(path, tomli_w.dumps(msgspec.to_builtins(config), multiline_strings=True))
-
-
 def save_with_pool(config: Config, path: Path) -> None:
     """Saves the whole at `path`, and beside it the part that heads and workers get."""
-    save(config, path)
-    save(config.for_pool(), pool_path(path))
+    save_config(config, path)
+    save_config(config.for_pool(), pool_path(path))
 
 
 def pool_path(path: Path) -> Path:
     return path.with_suffix(".pool.toml")
-
-
-def write_private(path: Path, text: str) -> None:
-    """Writes a file that only its owner can read: whole or not at all, and safe from a power cut."""
-    draft = path.with_name(f".{path.name}.{os.getpid()}")
-    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
-        file.write(text)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    disks.sync(path.parent)

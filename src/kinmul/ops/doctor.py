@@ -20,22 +20,25 @@ import psutil
 from cryptography import x509
 
 from kinmul import __version__
+from kinmul.bundled.ceph import reports, rules
+from kinmul.bundled.postgres import losses, promotion
 from kinmul.config import GIB, Config, Node
-from kinmul.coordinator import bucket, marks
 from kinmul.engine.messages import driver_nodes
 from kinmul.errors import KinmulError, Unavailable
-from kinmul.ledger import Ledger, connect, members, positions
-from kinmul.ledger import durability as ledger_durability
-from kinmul.ledger.cohorts import OUT_OF_REACH
-from kinmul.ops import agreement, layout, ports
+from kinmul.integrity import agreement, bucket, marks
+from kinmul.integrity.claims import ForeignBucket
+from kinmul.ledger import Ledger, connect
+from kinmul.ledger.records import members
+from kinmul.ledger.records.cohorts import OUT_OF_REACH
+from kinmul.ledger.replicas import durability as ledger_durability
+from kinmul.ledger.replicas import positions
+from kinmul.ops import layout
 from kinmul.ops.admin import admin_client
-from kinmul.ops.ceph import reports, rules
-from kinmul.ops.postgres_ha import losses, promotion
-from kinmul.ops.ray_node import Drivers, self_certified
+from kinmul.ops.nodes.ray_node import Drivers, self_certified
 from kinmul.protocol.tasks import PROTOCOL
 from kinmul.store import durability as store_durability
-from kinmul.store.claims import ForeignBucket
 from kinmul.store.client import Store
+from kinmul.supervision import ports
 
 CLOCK_SKEW_S = 30
 OPEN_FILES = 4096

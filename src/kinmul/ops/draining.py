@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from kinmul.config import Config
-from kinmul.ledger.archive import unarchived_tiles
+from kinmul.ledger.records.archive import unarchived_tiles
 
 POLL_S = 0.1
 

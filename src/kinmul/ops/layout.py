@@ -14,11 +14,14 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
+from kinmul.bundled import store_folders
+from kinmul.bundled.ceph.programs import require_installed
+from kinmul.bundled.postgres import server as postgres
 from kinmul.config import GIB, MIB, Config, Node, Role, WorkerSettings, load
 from kinmul.net import certificates
-from kinmul.ops import configure, ports, postgres, store_node
-from kinmul.ops.ceph.programs import require_installed
-from kinmul.ops.children import NodeFailed
+from kinmul.ops import configure
+from kinmul.supervision import ports
+from kinmul.supervision.children import NodeFailed
 
 DEFAULT_WORKERS = 4
 DEFAULT_WORKER_NODES = 4
@@ -76,7 +79,7 @@ def on_this_machine(
         config, nodes=tuple(_placed(config, _without_external(config, counts), workers, drivers))
     )
     for node in config.nodes_of("store"):
-        store_node.require_usable(config, path.parent / node.name)
+        store_folders.require_usable(config, path.parent / node.name)
     for node in config.nodes_of("ledger"):
         _require_readable_ledger(config, path.parent / node.name / "data", path)
     if config.runs_ceph and not config.store.capacity_bytes:

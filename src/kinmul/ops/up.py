@@ -15,14 +15,18 @@ from pathlib import Path
 import httpx
 
 from kinmul.config import Config, Node, Role, load
-from kinmul.coordinator.marks import REMEDY
 from kinmul.errors import Unavailable
-from kinmul.ledger import members
-from kinmul.ledger.archive import unarchived_tiles
-from kinmul.ops import agreement, configure, draining, layout, ports, ray_node
+from kinmul.integrity import agreement
+from kinmul.integrity.marks import REMEDY
+from kinmul.ledger.records import members
+from kinmul.ledger.records.archive import unarchived_tiles
+from kinmul.ops import configure, draining, layout
 from kinmul.ops.admin import admin_client
-from kinmul.ops.children import Child, Children, NodeFailed, require_alive
-from kinmul.worker.former import empty_cache
+from kinmul.ops.nodes import ray_node
+from kinmul.supervision import ports
+from kinmul.supervision.children import Child, Children, NodeFailed, require_alive
+from kinmul.supervision.private_files import write_private
+from kinmul.worker.segments.leftovers import empty_cache
 
 CONFIGURATION = "cluster.toml"
 DESCRIPTION = "cluster.json"
@@ -58,7 +62,7 @@ def run(config: Config, directory: Path, say: Callable[[str], None]) -> None:
             former = None
             if removed:
                 members.forget_machines(config, removed)
-            configure.write_private(directory / DESCRIPTION, json.dumps(cluster.describe(), indent=1))
+            write_private(directory / DESCRIPTION, json.dumps(cluster.describe(), indent=1))
             say(cluster.refusal or _welcome(config, directory, time.monotonic() - began))
             try:
                 cluster.report_deaths(say)

@@ -5,8 +5,8 @@ import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from kinmul.genotypes.chunks import row_bytes
-from kinmul.kernel import residue_type
+from kinmul.arithmetic.kernel import residue_type
+from kinmul.data.chunks import row_bytes
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import VNNI, WorkerView
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from kinmul.genotypes.chunks import chunk_rows
+from kinmul.data.chunks import chunk_rows
 from kinmul.planning import costs
 from kinmul.planning.costs import Capacity
 from kinmul.planning.memory import MemoryBudget, product_bytes, terms_bytes, tile_task_bytes

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 from kinmul.check.freivalds import TRIALS
-from kinmul.genotypes.chunks import chunk_rows, row_bytes
+from kinmul.data.chunks import chunk_rows, row_bytes
 from kinmul.planning.costs import piece_bytes
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView

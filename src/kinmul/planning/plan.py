@@ -16,12 +16,12 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from kinmul.coding.code import Basis, Code
-from kinmul.genotypes.chunks import digest
-from kinmul.kernel import GenotypeCoding
-from kinmul.reducers.kinds import AnyReducer
-from kinmul.reducers.table import TableReducer
-from kinmul.reducers.terms import Rounding
+from kinmul.analyses.kinds import AnyReducer
+from kinmul.analyses.table import TableReducer
+from kinmul.analyses.terms import Rounding
+from kinmul.arithmetic.coding.code import Basis, Code
+from kinmul.arithmetic.kernel import GenotypeCoding
+from kinmul.data.chunks import digest
 
 Scheme = Literal["polynomial", "uncoded", "replicated"]  # the last two are baselines
 

@@ -6,12 +6,12 @@ from functools import cache
 
 from msgspec.structs import replace
 
-from kinmul.coding import field, grid
-from kinmul.coding.code import Basis, root_order
+from kinmul.arithmetic.coding import field, grid
+from kinmul.arithmetic.coding.code import Basis, root_order
+from kinmul.arithmetic.kernel import GenotypeCoding
+from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE
+from kinmul.data.chunks import MAX_MARKERS
 from kinmul.errors import Refused
-from kinmul.genotypes.chunks import MAX_MARKERS
-from kinmul.kernel import GenotypeCoding
-from kinmul.kernel.operand import CALLED, DOSAGE
 from kinmul.planning import costs
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Capacity

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from kinmul.genotypes.chunks import digest
+from kinmul.data.chunks import digest
 from kinmul.protocol import models
 
 

@@ -64,9 +64,9 @@ from typing import Annotated, Any, Literal
 
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field, WithJsonSchema
 
+from kinmul.analyses.grm import Method
+from kinmul.analyses.interface import Kind
 from kinmul.errors import Reason
-from kinmul.reducers.grm import Method
-from kinmul.reducers.interface import Kind
 
 MAX_BATCH = 1024  # chunks in one request for URLs
 MAX_BUNDLE = 128  # tiles in one request for their contents

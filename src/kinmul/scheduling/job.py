@@ -24,23 +24,14 @@ from kinmul.scheduling.events import (
     WorkerReleased,
     WorkerUp,
 )
-from kinmul.scheduling.groups import Groups
-from kinmul.scheduling.judging import Judging
-from kinmul.scheduling.lateness import Lateness
-from kinmul.scheduling.links import Links
-from kinmul.scheduling.probing import Probing
-from kinmul.scheduling.products import Products
-from kinmul.scheduling.state import (
-    DEEPEST_QUEUE,
-    JobState,
-    Run,
-    RunState,
-    Slot,
-    SlotState,
-    Stripe,
-    TileState,
-)
-from kinmul.scheduling.tiles import Tiles
+from kinmul.scheduling.policies.groups import Groups
+from kinmul.scheduling.policies.judging import Judging
+from kinmul.scheduling.policies.lateness import Lateness
+from kinmul.scheduling.policies.links import Links
+from kinmul.scheduling.policies.probing import Probing
+from kinmul.scheduling.policies.products import Products
+from kinmul.scheduling.policies.tiles import Tiles
+from kinmul.scheduling.state import DEEPEST_QUEUE, JobState, Run, RunState, Slot, SlotState, Stripe, TileState
 
 REST_S = 1.0  # for a worker whose task ended in an error
 LONGEST_REST_S = 32.0  # the rest doubles for as long as it fails while others get tiles done

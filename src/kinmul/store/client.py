@@ -22,8 +22,8 @@ from obstore.exceptions import AlreadyExistsError, BaseError
 from obstore.store import S3Store
 
 from kinmul.config import MIB, Config
+from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.genotypes import chunks
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import signatures
 from kinmul.store.keys import PROBES, digest_of, holds, is_staged

@@ -7,7 +7,7 @@ and so it needs another bucket (`claims`).
 
 import re
 
-from kinmul.genotypes import chunks
+from kinmul.data import chunks
 
 STAGING = "staging/"
 PROBES = "probes/"  # a few bytes that show whether the store works

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kinmul.kernel import Entries, Residues
+from kinmul.arithmetic.kernel import Entries, Residues
 from kinmul.protocol.replies import Piece, seal
 from kinmul.protocol.tasks import Task
 

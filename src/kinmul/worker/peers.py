@@ -33,7 +33,7 @@ from kinmul.protocol import tasks
 from kinmul.protocol.replies import WHOLE, Piece, Tag
 from kinmul.protocol.tasks import Address
 from kinmul.store.client import Store
-from kinmul.worker.room import Claim
+from kinmul.worker.resources.room import Claim
 
 COMING_S = 0.1  # a worker that is still fetching a chunk says so this often, or it would look frozen
 COOL_DOWN_S = 5.0

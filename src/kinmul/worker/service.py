@@ -15,13 +15,15 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from kinmul import __version__, kernel
+from kinmul import __version__
+from kinmul.arithmetic import kernel
 from kinmul.check import trial
 from kinmul.config import Config
-from kinmul.genotypes import chunks
+from kinmul.data import chunks
 from kinmul.net import http, tls
 from kinmul.planning.memory import MemoryBudget
 from kinmul.planning.pool import threads_for
+from kinmul.pool.spreading import Homes
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import (
     PROTOCOL,
@@ -38,23 +40,24 @@ from kinmul.protocol.tasks import (
 )
 from kinmul.protocol.tiles import Copy, ReadPart, Select
 from kinmul.scheduling.fairness import NOTICEABLE_S
-from kinmul.scheduling.spreading import Homes
 from kinmul.store.client import Store
-from kinmul.worker import confirming, gathering, peers, selecting, watching
-from kinmul.worker.archiving import Copier
-from kinmul.worker.cache import DiskCache, Recent
-from kinmul.worker.context import Equipment, JobContext
-from kinmul.worker.deriving import Derivations
+from kinmul.worker import peers, watching
 from kinmul.worker.drills import Drill
-from kinmul.worker.former import FormerTiles
-from kinmul.worker.heap import Heap
-from kinmul.worker.held import Held
-from kinmul.worker.inputs import Inputs
-from kinmul.worker.jobs import JobTasks
-from kinmul.worker.pulse import Pulse
-from kinmul.worker.room import Room
-from kinmul.worker.tile_files import TileFiles
-from kinmul.worker.turns import NESTING, Cores, Demand, Gate, Threads, outranks
+from kinmul.worker.inputs.cache import DiskCache, Recent
+from kinmul.worker.inputs.rows import Inputs
+from kinmul.worker.requests import confirming, selecting
+from kinmul.worker.requests.deriving import Derivations
+from kinmul.worker.resources.heap import Heap
+from kinmul.worker.resources.pulse import Pulse
+from kinmul.worker.resources.room import Room
+from kinmul.worker.resources.turns import NESTING, Cores, Demand, Gate, Threads, outranks
+from kinmul.worker.segments.archiving import Copier
+from kinmul.worker.segments.held import Held
+from kinmul.worker.segments.leftovers import FormerTiles
+from kinmul.worker.segments.tile_files import TileFiles
+from kinmul.worker.tasks import gathering
+from kinmul.worker.tasks.context import Equipment, JobContext
+from kinmul.worker.tasks.jobs import JobTasks
 
 log = logging.getLogger(__name__)
 

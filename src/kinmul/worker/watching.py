@@ -8,9 +8,9 @@ import time
 from bisect import bisect
 from collections.abc import Awaitable, Callable, Sequence
 
+from kinmul.pool.ring import MOST_WATCHED, place
+from kinmul.pool.timeouts import AdaptiveTimeout
 from kinmul.protocol.tasks import Address, Report
-from kinmul.scheduling.ring import MOST_WATCHED, place
-from kinmul.scheduling.timeouts import AdaptiveTimeout
 
 PROBE_EVERY_S = 0.4
 SILENT_S = 0.25  # without an answer, where most probes are answered promptly

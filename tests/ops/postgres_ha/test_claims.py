@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from kinmul.ledger.positions import Standby
-from kinmul.ops.postgres_ha import patroni
-from kinmul.ops.postgres_ha.timelines import _PREFIX, Claim
+from kinmul.bundled.postgres import patroni
+from kinmul.bundled.postgres.timelines import _PREFIX, Claim
+from kinmul.ledger.replicas.positions import Standby
 
 VOTERS = dict.fromkeys("ab", Standby((2, 100), suspect=False))
 

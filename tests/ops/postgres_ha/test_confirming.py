@@ -12,10 +12,10 @@ import pytest
 from psycopg import AsyncConnection
 
 from kinmul.errors import Unavailable
+from kinmul.integrity import agreement
 from kinmul.ledger import Ledger, connect, dump
-from kinmul.ledger.archive import unarchived_tiles
 from kinmul.ledger.database import Database
-from kinmul.ops import agreement
+from kinmul.ledger.records.archive import unarchived_tiles
 from tests.ops.ledgers import Ledgers, configuration, until
 
 WAITING = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"

@@ -11,9 +11,9 @@ import psutil
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from kinmul.bundled.postgres.server import Server
 from kinmul.config import Node
 from kinmul.ledger import connect
-from kinmul.ops.postgres import Server
 from tests.ops.ledgers import Ledgers, configuration, until
 
 

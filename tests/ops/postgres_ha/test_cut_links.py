@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 import pytest
 
-from kinmul.ledger import heartbeats
-from kinmul.ops.postgres_ha import patroni
+from kinmul.bundled.postgres import patroni
+from kinmul.ledger.replicas import heartbeats
 from tests.cluster import local_configuration
 from tests.ops.ledgers import running, until
 from tests.ops.sick_ledgers import BehindAFirewall, await_successor, await_trusted, own_network

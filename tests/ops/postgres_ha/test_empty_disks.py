@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from kinmul.ops import history
+from kinmul.supervision import history
 from tests.ops.ledgers import Ledgers, configuration, running, until
 
 

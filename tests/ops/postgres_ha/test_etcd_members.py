@@ -7,10 +7,10 @@ from typing import Any
 
 import pytest
 
+from kinmul.bundled.postgres.etcd import Etcd
+from kinmul.bundled.postgres.peer_probe import PeerProbe
 from kinmul.config import Node
-from kinmul.ops.credentials import Credentials, issue
-from kinmul.ops.postgres_ha.etcd import Etcd
-from kinmul.ops.postgres_ha.peer_probe import PeerProbe
+from kinmul.supervision.credentials import Credentials, issue
 from tests.ops.ledgers import Ledgers, configuration, until
 
 

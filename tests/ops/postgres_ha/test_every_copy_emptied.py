@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from kinmul.bundled.postgres import leases
+from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.config import Node
-from kinmul.ops.postgres_ha import leases
-from kinmul.ops.postgres_ha.etcd import Etcd
 from tests.ops.ledgers import Ledgers, configuration, running, until
 
 

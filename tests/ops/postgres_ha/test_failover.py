@@ -2,9 +2,9 @@
 
 import signal
 
-from kinmul.ledger import durability
-from kinmul.ops.children import alive, send
-from kinmul.ops.postgres_ha import leases, patroni
+from kinmul.bundled.postgres import leases, patroni
+from kinmul.ledger.replicas import durability
+from kinmul.supervision.children import alive, send
 from tests.ops.ledgers import Ledgers, until
 from tests.ops.sick_ledgers import await_trusted
 

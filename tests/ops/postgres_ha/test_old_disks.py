@@ -6,12 +6,13 @@ from unittest.mock import Mock
 import psycopg
 import pytest
 
+from kinmul.bundled.postgres import copying, losses, patroni
+from kinmul.bundled.postgres.replica import Replica
 from kinmul.config import Node
 from kinmul.errors import Unavailable
-from kinmul.ledger import connect, positions
-from kinmul.ops import history
-from kinmul.ops.postgres_ha import copying, losses, patroni
-from kinmul.ops.postgres_ha.replica import Replica
+from kinmul.ledger import connect
+from kinmul.ledger.replicas import positions
+from kinmul.supervision import history
 from tests.ops.ledgers import TIMELINE, Ledgers, until
 
 

@@ -11,11 +11,13 @@ import psutil
 import psycopg
 import pytest
 
+from kinmul.bundled.postgres import server as postgres
 from kinmul.config import PORTS, Config
 from kinmul.ledger import connect
 from kinmul.net import certificates
-from kinmul.ops import credentials, etcd_node, postgres
-from kinmul.ops.children import NodeFailed
+from kinmul.ops.nodes import etcd_node
+from kinmul.supervision import credentials
+from kinmul.supervision.children import NodeFailed
 from tests.ops.ledgers import Ledgers, configuration, running
 
 

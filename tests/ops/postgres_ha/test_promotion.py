@@ -5,13 +5,13 @@ from unittest.mock import Mock
 
 import pytest
 
+from kinmul.bundled.postgres import losses, promotion
+from kinmul.bundled.postgres.losses import EMPTY, possible_loss
+from kinmul.bundled.postgres.promotion import accept_loss, choose
 from kinmul.errors import Refused
-from kinmul.ledger import positions
-from kinmul.ledger.positions import MarksOf, Standby
+from kinmul.ledger.replicas import positions
+from kinmul.ledger.replicas.positions import MarksOf, Standby
 from kinmul.ops import doctor
-from kinmul.ops.postgres_ha import losses, promotion
-from kinmul.ops.postgres_ha.losses import EMPTY, possible_loss
-from kinmul.ops.postgres_ha.promotion import accept_loss, choose
 from tests.ops.ledgers import configuration
 
 BEFORE, AFTER = (1, 100), (1, 200)

@@ -6,7 +6,8 @@ import psutil
 from psycopg.conninfo import make_conninfo
 
 from kinmul.config import Node
-from kinmul.ledger import connect, positions
+from kinmul.ledger import connect
+from kinmul.ledger.replicas import positions
 from kinmul.ops import doctor
 from tests.ops.ledgers import Ledgers, until
 

@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
-from kinmul.ops.postgres_ha import losses
-from kinmul.ops.postgres_ha.health import SLOW, UNHEARD, Health, Report, succession
+from kinmul.bundled.postgres import losses
+from kinmul.bundled.postgres.health import SLOW, UNHEARD, Health, Report, succession
 from tests.ops.ledgers import TIMELINE, Ledgers, until
 from tests.ops.sick_ledgers import await_trusted
 

@@ -3,7 +3,7 @@
 import shutil
 
 from kinmul.config import Node
-from kinmul.ops import history
+from kinmul.supervision import history
 from tests.ops.ledgers import TIMELINE, Ledgers, until
 
 

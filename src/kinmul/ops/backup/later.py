@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from kinmul.errors import Corrupt
-from kinmul.ledger.withdrawals import Withdrawals
+from kinmul.ledger.access.withdrawals import Withdrawals
 from kinmul.ops.backup.archive import Archive
 from kinmul.ops.backup.choice import descends
 

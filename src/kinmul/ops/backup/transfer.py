@@ -7,17 +7,16 @@ from functools import partial
 
 from kinmul import __version__
 from kinmul.config import Config
-from kinmul.coordinator import marks
+from kinmul.data.chunks import read_index
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.genotypes.chunks import read_index
+from kinmul.integrity import agreement, claims, marks
 from kinmul.ledger import Ledger, dump, schema
-from kinmul.ledger.withdrawals import Withdrawn
-from kinmul.ops import agreement
+from kinmul.ledger.access.withdrawals import Withdrawn
 from kinmul.ops.backup.archive import Archive, SnapshotManifest, new_name
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.backup.later import withdrawals_since
 from kinmul.ops.draining import drain_archive
-from kinmul.store import claims, keys
+from kinmul.store import keys
 from kinmul.store.client import Store, again_if_changed
 
 Progress = Callable[[int, int], None]  # objects done, and in all

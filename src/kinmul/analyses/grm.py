@@ -1,0 +1,115 @@
+"""Genomic relationship matrices. docs/grm.md defines them.
+
+At a marker whose allele frequency is p, two samples with a and b copies have the term (a − 2p)(b − 2p) / v.
+An entry is the mean of the terms over the markers called in both samples. The method decides what v is:
+
+    gcta       the marker's own variance 2p(1 − p), as in GCTA and plink2 by default (Yang et al. 2011)
+    vanraden   the mean of all markers' variances (VanRaden 2008)
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Literal, Self
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.interface import ExactTile, Reducer
+from kinmul.analyses.terms import Counts, RealTerms
+from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, GenotypeCoding
+from kinmul.errors import Refused
+
+Method = Literal["gcta", "vanraden"]
+
+# An entry of a sparse matrix, with row ≥ column. `markers` were called in both samples.
+RELATIONSHIP = np.dtype([("row", "<i4"), ("column", "<i4"), ("markers", "<i4"), ("value", "<f8")])
+
+
+def select(
+    values: NDArray[np.float64], markers: NDArray[np.number] | int, rows: range, columns: range, cutoff: float
+) -> NDArray[np.void]:
+    """The RELATIONSHIP records of one tile's entries that are on the diagonal or reach the cutoff."""
+    wanted = values >= cutoff
+    if rows == columns:
+        wanted = np.triu(wanted) | np.eye(len(wanted), dtype=bool)
+    at = np.divmod(np.flatnonzero(wanted), len(columns))
+    found = np.empty(len(at[0]), RELATIONSHIP)
+    # Tiles lie above the diagonal, and GCTA's files hold the triangle below it.
+    found["row"], found["column"] = at[1] + columns.start, at[0] + rows.start
+    found["value"], found["markers"] = values[at], np.broadcast_to(markers, values.shape)[at]
+    return found
+
+
+class GrmReducer(Reducer, frozen=True, tag="grm"):
+    method: Method = "gcta"
+
+    has_terms = True
+    needs_autosomes = True
+    quantity = "Genomic relationships"
+
+    @classmethod
+    def asked(cls, minimum: float | None, *, one_cohort: bool) -> Self:
+        if not one_cohort:
+            raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out b")
+        return cls(minimum, within=True)
+
+    def with_method(self, method: str) -> Self:
+        return msgspec.structs.replace(self, method=method)
+
+    def centres(self, *, has_missing: bool) -> bool:
+        return self.method == "vanraden" and not has_missing
+
+    def terms(self, counts: Counts) -> RealTerms:
+        """With n called samples and s copies, n · (a − 2p) = n·a − s and n² · 2p(1 − p) = s(2n − s) / 2."""
+        called = counts[:, :3].sum(axis=1).astype(np.float64)
+        copies = counts[:, 1] + 2.0 * counts[:, 2]
+        divisors = copies * (2 * called - copies) / 2
+        varies = divisors > 0
+        if not varies.any():
+            raise Refused("bad-input", "no marker has two alleles, so there is nothing to scale by")
+        if self.method == "vanraden":
+            variance = math.fsum(divisors[varies] / called[varies] ** 2) / np.count_nonzero(called)
+            divisors = called**2 * variance
+        # All calls at a marker with one allele equal its mean, so its other terms are never needed.
+        centred = (called[:, None] * np.arange(3) - copies[:, None]) * varies[:, None]
+        products = centred[:, :, None] * centred[:, None, :]
+        products /= np.where(varies, divisors, 1)[:, None, None]
+        return np.asarray(products, np.float64)
+
+    def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
+        if self.centres(has_missing=has_missing):
+            return [(DOSAGE, DOSAGE)]
+        return [(CALLED, CALLED)] if has_missing else []
+
+    def reduce(self, tile: ExactTile) -> NDArray[np.float64] | NDArray[np.void]:
+        """Without a minimum, a stack of the entries and, if calls are missing, their numbers of markers.
+
+        With one, RELATIONSHIP records of the diagonal and of the entries that reach it.
+        """
+        products = tile.products if self.minimum is None else tile.unpadded
+        shared = products[len(tile.rounding.bounds) :] if tile.rounding else []
+        markers = shared[0] if shared else tile.markers
+        if tile.rounding:
+            values = tile.rounding.mean(products[: len(tile.rounding.bounds)], markers)
+        else:
+            assert tile.centring
+            values = tile.centring.entries(products[0], *tile.totals)
+        if self.minimum is None:
+            return np.stack([values, *shared], dtype="<f8")
+        return select(values, markers, tile.rows, tile.columns, self.minimum)
+
+    def describe_reduction(self) -> str:
+        scaling = {
+            "gcta": "each marker was standardised by its own variance, as GCTA and plink2 do by default "
+            "(Yang et al. 2011)",
+            "vanraden": "all markers were scaled by their mean variance, which gives VanRaden's (2008) first "
+            "matrix and not GCTA's default",
+        }[self.method]
+        kept = (
+            "" if self.minimum is None else f" Off the diagonal, entries under {self.minimum:g} were dropped."
+        )
+        return (
+            f"Genotypes were centred by the allele frequencies of all these samples, and {scaling}. Two "
+            f"workers independently computed each entry from the products, and agreed bit for bit.{kept}"
+        )

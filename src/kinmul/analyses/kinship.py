@@ -1,0 +1,178 @@
+"""KING-robust kinship (Manichaikul et al. 2010) from exact products of genotypes.
+
+Over the markers called in both samples, with distance = Σ (gᵢ − gⱼ)² and het counting heterozygous calls:
+
+    kinship = 1/2 − distance / (4 · min(hetᵢ, hetⱼ))
+
+Where min(het) is 0 that is −∞, or NaN if the distance is 0 too. Like plink2, a minimum drops only the pairs
+that are below it, so it drops −∞ and keeps NaN.
+"""
+
+from collections.abc import Sequence
+from typing import Self
+
+import numpy as np
+from msgspec import UNSET, UnsetType
+from numpy.typing import NDArray
+
+from kinmul.analyses.interface import ExactTile, Reducer
+from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, GenotypeCoding
+
+# `row` and `column` number the samples in their whole cohorts. The rest are counts of markers, over those
+# called in both samples.
+PAIR = np.dtype([(name, "<i4") for name in ("row", "column", "nsnp", "hethet", "ibs0", "het1", "het2")])
+
+# The least kinship of each degree, as KING gives them: about half way between two degrees, on a log scale.
+DUPLICATE, FIRST_DEGREE, SECOND_DEGREE, THIRD_DEGREE = 0.354, 0.177, 0.0884, 0.0442
+# A parent and a child share an allele at every marker, so only errors give them opposite homozygotes (IBS0).
+# Siblings share none at a quarter of the markers. With allele frequencies p that gives them
+# Σ (p(1 − p))² / (4 Σ p(1 − p)) for each heterozygous call: 0.04 to 0.06 unless nearly all markers are rare.
+PARENT_CHILD_IBS0 = 0.01
+
+_STEP = 1 << 15  # entries at a time, so that the temporaries stay in the cache
+
+
+class KinshipReducer(Reducer, frozen=True, tag="kinship"):
+    # It lets a list of commit fe26d86 be repaired. It is off because it can lose a pair at the minimum, and
+    # only the ledger's claims turn it on. See journal/bugs/N124-a-list-of-pairs-from-before-w8.md.
+    rounded_twice: bool | UnsetType = UNSET
+
+    needs_counts = True
+    needs_autosomes = True
+    quantity = "KING-robust kinship coefficients (Manichaikul et al. 2010)"
+
+    @classmethod
+    def asked(cls, minimum: float | None, *, one_cohort: bool) -> Self:
+        return cls(minimum, within=one_cohort)
+
+    def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
+        """Only CENTRED · CENTRED can be negative."""
+        hethet = (HETEROZYGOUS, HETEROZYGOUS)
+        if not has_missing:
+            return (DOSAGE, DOSAGE), hethet
+        return (CENTRED, CENTRED), hethet, (CALLED, CALLED), (HETEROZYGOUS, CALLED), (CALLED, HETEROZYGOUS)
+
+    def reduce(self, tile: ExactTile) -> NDArray[np.void]:
+        """PAIR records, ordered by row and then column."""
+        products, (a_counts, b_counts) = tile.unpadded, tile.counts
+        step = max(1, _STEP // len(tile.columns))
+        found = [np.empty(0, PAIR)]
+        for top in range(0, len(tile.rows), step):
+            some = slice(top, top + step)
+            band = [product[some] for product in products]
+            counts = a_counts[some], b_counts
+            found.append(self._pairs(ExactTile(band, tile.rows[some], tile.columns, tile.markers, counts)))
+        return np.concatenate(found)
+
+    def is_symmetric(self, *, same_genotypes: bool) -> bool:
+        return self.within
+
+    def expected_bytes(self, rows: int, columns: int) -> int:
+        """A guess at the answer's size.
+
+        A pair's five counts take about twice the room of a table's entry, but one cohort has half the pairs.
+        """
+        return super().expected_bytes(rows, columns) * (1 if self.within else 2)
+
+    def describe_reduction(self) -> str:
+        kept = "" if self.minimum is None else f", keeping pairs of at least {self.minimum:g}"
+        return (
+            f"Two workers derived the coefficients' counts from the products independently and agreed{kept}."
+        )
+
+    def _pairs(self, band: ExactTile) -> NDArray[np.void]:
+        nsnp, het1, het2, distance = _terms(band.products, band.counts[0], band.counts[1], band.markers)
+        if self.minimum is None:
+            wanted = np.ones(distance.shape, bool)
+        elif self.rounded_twice is True:
+            wanted = ~(_rounded_twice(distance, np.minimum(het1, het2)) < self.minimum)
+        else:
+            wanted = ~(_coefficient(distance, np.minimum(het1, het2)) < self.minimum)
+        if self.within and band.rows.stop > band.columns.start:
+            wanted = np.triu(wanted, band.rows.start - band.columns.start + 1)
+        at = np.divmod(np.flatnonzero(wanted), len(band.columns))
+        pairs = np.empty(len(at[0]), PAIR)
+        if len(pairs):
+            pairs["row"], pairs["column"] = at[0] + band.rows.start, at[1] + band.columns.start
+            for name, counts in (
+                ("nsnp", nsnp),
+                ("hethet", band.products[1]),
+                ("het1", het1),
+                ("het2", het2),
+            ):
+                pairs[name] = np.broadcast_to(counts, wanted.shape)[at]
+            pairs["ibs0"] = (distance[at] - _ibs1(pairs)) // 4
+        return pairs
+
+
+def coefficients(pairs: NDArray[np.void]) -> NDArray[np.float64]:
+    """The kinship of each PAIR record: the same number that `reduce` compared with the minimum."""
+    return _coefficient(4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"]))
+
+
+def six_digits(pairs: NDArray[np.void]) -> NDArray[np.float64]:
+    """The kinship as plink2 prints it: within 5e-9 of a tie in the last digit, it takes the even one."""
+    value = _rounded_twice(4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"]))
+    with np.errstate(divide="ignore", invalid="ignore"):
+        scale = 10.0 ** (5 - np.floor(np.log10(np.abs(value))))
+        rounded = np.rint(np.round(value * scale, 8)) / scale
+    return np.asarray(np.where(np.isfinite(rounded), rounded, value), np.float64)
+
+
+def degrees(pairs: NDArray[np.void]) -> list[str]:
+    """The degree of relationship of each PAIR record.
+
+    It is "unknown" if a sample has no heterozygous call.
+    """
+    value, fewer_het = coefficients(pairs), np.minimum(pairs["het1"], pairs["het2"])
+    tests = {
+        "unknown": fewer_het == 0,
+        "duplicate": value >= DUPLICATE,
+        "parent-child": (value >= FIRST_DEGREE) & (pairs["ibs0"] < PARENT_CHILD_IBS0 * fewer_het),
+        "siblings": value >= FIRST_DEGREE,
+        "second": value >= SECOND_DEGREE,
+        "third": value >= THIRD_DEGREE,
+        "unrelated": np.ones(len(pairs), bool),
+    }
+    first_passed = np.argmax(list(tests.values()), axis=0)
+    return list(np.array(list(tests), object)[first_passed])
+
+
+def transposed(pairs: NDArray[np.void]) -> NDArray[np.void]:
+    """The same PAIR records, with the two samples of each exchanged."""
+    turned = pairs.copy()
+    for field, other in ("row", "column"), ("het1", "het2"):
+        turned[field], turned[other] = pairs[other], pairs[field]
+    return turned
+
+
+def _ibs1(pairs: NDArray[np.void]) -> NDArray[np.int32]:
+    return np.asarray(pairs["het1"] + pairs["het2"] - 2 * pairs["hethet"], np.int32)
+
+
+def _coefficient(distance: NDArray[np.integer], fewer_het: NDArray[np.integer]) -> NDArray[np.float64]:
+    """One division of exact integers, so that a kinship of exactly 0.1 is the float that `0.1` is."""
+    with np.errstate(divide="ignore", invalid="ignore"):
+        return np.asarray((2 * fewer_het - distance) / (4 * fewer_het), np.float64)
+
+
+def _rounded_twice(distance: NDArray[np.integer], fewer_het: NDArray[np.integer]) -> NDArray[np.float64]:
+    """As in plink2, where that can decide a tie."""
+    with np.errstate(divide="ignore", invalid="ignore"):
+        return np.asarray(0.5 - distance / (4 * fewer_het), np.float64)
+
+
+def _terms(
+    band: Sequence[NDArray[np.int32]], a: NDArray[np.integer], b: NDArray[np.integer], markers: int
+) -> tuple[NDArray[np.integer], ...]:
+    """(nsnp, het1, het2, distance), which broadcast to the band's shape.
+
+    Each result is at most 4 · MAX_MARKERS, so int32 holds it even where a sum on the way wraps round.
+    """
+    inner = band[0].astype(np.int32, copy=False)
+    if len(band) > 2:
+        nsnp, het1, het2 = (product.astype(np.int32, copy=False) for product in band[2:])
+        return nsnp, het1, het2, 2 * (nsnp - inner) - het1 - het2
+    a, b = a.astype(np.int32), b.astype(np.int32)
+    het1, het2 = a[:, 1, None], b[:, 1].copy()
+    return np.array(markers), het1, het2, (het1 + 4 * a[:, 2, None]) + (het2 + 4 * b[:, 2]) - 2 * inner

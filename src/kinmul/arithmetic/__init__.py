@@ -1,0 +1,1 @@
+"""Exact products of packed genotypes, and the polynomial codes over them."""

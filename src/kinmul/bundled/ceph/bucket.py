@@ -1,0 +1,146 @@
+"""Making the pools and the bucket, and setting its quota. Every step is safe to repeat."""
+
+import base64
+import email.utils
+import hmac
+import json
+import logging
+import ssl
+import sys
+import time
+
+import httpx
+
+from kinmul.bundled.ceph import index
+from kinmul.bundled.ceph.programs import COMMAND_S, RUN, Ceph, secret
+from kinmul.bundled.ceph.rules import POOLS
+from kinmul.config import Config, Node
+from kinmul.supervision.children import Child, Children
+from kinmul.supervision.private_files import write_private
+
+log = logging.getLogger(__name__)
+
+QUOTA_STEP = 0.02  # a smaller change of the room is not worth a new quota
+OWNER, USER = "owner", "kinmul"
+# RGW 16 obeys these although no signature covers them. docs/ceph.md says what could be done with them.
+_UNSIGNED = ("copy-source", "acl", "grant-full-control")
+_UNSIGNED_GRANTS = ("grant-read", "grant-read-acp", "grant-write", "grant-write-acp")
+
+
+def make_pools(ceph: Ceph) -> None:
+    ceph.run(*(["ceph", "osd", "pool", "create", name, str(groups)] for name, groups in POOLS.items()))
+
+
+def make_users(config: Config, ceph: Ceph) -> None:
+    """Workers hold the user's key, so the bucket belongs to somebody else.
+
+    The user may make no bucket (-1). The owner has no limit (0), or it could not make its own twice.
+    """
+    own_keys = config.secrets.store_access_key, config.secrets.store_secret_key
+    for name, (access, key), buckets in ((OWNER, _owner_keys(config), 0), (USER, own_keys, -1)):
+        user = {"user_id": name, "display_name": name, "max_buckets": buckets, "type": "rgw"}
+        user |= {
+            "op_mask": "read, write, delete",
+            "keys": [{"user": name, "access_key": access, "secret_key": key}],
+        }
+        entry = {"key": f"user:{name}", "ver": {"tag": "", "ver": 0}, "mtime": "0.000000", "data": user}
+        write_private(RUN / "user.json", json.dumps(entry))  # anybody can read a command line
+        ceph.run(["radosgw-admin", "metadata", "put", f"user:{name}", "--infile=run/user.json"])
+
+
+def make_bucket(config: Config, node: Node, ceph: Ceph, quota: int) -> None:
+    """The policy comes last, and without it the user can store nothing."""
+    _put(config, node, config.bucket, "")
+    shards = ceph.output_of(["rados", f"--pool={index.POOL}", "ls"], COMMAND_S).decode().split()
+    ceph.run([sys.executable, "-I", index.__file__, *shards], _setting_quota(config, quota))
+    ceph.run(["radosgw-admin", "quota", "enable", f"--bucket={config.bucket}"])
+    _put(config, node, f"{config.bucket}?policy", json.dumps(_policy(f"arn:aws:s3:::{config.bucket}")))
+
+
+class _Setting:
+    """The leading node keeps it up to date. It never waits, since its command hangs while the store does."""
+
+    def __init__(self, name: str, ceph: Ceph, children: Children) -> None:
+        self._name, self._ceph, self._children = name, ceph, children
+        self._command: Child | None = None
+        self._value, self._began = -1, 0.0
+
+    def hand_over(self) -> None:
+        """Another node may set it from now on."""
+        self._end_command()
+        self._value = -1
+
+    def _follow(self, value: int, argv: list[str], step: float = 0) -> None:
+        if command := self._command:
+            if command.alive and time.monotonic() < self._began + COMMAND_S:
+                return
+            self._end_command()
+            if command.process.returncode:
+                log.warning("the %s is not set yet: %s", self._name, command.last_words())
+                self._value = -1
+        if abs(value - self._value) > step * value:
+            self._command = self._ceph.begin(self._name, argv)
+            self._value, self._began = value, time.monotonic()
+
+    def _end_command(self) -> None:
+        if self._command:
+            self._children.stop(self._command)
+        self._command = None
+
+
+class Quota(_Setting):
+    """Follows the room on the disks."""
+
+    def __init__(self, config: Config, ceph: Ceph, children: Children) -> None:
+        super().__init__("quota", ceph, children)
+        self._config = config
+
+    def follow(self, size: int) -> None:
+        self._follow(size, _setting_quota(self._config, size), QUOTA_STEP)
+
+
+class Refilling(_Setting):
+    """Whether Ceph may make the copies of an absent node again. It would fill an OSD until that aborts."""
+
+    def __init__(self, ceph: Ceph, children: Children) -> None:
+        super().__init__("refilling", ceph, children)
+
+    def allow(self, allowed: bool) -> None:
+        self._follow(allowed, ["ceph", "osd", "unset" if allowed else "set", "noout"])
+
+
+def _setting_quota(config: Config, size: int) -> list[str]:
+    return ["radosgw-admin", "quota", "set", f"--bucket={config.bucket}", f"--max-size={size}"]
+
+
+def _policy(bucket: str) -> dict[str, object]:
+    allowed = {
+        "Effect": "Allow",
+        "Principal": {"AWS": f"arn:aws:iam:::user/{USER}"},
+        "Action": ["s3:GetObject", "s3:PutObject", "s3:DeleteObject", "s3:ListBucket"],
+        "Resource": [bucket, f"{bucket}/*"],
+    }
+    deny = {"Effect": "Deny", "Principal": "*", "Resource": f"{bucket}/*"}
+    denied = [
+        deny | {"Action": "s3:PutObject", "Condition": {"StringLike": {f"s3:x-amz-{header}": "?*"}}}
+        for header in (*_UNSIGNED, *_UNSIGNED_GRANTS)
+    ]
+    return {"Version": "2012-10-17", "Statement": [allowed, deny | {"Action": "s3:PutObjectAcl"}, *denied]}
+
+
+def _owner_keys(config: Config) -> tuple[str, str]:
+    return secret(config, "owner's access key").hex()[:20], secret(config, "owner's secret key").hex()[:40]
+
+
+def _put(config: Config, node: Node, path: str, body: str) -> None:
+    """obstore has no calls for buckets. This is S3's signature version 2."""
+    (access, key), date = _owner_keys(config), email.utils.formatdate(usegmt=True)
+    signature = base64.b64encode(hmac.digest(key.encode(), f"PUT\n\n\n{date}\n/{path}".encode(), "sha1"))
+    httpx.put(
+        f"{config.store_urls[config.nodes_of('store').index(node)]}/{path}",
+        headers={"Date": date, "Authorization": f"AWS {access}:{signature.decode()}"},
+        content=body,
+        verify=ssl.create_default_context(cadata=config.tls.authority) if config.tls else False,
+        timeout=60,
+        trust_env=False,
+    ).raise_for_status()

@@ -1,0 +1,205 @@
+"""A Ceph node's folder. The OSD's disks are two sparse files in it, so that no privilege is needed."""
+
+import contextlib
+import ctypes
+import logging
+import os
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from kinmul import disks
+from kinmul.bundled.ceph.programs import Ceph, CommandFailed, has_monitor
+from kinmul.config import MIB, Config, Node
+from kinmul.supervision import history
+from kinmul.supervision.private_files import write_private
+
+log = logging.getLogger(__name__)
+
+# An OSD that is 95% full answers neither writes nor deletions, so the bucket's quota must come well before.
+OBJECTS_SHARE = 0.8
+DATABASE_BYTES = 512 * MIB  # of an empty OSD: its index, and the logs of that
+INDEX_SHARE = 0.04  # of the objects' file, as Ceph advises
+RESERVE_BYTES = 256 * MIB  # on the filesystem, for the monitor and the logs
+OFFLINE_S = 600
+_TOOL = ("ceph-bluestore-tool", "--path=data/osd", "--no-mon-config")
+_PUNCH_HOLE = 0x3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+_fallocate = ctypes.CDLL(None, use_errno=True).fallocate
+_fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
+
+
+class _Extent(msgspec.Struct):
+    offset: str  # both are hexadecimal
+    length: str
+
+
+class _Free(msgspec.Struct):
+    extents: list[_Extent]
+
+
+class Disk:
+    """The node's folder must be the current one."""
+
+    def __init__(self, config: Config, node: Node, directory: Path) -> None:
+        self._config, self._node, self._directory = config, node, directory
+        self.monitor, self.osd, self._block = Path("data/monitor"), Path("data/osd"), Path("data/osd/block")
+        # The index does not fill the blocks that it takes. Among the objects, it would keep deleted bytes.
+        self._index = Path("data/osd/block.db")
+        self._count, self._room, self._erased = Path("data/count"), Path("data/room"), Path("erased")
+        self.osd.parent.mkdir(exist_ok=True)
+        disks.sync(directory, directory.parent)
+
+    @property
+    def is_empty(self) -> bool:
+        """It counts as empty until its monitor and its OSD have both taken part once."""
+        lacks_monitor = has_monitor(self._node) and not self.monitor.exists()
+        return lacks_monitor or not (self._count.exists() and self._block.exists())
+
+    @property
+    def is_old(self) -> bool:
+        """Whether an earlier copy of the folder has been put back."""
+        return not self.is_empty and _number_in(self._count) < self._last_count()
+
+    @property
+    def in_use(self) -> bool:
+        """Whether this node knows that the store has a bucket, and so may hold data."""
+        return Path("data/in-use").exists() or bool(
+            history.held_data(self._config, self._node, self._directory)
+        )
+
+    def record_use(self) -> None:
+        write_private(Path("data/in-use"), "")
+        history.record(self._config, self._node, self._directory)
+
+    def count(self) -> None:
+        """Makes every earlier copy of the folder an old one. The folder comes first, in case of a crash."""
+        count = 1 + max(_number_in(self._count), self._last_count())
+        write_private(self._count, str(count))
+        history.record_count(self._config, self._node, self._directory, count)
+
+    @property
+    def room_when_whole(self) -> int:
+        """Of the store, when it last had all its copies."""
+        return _number_in(self._room)
+
+    def record_room(self, size: int) -> None:
+        if abs(size - self.room_when_whole) > size / 1000:
+            with contextlib.suppress(OSError):  # a full disk must not take the node down
+                write_private(self._room, str(size))
+
+    def format_monitor(self, ceph: Ceph) -> None:
+        _make(self.monitor, ceph.format_monitor)
+
+    def format_osd(self, ceph: Ceph) -> None:
+        def fill(folder: Path) -> None:
+            size = self._wanted_size() or _whole_mib(0.9 * self._free() - RESERVE_BYTES)
+            with (
+                (folder / self._block.name).open("wb") as block,
+                (folder / self._index.name).open("wb") as index,
+            ):
+                block.truncate(size)
+                index.truncate(_whole_mib(INDEX_SHARE * size))
+            ceph.format_osd(folder)
+
+        if self.osd.exists() and not self._block.exists():
+            shutil.rmtree(self.osd)
+        _make(self.osd, fill)
+
+    def grow(self, ceph: Ceph) -> None:
+        """To a capacity that was raised. The OSD must not be running."""
+        growing = Path("data/growing")
+        if self._wanted_size() > self._block.stat().st_size:
+            write_private(growing, "")
+            os.truncate(self._block, self._wanted_size())
+        if growing.exists():
+            if self._index.exists():
+                os.truncate(self._index, _whole_mib(INDEX_SHARE * self._block.stat().st_size))
+            ceph.run([*_TOOL, "bluefs-bdev-expand"], timeout_s=OFFLINE_S)
+            growing.unlink()
+
+    def capacity(self) -> tuple[int, int]:
+        """The bytes of objects that it could hold if it had the filesystem to itself, and as things are."""
+        if not self._block.exists():
+            return 0, 0
+        size = self._block.stat().st_size
+        most = min(self._config.store.capacity_bytes or size, _for_objects(size - DATABASE_BYTES))
+        # On the filesystem the index takes only what it has written, for which the last fifth is enough.
+        alone, now = shutil.disk_usage(".").total, self._allocated() + self._free()
+        return min(most, _for_objects(alone - RESERVE_BYTES)), min(most, _for_objects(now - RESERVE_BYTES))
+
+    def wastes_scarce_room(self, used: int) -> bool:
+        """Ceph writes all over its file, which so can fill a filesystem that it shares."""
+        return self._free() < 2 * RESERVE_BYTES and self._allocated() > used + RESERVE_BYTES
+
+    @property
+    def erased_at(self) -> float:
+        if not self._erased.exists():
+            self._erased.touch()
+        return self._erased.stat().st_mtime
+
+    def erase(self, ceph: Ceph) -> None:
+        """Ceph only marks deleted bytes as free, so they are cut out of its file. Stop the OSD first."""
+        for allocator, file in self._files().items():
+            changed_at = self._changed_at()
+            listing = ceph.output_of([*_TOOL, "free-dump", f"--allocator={allocator}"], OFFLINE_S)
+            if self._changed_at() != changed_at:  # what it lists as free may then be in use
+                raise CommandFailed("this version of ceph-bluestore-tool writes to the disk that it looks at")
+            _cut_out(msgspec.json.decode(listing.removeprefix(f"{allocator}:".encode()), type=_Free), file)
+        self._erased.touch()
+
+    def _files(self) -> dict[str, Path]:
+        """By the names of their allocators. The first nodes on Ceph had no file for the index."""
+        return {"block": self._block} | ({"bluefs-db": self._index} if self._index.exists() else {})
+
+    def _changed_at(self) -> list[int]:
+        return [file.stat().st_mtime_ns for file in self._files().values()]
+
+    def _last_count(self) -> int:
+        return history.last_count(self._config, self._node, self._directory)
+
+    def _wanted_size(self) -> int:
+        capacity = self._config.store.capacity_bytes
+        return capacity and _whole_mib(capacity / OBJECTS_SHARE + DATABASE_BYTES + MIB)
+
+    def _allocated(self) -> int:
+        return sum(file.stat().st_blocks * 512 for file in self._files().values())
+
+    def _free(self) -> int:
+        return shutil.disk_usage(".").free
+
+
+def _cut_out(free: _Free, file: Path) -> None:
+    with file.open("r+b") as block:
+        for extent in free.extents:
+            if _fallocate(block.fileno(), _PUNCH_HOLE, int(extent.offset, 16), int(extent.length, 16)):
+                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(file))
+        os.fsync(block.fileno())
+
+
+def _number_in(file: Path) -> int:
+    return int(file.read_text()) if file.exists() else 0
+
+
+def _for_objects(size: int) -> int:
+    return max(0, int(OBJECTS_SHARE * size))
+
+
+def _whole_mib(size: float) -> int:
+    return max(DATABASE_BYTES, int(size) // MIB * MIB)
+
+
+def _make(folder: Path, fill: Callable[[Path], None]) -> None:
+    """Whole or not at all. A folder that is there is never touched."""
+    if folder.exists():
+        return
+    draft = folder.with_suffix(".new")
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(draft)
+    draft.mkdir()
+    log.info("formatting %s", folder)
+    fill(draft)
+    disks.sync(*draft.rglob("*"), draft)
+    draft.rename(folder)
+    disks.sync(folder.parent)

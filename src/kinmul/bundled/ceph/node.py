@@ -1,0 +1,284 @@
+"""A node of the replicated store. It decides when its daemons may start; copying and repair are Ceph's."""
+
+import contextlib
+import logging
+import math
+import random
+import shutil
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import httpx
+import msgspec
+from msgspec.structs import replace
+
+from kinmul.bundled.ceph import bucket, hanging, reports, rules
+from kinmul.bundled.ceph.disk import Disk
+from kinmul.bundled.ceph.programs import COPIES, RUN, Ceph, CommandFailed, has_monitor, number
+from kinmul.bundled.ceph.reports import Report
+from kinmul.config import Config, Node
+from kinmul.ledger.records import room
+from kinmul.supervision import credentials, history, ports
+from kinmul.supervision.children import Children
+from kinmul.supervision.polling import Poll
+from kinmul.supervision.private_files import write_private
+
+log = logging.getLogger(__name__)
+
+LOOK_S, IDLE_LOOK_S = 0.4, 1
+REMIND_S = 30
+COUNT_S = 1  # a copy of the folder that is older than this is recognised
+OSD_START_S = 30  # after an erasure; one that takes longer counts as away
+FAREWELL_S = 10  # in which the other emptied nodes learn that this one is empty too
+# These matter only if `policy.erase_within_s` is a minute or two, when the nodes would do little else.
+BETWEEN_ERASURES_S, BETWEEN_OWN_ERASURES_S = 4, 20
+# Each write takes one of a gateway's 64 threads. A request of this age waits for more than a failover.
+MOST_STUCK_REQUESTS, STUCK_AFTER_S = 32, 10
+# With this file a node joins without waiting for the others, so that the store can go on after two disks were
+# lost; the gain is not one to measure. It is absent since objects may be forgotten. An operator makes it only
+# as docs/store.md says. See journal/when-a-store-node-may-join.md.
+OVERRIDE = Path("start-anyway")
+
+
+def run(config: Config, node: Node, directory: Path) -> None:
+    shutil.rmtree(RUN, ignore_errors=True)
+    RUN.mkdir()
+    with Children(directory / "logs") as children:
+        supervisor = Supervisor(config, node, directory, children)
+        try:
+            supervisor.join()
+            supervisor.open_gateway()
+            supervisor.keep_up()
+        finally:
+            (directory / "ready").unlink(missing_ok=True)
+
+
+class Supervisor:
+    def __init__(self, config: Config, node: Node, directory: Path, children: Children) -> None:
+        self._config, self._node, self._directory = config, node, directory
+        self._peers = [peer for peer in config.nodes_of("store") if peer != node]
+        self._disk, self._ceph = Disk(config, node, directory), Ceph(config, node, children)
+        self._empty, self._old = self._disk.is_empty, self._disk.is_old
+        self._waiting_for = "a first look at the other nodes" if self._empty or self._old else ""
+        self._erasing, self._next_erasure = False, 0.0
+        self._quota = bucket.Quota(config, self._ceph, children)
+        self._refilling = bucket.Refilling(self._ceph, children)
+        self._room: tuple[int, int, int] | None = None
+        own = credentials.issue(config, node, RUN, "ceph")
+        self._survey = reports.Survey(self._peers, own)
+        self._watch = hanging.Watch(self._ceph.signal_daemons, self._survey.reports)
+        reports.serve(node, own, self._report)
+        Poll(self._count_while_current, COUNT_S)
+        if config.external.ledger_dsn or config.nodes_of("ledger"):
+            Poll(lambda: self._room and room.report(config, *self._room), 1)
+
+    def join(self) -> None:
+        """Starts the monitor and the OSD."""
+        if self._empty:
+            self._wait_for_the_others(self._wait_when_empty)
+            in_use = any(report.in_use for report in self._survey.reports().values())
+            if in_use and has_monitor(self._node) and not OVERRIDE.exists():
+                self._insist(self._ceph.forget_former_address)
+        elif self._old and has_monitor(self._node):
+            self._wait_for_the_others(partial(rules.monitor_waits_when_old, self._peers))
+        if has_monitor(self._node):
+            self._disk.format_monitor(self._ceph)
+            self._ceph.start("monitor")
+        if self._empty:
+            self._wait(lambda: not has_monitor(self._node) or self._report().votes)
+            self._insist(lambda: self._disk.format_osd(self._ceph))
+        elif self._old:
+            self._wait_for_the_others(partial(rules.osd_waits_when_old, self._node, self._peers))
+        self._disk.grow(self._ceph)
+        self._ceph.start("osd")
+        OVERRIDE.unlink(missing_ok=True)
+
+    def open_gateway(self) -> None:
+        """The first node makes the bucket, since two that did so at once would make two zones."""
+        if number(self._node) == 0 and not any(report.in_use for report in self._look().values()):
+            self._insist(self._make_bucket)
+        else:
+            self._wait(lambda: any(report.in_use for report in self._look().values()))
+        self._disk.record_use()
+        self._ceph.start("gateway")
+
+    def keep_up(self) -> None:
+        clean = False
+        while True:
+            seen = self._look()
+            was_clean, clean = clean, rules.is_clean(self._node, seen)
+            self._show_ready(clean and self._gateway_listens())
+            if rules.all_groups_are("clean", seen):
+                self._disk.record_room(rules.room(seen)[1])
+            if not seen[self._node].leads:
+                self._room = None
+                self._quota.hand_over()
+                self._refilling.hand_over()
+            elif rules.all_groups_are("active", seen):
+                self._limit_the_bucket(seen)
+            if seen[self._node].leads and len(self._peers) >= COPIES:
+                self._refilling.allow(rules.missing_copies_fit(seen))
+            if any(group.unfound for group in rules.groups(seen)):
+                self._drop_stuck_requests()
+            if any(report.erasing for report in seen.values()):
+                self._put_off_erasure(BETWEEN_ERASURES_S)
+            if clean and not was_clean and not rules.has_waited_longest(self._node, seen):
+                self._put_off_erasure(BETWEEN_ERASURES_S)
+            if self._erasure_is_due(seen, clean):
+                self._erase()
+            catching_up = not clean and all(peer in seen for peer in self._peers)
+            self._ceph.pause(LOOK_S if catching_up else IDLE_LOOK_S)
+
+    def _report(self) -> Report:
+        """Other threads call this too."""
+        disk_bytes, capacity_bytes = self._disk.capacity()
+        return replace(
+            Report() if self._watch.frozen else reports.of_daemons(),
+            in_use=self._disk.in_use,
+            waiting_for=self._waiting_for,
+            empty=self._disk.is_empty,
+            disk_bytes=disk_bytes,
+            capacity_bytes=capacity_bytes,
+            erasing=self._erasing and not self._watch.frozen,  # or the others would wait for its disk
+            unerased_s=self._unerased_s(),
+            disk_wait_s=self._watch.waited_s,
+        )
+
+    def _look(self) -> dict[Node, Report]:
+        seen = {self._node: self._report()} | self._survey.reports()
+        if self._empty and seen[self._node].osd_epoch:
+            self._count()
+            self._empty = False
+        if rules.has_peered(self._node, seen):
+            self._old = False
+        return seen
+
+    def _count_while_current(self) -> None:
+        with self._watch.writing():
+            if self._empty or self._old:
+                with contextlib.suppress(OSError):
+                    write_private(RUN / "probe", "")
+            else:
+                self._count()
+
+    def _count(self) -> None:
+        with contextlib.suppress(OSError):  # a full disk must not take the node down
+            self._disk.count()
+
+    def _wait(self, until: Callable[[], object] = bool, seconds: float = math.inf) -> None:
+        deadline = time.monotonic() + seconds
+        while not until() and time.monotonic() < deadline:
+            self._ceph.pause(LOOK_S)
+
+    def _insist(self, action: Callable[[], None]) -> None:
+        while True:
+            try:
+                return action()
+            except (CommandFailed, httpx.HTTPError) as error:
+                log.warning("trying again, since %s", error)
+                self._ceph.pause(1)
+
+    def _wait_for_the_others(self, rule: Callable[[rules.Reports], str]) -> None:
+        said_at = 0.0
+        while reason := rule(self._survey.reports()):
+            if OVERRIDE.exists():
+                log.warning("not waiting for %s, because of the file %s", reason, OVERRIDE)
+                break
+            if reason != self._waiting_for or time.monotonic() > said_at + REMIND_S:
+                log.warning("%s waits for %s", self._node.name, reason)
+                self._waiting_for, said_at = reason, time.monotonic()
+            self._ceph.pause(LOOK_S)
+        self._waiting_for = ""
+
+    def _wait_when_empty(self, others: rules.Reports) -> str:
+        if self._disk.in_use and self._all_were_emptied(others):
+            self._wait(seconds=FAREWELL_S)
+            history.refuse_if_emptied(self._config, self._node, self._directory)
+        return rules.wait_when_empty(self._node, self._disk.in_use, self._peers, others)
+
+    def _all_were_emptied(self, others: rules.Reports) -> bool:
+        return all(peer in others and others[peer].empty for peer in self._peers)
+
+    def _make_bucket(self) -> None:
+        self._wait(lambda: self._look()[self._node].osd_epoch)
+        bucket.make_pools(self._ceph)
+        self._wait(lambda: rules.all_groups_are("active", self._look()))
+        bucket.make_users(self._config, self._ceph)
+        self._ceph.start("gateway")
+        # The owner's signatures do not cover a body, so an impostor could set any policy with them.
+        self._wait(lambda: self._gateway_listens() and ports.is_own(self._node.host, self._node.port))
+        bucket.make_bucket(self._config, self._node, self._ceph, self._disk.capacity()[1])
+
+    def _gateway_listens(self) -> bool:
+        return ports.listens(self._node.host, self._node.port)
+
+    def _show_ready(self, ready: bool) -> None:
+        file = self._directory / "ready"
+        if ready and not file.exists():
+            with contextlib.suppress(OSError):
+                file.touch()
+                log.info("%s serves, and every object has all its copies", self._node.name)
+        elif not ready:
+            file.unlink(missing_ok=True)
+
+    def _drop_stuck_requests(self) -> None:
+        """A request for an unfound object waits for ever, also once its client has gone.
+
+        Ceph's own remedy, `rados_osd_op_timeout`, can leave an object out of the bucket's listings.
+        """
+        if (stuck := reports.waiting_requests(STUCK_AFTER_S)) >= MOST_STUCK_REQUESTS:
+            log.warning("restarting the gateway, in which %d requests wait while objects are unfound", stuck)
+            self._ceph.stop("gateway")
+            self._ceph.start("gateway")
+
+    def _limit_the_bucket(self, seen: rules.Reports) -> None:
+        """A node that is away must find room for its copies, so the quota grows only while none is."""
+        disk_bytes, quota, stored = rules.room(seen)
+        quota = min(quota, self._disk.room_when_whole or quota)
+        capacity = int(quota * (1 - 2 * bucket.QUOTA_STEP))  # and as much again for what is written meanwhile
+        self._room = disk_bytes, capacity, max(0, capacity - stored)
+        self._quota.follow(quota)
+
+    def _erasure_is_due(self, seen: rules.Reports, clean: bool) -> bool:
+        """While a node is away, stopping another holds up all requests. So it is put off for a time."""
+        own, period_s = seen[self._node], self._config.policy.erase_within_s
+        if time.monotonic() < self._next_erasure:
+            return False
+        if clean and self._disk.wastes_scarce_room(own.used_bytes):
+            return True
+        age_s = time.time() - self._disk.erased_at
+        if clean:
+            return age_s > period_s / 4
+        return age_s > period_s / 2 and rules.only_lack_a_node(self._node, seen)
+
+    def _unerased_s(self) -> float:
+        with contextlib.suppress(OSError):  # a full disk must not silence the node
+            return time.time() - self._disk.erased_at
+        return 0
+
+    def _put_off_erasure(self, seconds: float) -> None:
+        self._next_erasure = max(self._next_erasure, time.monotonic() + seconds)
+
+    def _erase(self) -> None:
+        """One node at a time: each says that it is about to, and only then looks whether another does."""
+        self._erasing = True
+        if any(report.erasing for report in self._survey.reports().values()):
+            self._put_off_erasure(BETWEEN_ERASURES_S + random.uniform(0, 2))
+        else:
+            self._erase_now()
+            self._put_off_erasure(BETWEEN_OWN_ERASURES_S)
+        self._erasing = False
+
+    def _erase_now(self) -> None:
+        self._show_ready(False)
+        self._ceph.stop("osd")
+        try:
+            self._disk.erase(self._ceph)
+            log.info("deleted objects were erased from the disk")
+        except (CommandFailed, OSError, msgspec.DecodeError) as error:
+            log.warning("deleted objects could not be erased from the disk: %s", error)
+            self._put_off_erasure(self._config.policy.erase_within_s / 16)
+        self._ceph.start("osd")
+        self._wait(lambda: self._report().osd_epoch, OSD_START_S)

@@ -1,0 +1,160 @@
+"""What each store node says about its own daemons, to the other nodes and to `kinmul doctor`.
+
+Ceph's manager would gather most of this, but its figures are seconds old, and it needs a quorum. An emptied
+node must also be able to ask when there is none.
+"""
+
+import asyncio
+import contextlib
+import json
+import socket
+import tempfile
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import httpx
+import msgspec
+import uvloop
+
+from kinmul.bundled.ceph.programs import OFFSETS, RUN
+from kinmul.config import Config, Node
+from kinmul.net.listener import Listener
+from kinmul.supervision.credentials import Credentials, issue
+
+ANSWER_S = 2
+PATIENCE_S = 10  # with one caller, who by then has stopped waiting
+REPORTING = 64  # at once
+
+
+class Group(msgspec.Struct, frozen=True):
+    """A placement group, as the OSD that is its primary sees it."""
+
+    id: str
+    states: frozenset[str]  # Ceph's own words, such as active, clean and degraded
+    epoch: int
+    acting: tuple[int, ...]  # the OSDs that take its writes
+    stored_bytes: int = 0
+    degraded: int = 0  # copies that are missing
+    unfound: int = 0  # objects of which no running OSD has the newest version
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    in_use: bool = False
+    waiting_for: str = ""  # why the node does not start its monitor or its OSD
+    empty: bool = True
+    quorum: int = 0  # how many monitors are in a quorum with its own, that one included
+    leads: bool = False
+    osd_epoch: int = 0  # 0 unless its OSD is up
+    groups: tuple[Group, ...] = ()
+    used_bytes: int = 0
+    disk_bytes: int = 0  # of objects, that it could hold if its filesystem held nothing else
+    capacity_bytes: int = 0  # that it can hold as things are
+    erasing: bool = False  # it has stopped its OSD for that, or is about to
+    unerased_s: float = 0  # since it last erased
+    disk_wait_s: float = 0  # for how long its disk has lately kept writes waiting
+
+    @property
+    def votes(self) -> bool:
+        return self.quorum > 0
+
+
+def of_daemons() -> Report:
+    """The part of this node's report that its daemons know. The node's folder must be the current one."""
+    monitor, osd = _ask("monitor", "mon_status"), _ask("osd", "status")
+    votes = monitor.get("state") in ("leader", "peon")
+    report = Report(quorum=len(monitor["quorum"]) if votes else 0, leads=monitor.get("state") == "leader")
+    if osd.get("state") != "active":
+        return report
+    held = _ask("osd", "dump_pgstate_history").get("pgs", [])
+    groups = (_group(each["pg"]) for each in held if "/Primary" in each["currently"])
+    objects = _ask("osd", "perf dump", logger="bluestore", counter="bluestore_allocated").get("bluestore", {})
+    index = _ask("osd", "perf dump", logger="bluefs").get("bluefs", {})
+    used = objects.get("bluestore_allocated"), index.get("db_used_bytes"), index.get("slow_used_bytes")
+    return msgspec.structs.replace(
+        report,
+        osd_epoch=osd["newest_map"],
+        groups=tuple(filter(None, groups)),
+        used_bytes=sum(filter(None, used)),
+    )
+
+
+def waiting_requests(longer_than_s: float) -> int:
+    """How many of its requests to the OSDs this node's gateway has been waiting on for so long."""
+    return sum(each["age"] > longer_than_s for each in _ask("gateway", "objecter_requests").get("ops", []))
+
+
+def _group(name: str) -> Group | None:
+    if "state" not in (group := _ask("osd", "pg", cmd="query", pgid=name)):
+        return None
+    sums = group["info"]["stats"]["stat_sum"]
+    counts = sums["num_bytes"], sums["num_objects_degraded"], sums["num_objects_unfound"]
+    return Group(name, frozenset(group["state"].split("+")), group["epoch"], tuple(group["acting"]), *counts)
+
+
+def _ask(part: str, command: str, **arguments: str) -> Any:
+    """What `ceph daemon` would print, without the half second that it takes to start; or nothing."""
+    with contextlib.suppress(OSError, ValueError), socket.socket(socket.AF_UNIX) as daemon:
+        daemon.settimeout(ANSWER_S)
+        daemon.connect(f"{RUN / part}.socket")
+        daemon.sendall(json.dumps({"prefix": command, **arguments}).encode() + b"\0")
+        with daemon.makefile("rb") as answer:
+            return json.loads(answer.read(int.from_bytes(answer.read(4))))
+    return {}
+
+
+def serve(node: Node, credentials: Credentials, report: Callable[[], Report]) -> None:
+    """In threads of its own, for as long as the process lives. A caller without a certificate gets none."""
+    listener, loop = Listener(), uvloop.new_event_loop()
+    threads = ThreadPoolExecutor(REPORTING)
+
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        listener.vouch_for(writer.get_extra_info("peername"))  # the handshake has ended
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, asyncio.LimitOverrunError):
+            async with asyncio.timeout(PATIENCE_S):
+                await reader.readuntil(b"\r\n\r\n")
+                body = msgspec.json.encode(await loop.run_in_executor(threads, report))
+            if not writer.is_closing():
+                writer.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+
+    async def start() -> None:
+        port, tls = node.port + OFFSETS["report"], credentials.context(server=True)
+        listener.start(
+            node.host, port, lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), answer), tls
+        )
+
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    asyncio.run_coroutine_threadsafe(start(), loop).result()
+
+
+def of_all(config: Config) -> dict[Node, Report]:
+    """Asks every store node once, from any machine that has the whole configuration."""
+    nodes = config.nodes_of("store")
+    with tempfile.TemporaryDirectory() as folder:
+        survey = Survey(nodes, issue(config, nodes[0], Path(folder), "ceph"))
+    with contextlib.closing(survey):
+        return survey.reports()
+
+
+class Survey:
+    def __init__(self, nodes: Sequence[Node], credentials: Credentials) -> None:
+        self._nodes, self._threads = nodes, ThreadPoolExecutor(len(nodes))
+        trust = credentials.context(server=False)
+        self._http = httpx.Client(verify=trust, timeout=2 * ANSWER_S, trust_env=False)
+
+    def reports(self) -> dict[Node, Report]:
+        """Of the nodes that answer. Each is made after this call began."""
+        answers = zip(self._nodes, self._threads.map(self._report, self._nodes), strict=True)
+        return {node: report for node, report in answers if report}
+
+    def close(self) -> None:
+        self._threads.shutdown()
+        self._http.close()
+
+    def _report(self, node: Node) -> Report | None:
+        with contextlib.suppress(httpx.HTTPError):
+            answer = self._http.get(f"https://{node.host}:{node.port + OFFSETS['report']}")
+            return msgspec.json.decode(answer.raise_for_status().content, type=Report)
+        return None

@@ -1,0 +1,88 @@
+"""Each ledger node's lease in etcd, which says that it is alive and whether its disk holds data."""
+
+import contextlib
+import json
+import logging
+import secrets
+import threading
+import time
+
+from kinmul.bundled.postgres import patroni
+from kinmul.bundled.postgres.etcd import Etcd
+from kinmul.bundled.postgres.server import Server
+from kinmul.errors import Unavailable
+from kinmul.supervision import history
+
+log = logging.getLogger(__name__)
+
+PREFIX = "/kinmul/leases/"  # for each live node: "data", "emptied" or "new", then the ID of its run
+_RUNS = "/kinmul/runs/"  # the ID of each node's latest run, which outlasts its lease
+_ALL_EMPTY = "/kinmul/all-empty"  # the leases' values at a moment when no node held data
+_LEASE_S = 4
+
+
+def disks(etcd: Etcd) -> dict[str, str]:
+    """What the disk of each live node holds."""
+    return {name: value.partition(" ")[0] for name, value in etcd.read(PREFIX).items()}
+
+
+class Lease:
+    """Renews this node's lease from a thread, and deposes a primary whose lease has expired.
+
+    Patroni's own lease cannot be under 20 s. A shorter one is safe, because `promotion` relies on no clock.
+    """
+
+    def __init__(self, server: Server, etcd: Etcd) -> None:
+        self.run = secrets.token_hex(8)
+        self.previous_run: str | None = None  # as etcd had it
+        self.value = ""  # empty until etcd has it, and this run's ID too
+        self.expired = threading.Event()  # so the others may have taken this node for dead
+        self._server, self._etcd, self._name = server, etcd, server.node.name
+        threading.Thread(target=self._keep, daemon=True).start()
+
+    def all_are_empty(self) -> bool:
+        """Whether no other node holds data either, or none did at some moment of this run.
+
+        A node that sees this exits and its lease expires, so it first records what it saw for the others.
+        """
+        values = self._etcd.read(PREFIX)
+        others = (node.name for node in self._server.config.nodes_of("ledger") if node.name != self._name)
+        if not any(values.get(name, "data").startswith("data") for name in others):
+            self._etcd.put(_ALL_EMPTY, "\n".join(values.values()))
+            return True
+        return self.value in self._etcd.read(_ALL_EMPTY).get("", "").splitlines()
+
+    def _keep(self) -> None:
+        while True:
+            with contextlib.suppress(Unavailable):
+                self._etcd.put(patroni.CONFIG_KEY, json.dumps(patroni.SHARED_SETTINGS))  # etcd may be new
+                latest = self._etcd.read(_RUNS).get(self._name)
+                if self._etcd.swap({_RUNS + self._name: latest}, {_RUNS + self._name: self.run}):
+                    self.previous_run = self.previous_run or latest
+                    self._renew_until_expired(self._etcd.call("lease/grant", TTL=_LEASE_S)["ID"])
+                    self.expired.set()
+            time.sleep(0.1)
+
+    def _renew_until_expired(self, lease: str) -> None:
+        granted, written = time.monotonic(), ""
+        while True:
+            with contextlib.suppress(Unavailable):
+                if int(self._etcd.call("lease/keepalive", ID=lease)["result"].get("TTL", 0)) <= 0:
+                    return
+                if (value := f"{self._disk()} {self.run}") != written:
+                    self._etcd.put(PREFIX + self._name, value, lease)
+                    self.value = written = value
+                if time.monotonic() - granted > _LEASE_S:  # in a new etcd, the others need time to get theirs
+                    self._depose_expired_leader()
+            time.sleep(0.4)
+
+    def _disk(self) -> str:
+        server = self._server
+        if server.has_data:
+            return "data"
+        return "emptied" if history.held_data(server.config, server.node, server.directory) else "new"
+
+    def _depose_expired_leader(self) -> None:
+        key, leader = patroni.LEADER_KEY, patroni.leader(self._etcd)
+        if leader and self._etcd.swap({key: leader, PREFIX + leader: None}, {key: None}):
+            log.warning("%s has been silent for %d s, and is deposed", leader, _LEASE_S)

@@ -1,0 +1,1 @@
+"""Uploading cohorts, and filtering those that the service holds."""

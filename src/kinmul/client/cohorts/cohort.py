@@ -1,0 +1,141 @@
+"""A cohort that the service holds."""
+
+import warnings
+from typing import cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.client import facts
+from kinmul.client.cohorts import deriving
+from kinmul.client.transport.service import ServiceConnection, path_of, validated
+from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.reading import Missing, Names, Reading
+from kinmul.data.cohorts.sources import mostly_not_found, read_source
+from kinmul.errors import Unavailable
+from kinmul.protocol import models
+
+TRIES = 20
+
+
+class Cohort:
+    """A matrix of samples by markers that is stored in the service. `client.upload` makes one."""
+
+    def __init__(self, service: ServiceConnection, info: models.CohortInfo) -> None:
+        self._service = service
+        self.info = info
+
+    def __repr__(self) -> str:
+        called = f" {self.name!r}" if self.name else ""
+        return f"<kinmul.Cohort {self.id}{called}: {self.shape[0]:,} samples x {self.shape[1]:,} markers>"
+
+    def _repr_html_(self) -> str:
+        return facts.html(facts.of_cohort(self.info))
+
+    @property
+    def id(self) -> str:
+        """The ID by which `client.cohort` and the command line find the cohort."""
+        return self.info.id
+
+    @property
+    def name(self) -> str | None:
+        """The name that it was given, if any."""
+        return self.info.name
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        """The numbers of samples and of markers."""
+        return self.info.samples, self.info.markers
+
+    def labels(self) -> models.Labels:
+        """Fetches the sample IDs and marker labels. Those that its source lacked are None."""
+        return deriving.fetch_labels(self._service, self.info)
+
+    def counts(self) -> NDArray[np.int64]:
+        """For each marker, how many samples have 0, 1 or 2 copies, and how many have no call."""
+        return deriving.count_calls(self._service, self.info)
+
+    def filter(
+        self,
+        name: str | None = None,
+        *,
+        progress: Progress | None = None,
+        keep: Names | None = None,
+        extract: Names | None = None,
+        maf: float | None = None,
+        geno: float | None = None,
+        autosomes: bool = False,
+        allow_marker_loss: bool = False,
+    ) -> "Cohort":
+        """Has the service store some of these samples and markers as a new cohort of yours.
+
+        If this cohort is another user's, yours cannot be shared, and lasts only while theirs is shared.
+
+        Args:
+            name: What to call the new cohort. Without a name, it is deleted when this one is, and the same
+                filters return the same cohort again until that is given a name.
+            progress: Is called with the number of input chunks made, and their total.
+            keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
+            extract: The markers to use: a list of names, or a file of them.
+            maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
+            geno: Leaves out the markers at which more than this share of the samples used have no call.
+            autosomes: Leaves out X, Y and MT.
+            allow_marker_loss: Goes on although most of the markers to extract were not found.
+        """
+        reading = Reading(
+            keep=keep,
+            extract=extract,
+            maf=maf,
+            geno=geno,
+            autosomes=autosomes,
+            allow_marker_loss=allow_marker_loss,
+        )
+        chosen = cast(deriving.StoredSource, read_source(self._open("pairwise"), reading))
+        if keep is not None and (note := mostly_not_found([chosen])):
+            warnings.warn(note, stacklevel=2)
+        info = deriving.derive(self._service, chosen, name=name, shared=False, progress=progress)
+        return Cohort(self._service, info)
+
+    def share(self, shared: bool = True) -> None:
+        """Lets every user of the service use the cohort.
+
+        Args:
+            shared: False ends that. Shares with named users and groups stay.
+        """
+        self._change(shared=bool(shared))
+
+    def share_with(self, recipient: str) -> None:
+        """Lets a user, or a group that you are in ("ann:lab"), use the cohort in their jobs."""
+        self._change_share("PUT", recipient)
+
+    def stop_sharing_with(self, recipient: str) -> None:
+        """Takes a share back. The recipient keeps the jobs that were accepted before, and their results."""
+        self._change_share("DELETE", recipient)
+
+    def rename(self, name: str) -> None:
+        """Names the cohort. If another of your cohorts has this name, it loses it."""
+        self._change(name=name)
+
+    def delete(self) -> None:
+        """Deletes the genotypes from the service. Jobs that were already accepted still finish.
+
+        Cohorts that were filtered from it go too, except those of your own that have ever had a name.
+        """
+        self._service.delete(f"/cohorts/{self.id}")
+
+    def _change_share(self, method: str, recipient: str) -> None:
+        self._service.change(method, path_of(f"shares/{self.id}", recipient))
+        self.info = self._service.call(models.CohortInfo, "GET", f"/cohorts/{self.id}")
+
+    def _open(self, missing: Missing) -> deriving.StoredSource:
+        return deriving.open_stored(self._service, self.info, missing)
+
+    def _change(self, **fields: object) -> None:
+        path = f"/cohorts/{self.id}"
+        self.info = self._service.call(models.CohortInfo, "GET", path)
+        for _ in range(TRIES):
+            change = validated(models.CohortChange, revision=self.info.revision, **fields)
+            self.info = self._service.call(models.CohortInfo, "PATCH", path, change)
+            if self.info.model_dump(include=set(fields)) == fields:
+                return
+        raise Unavailable(f"cohort {self.id} was changed by someone else during each of {TRIES} tries")

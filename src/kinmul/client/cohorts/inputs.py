@@ -1,0 +1,44 @@
+"""Opens the one or two inputs of a product."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+from kinmul.client.cohorts.cohort import Cohort
+from kinmul.data.cohorts import files
+from kinmul.data.cohorts.alignment import match
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.selection import read_lists, refuse_borrowed_lines
+from kinmul.data.cohorts.sources import Genotypes, Source, filter_markers, read_source
+
+Input = Genotypes | Cohort
+
+
+def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
+    """Filters and matches files and stored cohorts alike. Those that do not match are refused unsent."""
+    sides = [a] if b is None or _same(a, b) else [a, b]
+    each = replace(read_lists(reading), align=reading.align and len(sides) == 2, geno=None, maf=None)
+
+    def open_side(side: Input) -> Source:
+        return read_source(side._open(reading.missing) if isinstance(side, Cohort) else side, each)
+
+    # Opening reads most formats to their end, so the two are opened side by side.
+    with ThreadPoolExecutor(1) as helper:
+        second = helper.map(open_side, sides[1:])
+        opened = [open_side(a), *second]
+    if len(opened) == 2:
+        for one, other in (opened, opened[::-1]):
+            refuse_borrowed_lines(each.keep, one.labels, other.labels, other.name)
+        opened = list(match(*opened, align=each.align, allow_marker_loss=reading.allow_marker_loss))
+    return filter_markers(opened, reading)
+
+
+def _same(a: Input, b: Input) -> bool:
+    if isinstance(a, str | os.PathLike) and isinstance(b, str | os.PathLike):
+        # `abspath` drops "link/.." as text, which may lead elsewhere. Only the folders are resolved, since a
+        # linked .bed may have a .fam of its own.
+        one, other = ([path.parent.resolve() for path in files.matching(os.fspath(side))] for side in (a, b))
+        return os.path.abspath(a) == os.path.abspath(b) and one == other
+    if isinstance(a, Cohort) and isinstance(b, Cohort):
+        return a.id == b.id
+    return a is b

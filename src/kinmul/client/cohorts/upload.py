@@ -1,0 +1,240 @@
+"""Uploads a cohort: packs, compresses and sends a few chunks at a time, and resumes after an interruption."""
+
+import os
+import re
+import threading
+import time
+import uuid
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import filelock
+
+from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
+from kinmul.client.transport.transfer import Progress, Transfer, in_parallel
+from kinmul.data import chunks
+from kinmul.data.cohorts.sources import Source
+from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
+from kinmul.protocol import label_digests, models
+
+WORTH_RESUMING = 8  # chunks
+CONFIRMED_BYTES_S = 50e6  # a cautious guess, which only decides when another coordinator is asked as well
+LOOK_AGAIN_S = 10.0
+ANNOUNCERS = 3  # calls at once, so that one slow chunk does not keep the next from being confirmed
+ANNOUNCED = 256  # chunks in one call
+
+
+def upload(
+    service: ServiceConnection, source: Source, *, name: str | None, shared: bool, progress: Progress | None
+) -> models.CohortInfo:
+    # Made first, so that a bad name is refused before any chunk is sent.
+    completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    with _key(source, completion) as key:
+        cohort = _Upload(service, source, key).run(completion, progress)
+    return with_labels(service, cohort, completion.labels, is_own=True)
+
+
+def has_labels(cohort: models.CohortInfo, labels: models.Labels) -> bool:
+    """An earlier service gives no digests."""
+    return not cohort.label_digests or cohort.label_digests == label_digests.of_labels(labels)
+
+
+def with_labels(
+    service: ServiceConnection, cohort: models.CohortInfo, sent: models.Labels, *, is_own: bool
+) -> models.CohortInfo:
+    """The cohort, if the service has stored what was sent. `is_own` says that no other call was given it."""
+    if has_labels(cohort, sent):
+        return cohort
+    remedy = "delete it, "
+    if is_own:
+        with suppress(KinmulError):
+            service.delete(f"/cohorts/{cohort.id}")
+            remedy = "it was deleted, so "
+    raise Corrupt(f"cohort {cohort.id} has other labels than were sent; {remedy}{FAULTY_COORDINATOR}")
+
+
+def abandon(service: ServiceConnection, upload: models.Upload) -> None:
+    """Frees its space and quota before it expires, unless another request has made a cohort of it."""
+    with suppress(KinmulError):
+        service.call(type(None), "DELETE", f"/uploads/{upload.id}")
+
+
+class _Arrivals:
+    """Tells the service of chunks as they arrive, so that it confirms them while the rest are being sent."""
+
+    def __init__(self, service: ServiceConnection, upload_id: str, earlier: str | None) -> None:
+        self._call = partial(service.call, type(None), "POST", f"/uploads/{upload_id}/arrived")
+        self._earlier = earlier
+        self._waiting: list[models.ArrivedChunk] = []
+        self._lock = threading.Lock()
+        self._threads = ThreadPoolExecutor(ANNOUNCERS, thread_name_prefix="kinmul-arrivals")
+
+    def add(self, number: int, digest: str) -> None:
+        with self._lock:
+            self._waiting.append(models.ArrivedChunk(chunk=number, digest=digest))
+        with suppress(RuntimeError):  # it is closed, since another chunk has failed
+            self._threads.submit(self._announce)
+
+    def close(self) -> None:
+        """The completion confirms whatever is left, so nothing here is waited for, and no failure matters."""
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    def _announce(self) -> None:
+        with self._lock:
+            batch, self._waiting = self._waiting[:ANNOUNCED], self._waiting[ANNOUNCED:]
+        if batch:
+            body = models.Arrived(chunks=batch, earlier=self._earlier)
+            self._call(
+                body, work_s=2 + len(batch) * chunks.CHUNK_BYTES / CONFIRMED_BYTES_S, timeout_s=LOOK_AGAIN_S
+            )
+
+
+class _Upload:
+    def __init__(self, service: ServiceConnection, source: Source, key: str) -> None:
+        self._service, self._source = service, source
+        self._spans = list(source.spans())
+        first = chunks.digest(self._packed(0))
+        self._request = models.NewUpload(
+            key=key, samples=source.samples, markers=source.markers, first_chunk=first
+        )
+        self._digests = [""] * len(self._spans)
+
+    def run(self, completion: models.Completion, progress: Progress | None) -> models.CohortInfo:
+        """Starts afresh if an earlier, interrupted run has completed this upload with other genotypes."""
+        if not (upload := self._begin_or_resume()).cohort:
+            cohort = self._finish(upload, completion, progress)
+            if cohort.digest == chunks.cohort_digest(cohort.samples, cohort.markers, self._digests):
+                return cohort
+        self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
+        return self._finish(self._begin_or_resume(), completion, progress)
+
+    def _finish(
+        self, upload: models.Upload, completion: models.Completion, progress: Progress | None
+    ) -> models.CohortInfo:
+        try:
+            self._send_all(upload, progress)
+            return self._complete(upload, completion)
+        except Refused:
+            abandon(self._service, upload)
+            with suppress(KinmulError):  # an earlier request may have completed it meanwhile
+                return self._service.call(models.CohortInfo, "GET", f"/cohorts/{upload.id}")
+            raise
+
+    def _begin_or_resume(self) -> models.Upload:
+        return self._service.call(models.Upload, "POST", "/uploads", self._request)
+
+    def _packed(self, number: int) -> memoryview:
+        return self._source.packed(*self._spans[number]).ravel().data
+
+    def _send_all(self, upload: models.Upload, progress: Progress | None) -> None:
+        """Chunks that are not sent are still hashed: the service compares its own with this source's."""
+        transfer = Transfer(self._service, f"/uploads/{upload.id}/urls")
+        staged, stored = set(upload.staged), set(upload.earlier.digests if upload.earlier else ())
+        with closing(
+            _Arrivals(self._service, upload.id, upload.earlier.id if upload.earlier else None)
+        ) as arrivals:
+
+            def send(number: int) -> str:
+                digest = chunks.digest(packed := self._packed(number))
+                if number not in staged and digest not in stored:
+                    transfer.put(number, bytes(chunks.compress(packed, self._source.markers)))
+                if upload.chunks > 1:
+                    arrivals.add(number, digest)
+                return digest
+
+            self._digests = list(in_parallel(send, range(upload.chunks), progress))
+
+    def _send_again(self, upload: models.Upload, numbers: Sequence[int]) -> None:
+        transfer = Transfer(self._service, f"/uploads/{upload.id}/urls")
+
+        def send(number: int) -> None:
+            self._digests[number] = chunks.digest(packed := self._packed(number))
+            transfer.put(number, bytes(chunks.compress(packed, self._source.markers)))
+
+        list(in_parallel(send, numbers))
+
+    def _complete(self, upload: models.Upload, completion: models.Completion) -> models.CohortInfo:
+        """Sends again what the store has lost meanwhile, or what went with the earlier cohort."""
+        path, everything = f"/uploads/{upload.id}/complete", range(upload.chunks)
+        work_s = 2 + self._source.samples * chunks.row_bytes(self._source.markers) / CONFIRMED_BYTES_S
+        deadline = time.monotonic() + self._service.timeout_s + 4 * work_s
+        # If all are there and some are wrong, an earlier run may have sent another version of the file.
+        suspects = [some for some in (upload.staged, everything) if some]
+        earlier, seen = upload.earlier and upload.earlier.id, upload
+        while True:
+            fields = {"digests": self._digests, "earlier": earlier, "namings": seen.namings}
+            body = completion.model_copy(update=fields)
+            try:
+                return self._service.call(
+                    models.CohortInfo, "POST", path, body, work_s=work_s, timeout_s=LOOK_AGAIN_S + 4 * work_s
+                )
+            except (Refused, Unavailable) as error:
+                refusal = error.reason if isinstance(error, Refused) else None
+                if refusal not in (None, "bad-input") or time.monotonic() > deadline:
+                    raise
+                if (seen := self._begin_or_resume()).cohort:
+                    return seen.cohort
+                if models.NAME_GIVEN_SINCE in str(error):  # this caller still waits, so it is not late
+                    continue
+                again = set(everything).difference(seen.staged)
+                if refusal and not again:
+                    if not suspects:
+                        raise
+                    again = set(suspects.pop(0))
+                self._send_again(upload, sorted(again))
+                earlier = None
+
+
+def labels_of(source: Source) -> models.Labels:
+    labels, markers = source.labels, models.Markers()
+    if labels.markers:
+        columns = map(list, zip(*labels.markers, strict=True))
+        fields = ("names", "chromosomes", "positions", "counted", "other")
+        lists = dict(zip(fields, columns, strict=True))
+        if not labels.markers[0].counted:  # a DataFrame or DataArray, which may have only names
+            lists = {field: values for field, values in lists.items() if any(values)}
+        markers = validated(models.Markers, **lists)
+    return validated(
+        models.Labels,
+        samples=labels.samples,
+        families=labels.families,
+        markers=markers,
+        alignment=source.report or None,
+        sources=list(source.files),
+        steps=[step._asdict() for step in source.steps],
+    )
+
+
+@contextmanager
+def _key(source: Source, completion: models.Completion) -> Iterator[str]:
+    """The upload's key. It is kept in a file until the upload ends, for the next try with the same source.
+
+    Tries share a key only if they agree on labels, name and sharing, since either's completion may count.
+    """
+    key = uuid.uuid4().hex
+    if chunks.chunk_count(source.samples, source.markers) < WORTH_RESUMING:
+        yield key
+        return
+    described = f"{source.samples} {source.markers} {completion.model_dump_json()}"
+    fingerprint = chunks.digest(described.encode() + source.packed(0, 64).tobytes())
+    path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", fingerprint).expanduser()
+    lock = path.with_suffix(".lock")
+    with ExitStack() as stack:
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
+            stack.enter_context(filelock.FileLock(lock, blocking=False))
+            path.touch()
+            if re.fullmatch(b"[0-9a-f]{32}", earlier := path.read_bytes()):  # a power cut can leave zeros
+                key = earlier.decode()
+            path.write_text(key)
+            noted = True
+        except OSError:  # no writable home, or the same source is being uploaded this moment
+            noted = False
+        yield key
+        if noted:
+            path.unlink(missing_ok=True)
+            with suppress(OSError):  # Windows refuses while it is open, and removes it with the lock
+                lock.unlink()

@@ -1,0 +1,1 @@
+"""Writing results as files, and showing them to Zarr and xarray."""

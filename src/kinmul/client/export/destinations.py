@@ -1,0 +1,189 @@
+"""Where results may be saved, and giving a result's files their names only once all are whole."""
+
+import gzip
+import io
+import json
+import os
+import re
+import sys
+import tempfile
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO, TextIO
+
+import numpy as np
+
+from kinmul import disks
+from kinmul.client.transport.transfer import in_parallel
+from kinmul.data.cohorts import files
+from kinmul.errors import Refused
+
+ZARR_METADATA = "zarr.json"
+GZIP_LEVEL = 1
+_MOST_LINKS = 40  # that Linux follows
+_MATRIX_PARTS = (".grm.bin", ".grm.N.bin", ".grm.sp", ".grm.txt", ".grm.txt.gz", ".grm.id", ".grm.json")
+
+
+def check_destination(path: Path) -> None:
+    """Refuses a path to which a table cannot be saved. Call it before the job, so that no work is wasted."""
+    if path.suffix not in (".npy", ".zarr"):
+        raise Refused("bad-input", f"{path}: a table is saved as .npy or as .zarr")
+    _check_folder(path)
+    if path.exists() and not (_is_npy_table(path) if path.suffix == ".npy" else _is_zarr_table(path)):
+        raise Refused("bad-input", f"{path} exists and is not a table, so it is not replaced; choose another")
+
+
+def _is_npy_table(path: Path) -> bool:
+    """Whether it is empty, or is what the provenance beside it describes. Any other may hold genotypes."""
+    with suppress(Exception):  # the header is Python source, and its parser raises many things
+        if path.is_file() and path.stat().st_size:
+            inputs = json.loads(sidecar(path).read_text())["provenance"]["inputs"]
+            array = np.lib.format.open_memmap(path, mode="r")
+            return array.dtype == "<i4" and sorted(array.shape) == sorted(side["samples"] for side in inputs)
+        return path.is_file()
+    return False
+
+
+def _is_zarr_table(path: Path) -> bool:
+    """Whether kinmul wrote it. Any other Zarr folder may hold a study's genotypes, and is never replaced."""
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        return "computed_by" in json.loads((path / ZARR_METADATA).read_text())["attributes"]["provenance"]
+    return False
+
+
+def check_file(path: Path) -> None:
+    """Refuses a path to which a result of one file cannot be saved."""
+    _check_folder(path)
+    if path.suffix in (".zst", ".bgz", ".bz2", ".xz", ".zip"):
+        raise Refused("bad-input", f"{path}: kinmul does not write {path.suffix} files; end the name in .gz")
+    if path.exists() and not path.is_file():
+        raise Refused(
+            "bad-input", f"{path} exists and is not an ordinary file, so it is not replaced; choose another"
+        )
+    if path.exists() and files.holds_genotypes(path):
+        raise Refused(
+            "bad-input", f"{path} exists and is a genotype file, so it is not replaced; choose another name"
+        )
+
+
+def check_text(path: Path) -> None:
+    """As `check_file`, where the user names the file itself, and so could name a part of another result."""
+    check_file(path)
+    for each in (path, sidecar(path)):
+        of_a_table = each.name.endswith(".npy.json")
+        if each.exists() and (of_a_table or each.name.endswith(_MATRIX_PARTS)):
+            raise Refused("bad-input", f"{each} belongs to another result; choose another name for {path}")
+
+
+def check_apart(outputs: Iterable[Path | None], inputs: Iterable[object]) -> None:
+    """Refuses outputs that are among the command's cohorts and lists, or among each other, by any name."""
+    given = [each for side in inputs for each in (side if isinstance(side, list | tuple) else [side])]
+    names = [os.fspath(each) for each in given if isinstance(each, str | os.PathLike)]
+    cohorts = [path for name in names for path in files.matching(name)]
+    found = [
+        *map(Path, names),
+        *cohorts,
+        *(part for c in cohorts if c.is_file() for part in files.parts_of(c)),
+    ]
+    read, written = {os.path.realpath(path) for path in found if os.path.exists(path)}, set[str]()
+    for path in filter(None, outputs):
+        real = os.path.realpath(path)
+        if any(Path(each).is_relative_to(real) for each in read):
+            raise Refused("bad-input", f"{path} is an input of this command; choose another name to write to")
+        if real in written:
+            raise Refused("bad-input", f"{path} would be written twice; give each output a name of its own")
+        written.add(real)
+
+
+def _check_folder(path: Path) -> None:
+    if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
+        raise Refused("bad-input", f"{path}: {path.parent} is not a folder that you can write to")
+    link = path
+    for _ in range(_MOST_LINKS):  # /dev/stdout may lead to an ordinary file, but the link would be replaced
+        if re.fullmatch(r"/dev/fd|/proc/.+/fd", os.path.realpath(link.parent)):
+            raise Refused("bad-input", f"{path} is an open stream, which cannot be replaced; name a file")
+        if not link.is_symlink():
+            break
+        link = link.parent / link.readlink()
+
+
+def sidecar(path: Path) -> Path:
+    """The JSON file that holds the provenance of a .kin0 or .npy file, and the sample IDs of a .npy file."""
+    return path.with_name(f"{path.name}.json")
+
+
+@contextmanager
+def together(*paths: Path, finish: Callable[[], None] = lambda: None) -> Iterator[list[Path]]:
+    """Yields temporary paths to write one result's files to. On success they are synced and renamed.
+
+    The first is the main file. The old one goes before any other file is replaced, and the new one comes
+    last, so whatever interrupts this, a main file never lies beside another result's IDs or provenance.
+    Commands that share the last file take turns at that, and `finish` is called when the turn begins.
+    """
+    with ExitStack() as stack:
+        drafts = []
+        for path in paths:
+            folder = tempfile.TemporaryDirectory(prefix=f"{path.name}.partial-", dir=path.parent)
+            drafts.append(Path(stack.enter_context(folder), f"draft{path.suffix}"))
+        yield drafts
+        with _turn(paths[-1]):
+            finish()
+            list(in_parallel(disks.sync, [each for draft in drafts for each in (*draft.rglob("*"), draft)]))
+            main, draft = paths[0], drafts[0]
+            if (paths[1:] and main.is_file()) or (draft.is_dir() and main.is_dir()):
+                main.rename(draft.with_name("replaced"))
+                disks.sync(main.parent)
+            for draft, path in reversed(list(zip(drafts, paths, strict=True))):
+                draft.replace(path)
+                disks.sync(path.parent)
+
+
+@contextmanager
+def _turn(path: Path) -> Iterator[None]:
+    """Holds a lock file beside the path. Windows and some network filesystems have no such locks."""
+    lock = path.with_name(f"{path.name}.partial-lock")
+    with ExitStack() as stack:
+        with suppress(ImportError, OSError):
+            import fcntl
+
+            while True:
+                file = stack.enter_context(lock.open("ab"))
+                with suppress(OSError):
+                    if sys.platform != "win32":  # which mypy needs to be told
+                        fcntl.flock(file, fcntl.LOCK_EX)
+                if _is_at(lock, file):  # or else its last holder has removed it
+                    stack.callback(lock.unlink, missing_ok=True)
+                    break
+                stack.close()
+        yield
+
+
+def _is_at(path: Path, file: BinaryIO) -> bool:
+    with suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(file.fileno()), path.stat())
+    return False
+
+
+@contextmanager
+def whole(path: Path) -> Iterator[Path]:
+    """As `together`, for a result of one file or folder."""
+    with together(path) as (draft,):
+        yield draft
+
+
+@contextmanager
+def whole_text(path: Path) -> Iterator[TextIO]:
+    """As `whole`, with `open_text`."""
+    with whole(path) as draft, open_text(draft) as file:
+        yield file
+
+
+@contextmanager
+def open_text(path: Path) -> Iterator[TextIO]:
+    """For writing. The text is compressed if the name ends in .gz."""
+    with ExitStack() as stack:
+        file: BinaryIO | gzip.GzipFile = stack.enter_context(path.open("wb"))
+        if path.suffix == ".gz":  # without a name and a time in it, so that equal results are equal files
+            file = stack.enter_context(gzip.GzipFile("", "wb", GZIP_LEVEL, file, mtime=0))
+        yield stack.enter_context(io.TextIOWrapper(file, encoding="utf-8", newline="\n"))

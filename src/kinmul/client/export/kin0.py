@@ -1,0 +1,91 @@
+"""Writes a .kin0 file: the columns of `plink2 --make-king-table counts`, and the degree of relationship."""
+
+import json
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.kinship import PAIR, degrees, six_digits
+from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
+from kinmul.client.tiles.stored import StoredResult
+from kinmul.errors import Refused
+
+SORTED_PAIRS = 1 << 22  # more than these are written in sorted runs, to bound the memory
+_LINES = 1 << 16
+
+
+def save(
+    pairs: StoredResult, tiles: Iterable[NDArray[np.void]], path: Path, lists: Mapping[Path, list[int]] = {}
+) -> int:
+    """Writes the pairs, with their provenance and any `lists` of samples. Returns the number of pairs."""
+    for each in (path, *lists):
+        check_text(each)
+    count, (who, rows, columns) = 0, pairs.id_columns()
+    with together(path, *lists, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
+        for other, samples in zip(others, lists.values(), strict=True):
+            with open_text(other) as listed:
+                listed.writelines(_sample_lines(pairs, samples))
+        file.write(f"#{who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n")
+        for run in _sorted_runs(tiles):
+            count += len(run)
+            for start in range(0, len(run), _LINES):
+                file.write(_lines(run[start : start + _LINES], rows, columns))
+        notes.write_text(json.dumps({"pairs": count, "provenance": pairs.provenance}, indent=1))
+    return count
+
+
+def check_unrelated(path: Path, *, one_cohort: bool) -> None:
+    """Call it before the job, so that no work is wasted."""
+    check_text(path)
+    if not one_cohort:
+        raise Refused("bad-input", "an unrelated set needs the pairs within one cohort; leave out the second")
+
+
+def save_samples(pairs: StoredResult, rows: list[int], path: Path) -> int:
+    """Writes the FID and IID of these samples of the first cohort. PLINK takes an FID of 0 for no family."""
+    check_text(path)
+    with whole_text(path) as file:
+        file.writelines(_sample_lines(pairs, rows))
+    return len(rows)
+
+
+def _sample_lines(pairs: StoredResult, rows: list[int]) -> Iterator[str]:
+    ids = pairs.identities()[0]
+    families = ids.get("FID1") or ["0"] * pairs.shape[0]
+    named, kept = list(zip(families, ids["IID1"], strict=True)), set(rows)
+    dropped = {each for row, each in enumerate(named) if row not in kept}
+    if shared := dropped.intersection(named[row] for row in rows):
+        raise Refused(
+            "bad-input",
+            f"the unrelated set cannot be listed by ID: {min(shared)[1]!r} means a sample in it and one that "
+            "is left out; give each sample an ID of its own, or take the rows from `pairs.unrelated()`",
+        )
+    return (f"{families[row]}\t{ids['IID1'][row]}\n" for row in rows)
+
+
+def in_order(tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
+    pairs = np.concatenate([np.empty(0, PAIR), *tiles])
+    return pairs[np.lexsort((pairs["column"], pairs["row"]))]
+
+
+def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
+    held, count = [], 0
+    for tile in tiles:
+        held.append(tile)
+        count += len(tile)
+        if count > SORTED_PAIRS:
+            yield in_order(held)
+            held, count = [], 0
+    yield in_order(held)
+
+
+def _lines(pairs: NDArray[np.void], first: list[str], second: list[str]) -> str:
+    counts = (pairs[name].tolist() for name in ("row", "column", "nsnp", "hethet", "ibs0"))
+    return "".join(
+        f"{first[row]}\t{second[column]}\t{nsnp}\t{hethet}\t{ibs0}\t{kinship:.6g}\t{degree}\n"
+        for row, column, nsnp, hethet, ibs0, kinship, degree in zip(
+            *counts, six_digits(pairs).tolist(), degrees(pairs), strict=True
+        )
+    )

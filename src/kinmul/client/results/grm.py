@@ -1,0 +1,327 @@
+"""Reads a relationship matrix from Python, and writes it as GCTA or GEMMA takes it."""
+
+import json
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from itertools import cycle, groupby, islice
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses import grm, storage
+from kinmul.client import facts
+from kinmul.client.export.destinations import check_file, open_text, together
+from kinmul.client.tiles.stored import StoredResult
+from kinmul.client.tiles.tiled import TiledMatrix
+from kinmul.client.transport.service import ServiceConnection
+from kinmul.client.transport.transfer import Progress
+from kinmul.data.labels import refuse_control_characters
+from kinmul.errors import Refused
+from kinmul.protocol import models
+
+if TYPE_CHECKING:
+    import pandas
+
+Format = Literal["gcta", "gemma"]
+
+_BLOCK_ENTRIES = 1 << 23  # that are gathered before they are written, so that each write is long
+_BUFFER_BYTES = 2 << 20
+_LINES = 1 << 16
+_OWN_ENDINGS = {".bin", ".sp", ".txt", ".txt.gz"}  # of the files that hold a matrix, after PREFIX.grm
+_MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), "", ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
+
+
+class RelationshipMatrix(TiledMatrix[np.float64]):
+    """A whole relationship matrix.
+
+    It is indexed like a numpy array, and fetches only what an index touches.
+    """
+
+    dtype = np.dtype(np.float64)
+
+    def __repr__(self) -> str:
+        return f"<kinmul.RelationshipMatrix of job {self.manifest.job}: {len(self):,} samples>"
+
+    def _repr_html_(self) -> str:
+        return facts.html(facts.of_result(self.manifest, self.shape))
+
+    @property
+    def samples(self) -> list[str] | None:
+        """The sample IDs, if the cohort's files had any."""
+        return self.row_samples
+
+    def to_numpy(self) -> NDArray[np.float64]:
+        """Downloads the whole matrix."""
+        return self[:]
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """The whole matrix, with the sample IDs on both axes. It needs pandas."""
+        import pandas
+
+        return pandas.DataFrame(self.to_numpy(), index=self.samples, columns=self.samples)
+
+    def save(
+        self,
+        prefix: str | os.PathLike[str],
+        *,
+        sparse: float | None = None,
+        format: Format = "gcta",
+        progress: Progress | None = None,
+    ) -> None:
+        """Downloads the matrix. The sample IDs go to PREFIX.grm.id, and the provenance to PREFIX.grm.json.
+
+        Args:
+            prefix: The matrix goes to PREFIX.grm.bin, and each entry's number of markers to PREFIX.grm.N.bin.
+            sparse: Writes PREFIX.grm.sp instead, with the diagonal and the entries of at least this value.
+                Giving the cutoff to `kinmul.grm` instead saves storing and downloading the others.
+            format: "gemma" writes PREFIX.grm.txt instead: the whole square as text, for `gemma -k`.
+            progress: Is called with the number of tiles read, and their total.
+        """
+        if sparse is not None and not np.isfinite(sparse := float(sparse)):
+            raise Refused("bad-input", f"sparse must be a finite number, and not {sparse}")
+        with _drafts(self, files(Path(prefix), sparse=sparse is not None, format=format), sparse) as drafts:
+            if format == "gemma":
+                self._write_square(drafts[0], progress)
+            elif sparse is None:
+                self._write_triangles(drafts, progress)
+            else:
+                _write_sparse(drafts[0], self._reaching(sparse, progress))
+
+    def _expand(self, data: bytes) -> NDArray[np.float64]:
+        return np.asarray(self._layers(data)[0])
+
+    def _layers(self, data: bytes) -> NDArray[np.float64]:
+        """A tile's entries, and then their numbers of markers unless no call is missing."""
+        return np.frombuffer(storage.expand(data), "<f8").reshape(-1, *self.tile_shape)
+
+    def _write_triangles(self, paths: Sequence[Path], progress: Progress | None) -> None:
+        """One column of stored tiles, transposed and side by side, gives whole rows of the lower triangle."""
+        side, numbers = self.tile_shape[0], _by_column(self.manifest)
+        tiles = self.each_tile(numbers, lambda _, data: self._layers(data).mT.astype("<f4", "C"), progress)
+        step = max(1, _BLOCK_ENTRIES // side**2)
+        every_marker = np.full((1, side), self.manifest.markers, "<f4")
+        with _Triangle(paths[0]) as entries, _Triangle(paths[1]) as markers:
+            for band in range(self.manifest.grid[1]):
+                rows = range(band * side, min((band + 1) * side, len(self)))
+                for first in range(0, band + 1, step):
+                    values, *shared = zip(*islice(tiles, min(step, band + 1 - first)), strict=True)
+                    entries.write(values, rows, first * side)
+                    markers.write(shared[0] if shared else [every_marker] * len(values), rows, first * side)
+
+    def _write_square(self, path: Path, progress: Progress | None) -> None:
+        side, (down, across) = self.tile_shape[0], self.manifest.grid
+        line = "\t".join(["%.10g"] * len(self)) + "\n"
+        with open_text(path) as file:
+            for band in range(down):
+                file.writelines(line % tuple(row.tolist()) for row in self[band * side : (band + 1) * side])
+                if progress:
+                    progress((band + 1) * across, down * across)
+
+    def _reaching(self, cutoff: float, progress: Progress | None) -> Iterator[NDArray[np.void]]:
+        def select(number: int, data: bytes) -> tuple[int, NDArray[np.void]]:
+            bands, side = divmod(number, self.manifest.grid[1]), self.tile_shape[0]
+            rows, columns = (range(band * side, min((band + 1) * side, len(self))) for band in bands)
+            values, *shared = self._layers(data)[:, : len(rows), : len(columns)]
+            return number, grm.select(
+                values, shared[0] if shared else self.manifest.markers, rows, columns, cutoff
+            )
+
+        return _in_order(self.manifest, self.each_tile(_by_column(self.manifest), select, progress))
+
+
+class SparseRelationshipMatrix(StoredResult):
+    """The diagonal of a relationship matrix and its entries that reach a cutoff. No others were stored."""
+
+    def __repr__(self) -> str:
+        return f"<kinmul.SparseRelationshipMatrix of job {self.manifest.job}: {self.shape[0]:,} samples>"
+
+    def _repr_html_(self) -> str:
+        return facts.html(facts.of_result(self.manifest, self.shape))
+
+    @property
+    def samples(self) -> list[str] | None:
+        """The sample IDs, if the cohort's files had any."""
+        return self.row_samples
+
+    def read(self, progress: Progress | None = None) -> NDArray[np.void]:
+        """Downloads (row, column, markers, value) records with row ≥ column, ordered by row and column.
+
+        Args:
+            progress: Is called with the number of tiles read, and their total.
+        """
+        return np.concatenate(list(self._bands(progress)))
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """The same records as a DataFrame, whose rows and columns are numbers from 0. It needs pandas."""
+        import pandas
+
+        return pandas.DataFrame(self.read())
+
+    def save(self, prefix: str | os.PathLike[str], *, progress: Progress | None = None) -> None:
+        """Downloads the entries, in GCTA's sparse format.
+
+        Args:
+            prefix: The files are PREFIX.grm.sp and .grm.id, with the provenance in .grm.json.
+            progress: Is called with the number of tiles read, and their total.
+        """
+        with _drafts(self, files(Path(prefix), sparse=True), self.manifest.minimum) as drafts:
+            _write_sparse(drafts[0], self._bands(progress))
+
+    def _bands(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
+        def expand(number: int, data: bytes) -> tuple[int, NDArray[np.void]]:
+            return number, storage.expand_records(data, grm.RELATIONSHIP)
+
+        return _in_order(self.manifest, self.each_tile(_by_column(self.manifest), expand, progress))
+
+
+def open_matrix(
+    service: ServiceConnection, manifest: models.Manifest
+) -> RelationshipMatrix | SparseRelationshipMatrix:
+    return (RelationshipMatrix if manifest.minimum is None else SparseRelationshipMatrix)(service, manifest)
+
+
+def files(prefix: Path, *, sparse: bool, format: Format = "gcta") -> list[Path]:
+    """The paths that `save` writes. The matrix is listed first, and is the last to be renamed into place."""
+    if format not in ("gcta", "gemma"):
+        raise Refused("bad-input", f"the format is 'gcta' or 'gemma', not {format!r}")
+    if sparse and format == "gemma":
+        raise Refused("bad-input", "GEMMA's format holds the whole matrix; leave out --sparse or --format")
+    if prefix.name in ("", ".."):
+        raise Refused("bad-input", f"{prefix} is a folder; give a prefix, such as {prefix / 'york'}")
+    endings = ["txt"] if format == "gemma" else ["sp"] if sparse else ["bin", "N.bin"]
+    if prefix.suffix == ".gz":
+        if format != "gemma":
+            raise Refused("bad-input", f"{prefix}: GCTA reads its files only uncompressed; leave out .gz")
+        prefix, endings = prefix.with_suffix(""), ["txt.gz"]
+    paths = [prefix.with_name(f"{prefix.name}.grm.{ending}") for ending in (*endings, "id", "json")]
+    for path in paths:
+        check_file(path)
+    return paths
+
+
+def method_of(result: StoredResult) -> grm.Method:
+    reducer = result.provenance["plan"]["reducer"]
+    return "vanraden" if isinstance(reducer, dict) and reducer["method"] == "vanraden" else "gcta"
+
+
+def statement(result: StoredResult) -> str:
+    """Which matrix this is, since the two are easily mistaken for each other."""
+    over = (
+        f"over {result.manifest.markers:,} markers, with the allele frequencies of its own "
+        f"{result.shape[0]:,} samples"
+    )
+    if method_of(result) == "gcta":
+        return f"This is the standardised matrix that GCTA and plink2 give by default, {over}."
+    return (
+        f"This is VanRaden's (2008) first matrix {over}. GCTA calls it --make-grm-alg 1. GCTA's default and "
+        "plink2's --make-rel standardise each marker by itself, which weights rare alleles more, so their "
+        "entries differ."
+    )
+
+
+def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> dict[str, object]:
+    """All formats share the last two of `files`, so only the same matrix may have several under one prefix.
+
+    Returns the provenance of the formats that will stay, by the endings of their names.
+    """
+    *_, listed, notes = paths
+    others = [
+        ending
+        for ending in _MAIN_ENDINGS
+        if (main := notes.with_suffix(ending)) != paths[0] and main.is_file()
+    ]
+    if not others:
+        return {}
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        told = json.loads(notes.read_text())
+        made_of = told["provenance"]["inputs"][0]["digest"], told["method"], listed.read_text("utf-8")
+        if made_of == (digest, method, ids) and _OWN_ENDINGS.issuperset(others):
+            return {
+                ending: told.get("other_formats", {}).get(ending, told["provenance"]) for ending in others
+            }
+    raise Refused(
+        "bad-input",
+        f"{notes.with_suffix(others[0])} is another matrix, and would be left under this one's sample IDs "
+        "and provenance; choose another prefix, or delete it",
+    )
+
+
+def id_lines(count: int, samples: list[str] | None, families: list[str] | None) -> str:
+    """The text of a .grm.id file."""
+    refuse_control_characters(samples, families)
+    pairs = zip(families or ["0"] * count, samples or map(str, range(count)), strict=True)
+    return "".join(f"{family}\t{name}\n" for family, name in pairs)
+
+
+@contextmanager
+def _drafts(result: StoredResult, paths: Sequence[Path], cutoff: float | None) -> Iterator[list[Path]]:
+    """Writes the last two of `files`, and yields temporary paths for the others."""
+    lines = id_lines(result.shape[0], result.manifest.row_samples, result.manifest.row_families)
+    matrix = result.provenance["inputs"][0]["digest"], method_of(result), lines
+    check_prefix(paths, *matrix)
+
+    def describe() -> None:
+        others = check_prefix(paths, *matrix)  # again, since another command may have finished meanwhile
+        told = {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
+        if ".sp" in others:
+            told["cutoff"] = json.loads(paths[-1].read_text()).get("cutoff")
+        more = {"other_formats": others} if others else {}
+        notes.write_text(json.dumps({**told, "provenance": result.provenance, **more}, indent=1))
+        ids.write_text(lines, encoding="utf-8")
+
+    with together(*paths, finish=describe) as (*drafts, ids, notes):
+        yield drafts
+
+
+def _by_column(manifest: models.Manifest) -> list[int]:
+    """The stored tiles, which lie on and above the diagonal, in the order of the lower triangle's rows."""
+    return sorted(manifest.chunks, key=lambda number: (number % manifest.grid[1], number))
+
+
+def _in_order(
+    manifest: models.Manifest, tiles: Iterable[tuple[int, NDArray[np.void]]]
+) -> Iterator[NDArray[np.void]]:
+    """The records of tiles that come `_by_column`, sorted, one band of rows at a time."""
+    for _, band in groupby(tiles, key=lambda tile: tile[0] % manifest.grid[1]):
+        records = np.concatenate([each for _, each in band])
+        yield records[np.lexsort((records["column"], records["row"]))]
+
+
+class _Triangle:
+    """A file of the lower triangle. It is written on a thread of its own, so that the download goes on."""
+
+    def __init__(self, path: Path) -> None:
+        self._file, self._place = path.open("wb", buffering=_BUFFER_BYTES), 0
+        self._thread = ThreadPoolExecutor(1)
+        self._writing = self._thread.submit(lambda: None)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._file, self._thread:
+            self._writing.result()
+
+    def write(self, tiles: Sequence[NDArray[np.float32]], rows: range, left: int) -> None:
+        """Tiles that lie side by side from column `left` on. If they have one row, it stands for all."""
+        self._writing.result()
+        self._writing = self._thread.submit(self._write, tiles, rows, left)
+
+    def _write(self, tiles: Sequence[NDArray[np.float32]], rows: range, left: int) -> None:
+        # No call into the system for each row: after each, this thread would queue for the interpreter.
+        for row, values in zip(rows, cycle(np.concatenate(tiles, axis=1))):
+            if (place := (row * (row + 1) // 2 + left) * values.itemsize) != self._place:
+                self._file.seek(place)
+            self._place = place + self._file.write(values[: row + 1 - left].data)
+
+
+def _write_sparse(path: Path, bands: Iterable[NDArray[np.void]]) -> None:
+    with path.open("w") as file:
+        for band in bands:
+            for start in range(0, len(band), _LINES):
+                some = band[start : start + _LINES].tolist()
+                file.writelines(f"{row}\t{column}\t{value:.9g}\n" for row, column, _, value in some)

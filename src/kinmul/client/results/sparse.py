@@ -1,0 +1,75 @@
+"""The large entries of a table: from a job that kept only those, or from a table that is stored."""
+
+import json
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.above import ENTRY
+from kinmul.analyses.storage import expand_records
+from kinmul.client import facts
+from kinmul.client.export.destinations import check_text, open_text, sidecar, together
+from kinmul.client.tiles.stored import StoredResult
+from kinmul.client.transport.transfer import Progress
+from kinmul.protocol import models
+
+_LINES = 1 << 16
+
+
+def as_asked(manifest: models.Manifest, tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
+    """Turns the entries of the stored tiles into those of the job's own table, ordered by row and column."""
+    entries = np.concatenate([np.empty(0, ENTRY), *tiles])
+    if manifest.symmetric:  # a tile on the diagonal is stored whole, and the others once
+        side = manifest.chunk_shape[0]
+        mirrored = entries[entries["row"] // side != entries["column"] // side]
+        entries = np.concatenate([entries, _transposed(mirrored)])
+    elif manifest.transposed:
+        entries = _transposed(entries)
+    return entries[np.lexsort((entries["column"], entries["row"]))]
+
+
+def _transposed(entries: NDArray[np.void]) -> NDArray[np.void]:
+    turned = entries.copy()
+    turned["row"], turned["column"] = entries["column"], entries["row"]
+    return turned
+
+
+class SparseTable(StoredResult):
+    """The entries of A·Bᵀ above a threshold. The others were checked too, but never stored."""
+
+    def __repr__(self) -> str:
+        return f"<kinmul.SparseTable of job {self.manifest.job}: {facts.extent(self.shape)} samples>"
+
+    def _repr_html_(self) -> str:
+        return facts.html(facts.of_result(self.manifest, self.shape))
+
+    def read(self, progress: Progress | None = None) -> NDArray[np.void]:
+        """Downloads the entries, as (row, column, value) records ordered by row and column.
+
+        Args:
+            progress: Is called with the number of tiles read, and their total.
+        """
+        tiles = self.each_tile(
+            sorted(self.manifest.chunks), lambda _, data: expand_records(data, ENTRY), progress
+        )
+        return as_asked(self.manifest, tiles)
+
+    def save(self, path: str | os.PathLike[str], progress: Progress | None = None) -> int:
+        """Writes a line for each entry, with its samples' IDs and its value. Returns how many there are.
+
+        Args:
+            path: The tab-separated file to write. The provenance goes to the same name with .json added.
+            progress: Is called with the number of tiles read, and their total.
+        """
+        check_text(path := Path(path))
+        entries, (headings, rows, columns) = self.read(progress), self.id_columns()
+        with together(path, sidecar(path)) as (draft, notes), open_text(draft) as file:
+            file.write(f"#{headings}\tVALUE\n")
+            for start in range(0, len(entries), _LINES):
+                some = entries[start : start + _LINES].tolist()
+                file.writelines(f"{rows[row]}\t{columns[column]}\t{value}\n" for row, column, value in some)
+            notes.write_text(json.dumps({"entries": len(entries), "provenance": self.provenance}, indent=1))
+        return len(entries)

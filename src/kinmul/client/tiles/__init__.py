@@ -1,0 +1,1 @@
+"""Fetching a finished job's tiles, and finding those that an index touches."""

@@ -1,0 +1,1 @@
+"""HTTP to the coordinators and the store, with retries and failover."""

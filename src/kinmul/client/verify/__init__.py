@@ -1,0 +1,1 @@
+"""`kinmul verify`: rechecking a saved result against the researcher's own files."""

@@ -1,0 +1,171 @@
+"""Compares every entry of a saved relationship matrix with what the researcher's own files give."""
+
+import json
+import zlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.client.transport.transfer import Progress, in_parallel
+from kinmul.client.verify import recheck_grm
+from kinmul.data.cohorts.sources import Source
+from kinmul.errors import Corrupt, Refused
+
+ENDINGS = ".grm.bin", ".grm.sp", ".grm.txt", ".grm.txt.gz"
+TOLERANCE = 1e-7  # the most that kinmul declares
+FILE_ROUNDING = 2.0**-24  # relative: that of float32, which is coarser than the text formats'
+SIDE = 1024  # samples in a block
+
+Floats = NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class _Block:
+    """What the files say of some rows and columns."""
+
+    entries: Floats
+    listed: NDArray[np.bool_] | None = None  # in a sparse file
+    markers: Floats | None = None  # in a .grm.N.bin
+
+
+Reader = Callable[[range, range], _Block]
+
+
+def notes_of(path: Path) -> dict[str, Any]:
+    """The .grm.json beside a matrix, or nothing if there is none."""
+    notes = _beside(path, ".json")
+    try:
+        return dict(json.loads(notes.read_text())) if notes.exists() else {}
+    except (ValueError, TypeError) as error:
+        raise Corrupt(f"{notes} is damaged: {error}") from None
+
+
+def ids_of(path: Path, samples: int) -> tuple[list[str], list[str]] | None:
+    """The sample IDs and family IDs in the .grm.id beside a matrix, if there is one."""
+    if not (listed := _beside(path, ".id")).exists():
+        return None
+    rows = [line.split("\t") for line in listed.read_text("utf-8", "replace").splitlines()]
+    rows = rows[1:] if rows and rows[0][0] in ("#FID", "#IID") else rows
+    if len(rows) != samples:
+        raise Refused(
+            "bad-input", f"{listed} has {len(rows):,} sample IDs, and the input {samples:,} samples"
+        )
+    return [row[-1] for row in rows], ["\t".join(row[:-1]) or "0" for row in rows]
+
+
+def compare(
+    path: Path, notes: dict[str, Any], source: Source, asked: float | None, progress: Progress | None
+) -> None:
+    """Raises `Corrupt` at the first wrong entry. A matrix without notes is taken to be GCTA's default."""
+    if not path.is_file():
+        raise Refused("bad-input", f"there is no file {path}")
+    if notes and path.suffix == ".bin" and not (counts := path.with_suffix(".N.bin")).exists():
+        raise Refused("bad-input", f"{path} has lost its {counts.name}; fetch it again")
+    asked = notes.get("cutoff") if asked is None else asked
+    if path.suffix == ".sp" and asked is None:
+        raise Refused("bad-input", f"nothing says which entries belong in {path}; give its cutoff as --min")
+    try:
+        read, cutoff = _open(path, source.samples), -np.inf if asked is None else asked
+    except (OSError, EOFError, ValueError, zlib.error) as error:
+        raise Corrupt(f"{path} is not a relationship matrix of {source.samples:,} samples: {error}") from None
+    parts = in_parallel(
+        lambda span: recheck_grm.totals(source.packed(*span), source.markers), list(source.spans())
+    )
+    totals = sum(parts, start=np.zeros((2, source.markers), np.int64))
+    # Notes that name no method are from commit 3f03ce4, which had only VanRaden's.
+    scaling = recheck_grm.standardisation(totals, notes.get("method", "vanraden") if notes else "gcta")
+
+    def check(block: tuple[range, range]) -> None:
+        rows, columns = (source.packed(span.start, span.stop) for span in block)
+        if problem := _problem(
+            read(*block), *recheck_grm.relationships(rows, columns, scaling), block, cutoff
+        ):
+            raise Corrupt(
+                f"{path} is not the relationship matrix of {source.name}: {problem}; fetch it again"
+            )
+
+    bands = [range(top, min(top + SIDE, source.samples)) for top in range(0, source.samples, SIDE)]
+    list(
+        in_parallel(
+            check, [(rows, each) for at, rows in enumerate(bands) for each in bands[: at + 1]], progress
+        )
+    )
+
+
+def _beside(path: Path, suffix: str) -> Path:
+    return path.with_name(path.name.removesuffix(".gz")).with_suffix(suffix)
+
+
+def _problem(
+    saved: _Block, entries: Floats, markers: Floats, block: tuple[range, range], cutoff: float
+) -> str:
+    rows, columns = np.array(block[0])[:, None], np.array(block[1])
+    allowed = TOLERANCE + FILE_ROUNDING * np.abs(entries)
+    close = (np.abs(saved.entries - entries) <= allowed) | (np.isnan(saved.entries) & np.isnan(entries))
+    problems = {"is {saved:.9g}, and should be {right:.9g}": ~close}
+    if saved.listed is not None:  # an entry within the tolerance of the cutoff may be listed or not
+        problems = {
+            "is {saved:.9g}, and should be {right:.9g}": saved.listed & ~close,
+            "is not listed, and should be {right:.9g}": ~saved.listed
+            & ((entries >= cutoff + allowed) | (rows == columns)),
+            "is listed, but {right:.9g} is under the cutoff": saved.listed
+            & (rows != columns)
+            & ~(entries >= cutoff - allowed),
+        }
+    if saved.markers is not None:
+        problems["does not have its {markers:.0f} markers in the .N.bin file"] = (
+            saved.markers != markers.astype("f4")
+        )
+    for words, wrong in problems.items():
+        for at in map(tuple, np.argwhere(wrong & (rows >= columns))[:1]):
+            what = words.format(saved=saved.entries[at], right=entries[at], markers=markers[at])
+            return f"the entry in row {block[0][at[0]]:,} and column {block[1][at[1]]:,} {what}"
+    return ""
+
+
+def _open(path: Path, samples: int) -> Reader:
+    return {".sp": _open_sparse, ".bin": _open_triangles}.get(path.suffix, _open_square)(path, samples)
+
+
+def _open_triangles(path: Path, samples: int) -> Reader:
+    paths = [path, *filter(Path.exists, [path.with_suffix(".N.bin")])]
+    for each in paths:
+        if (size := each.stat().st_size) != (wanted := 2 * samples * (samples + 1)):
+            raise ValueError(f"{each.name} has {size:,} bytes instead of {wanted:,}")
+
+    def read(rows: range, columns: range) -> _Block:
+        row = np.array(rows)[:, None]
+        places = row * (row + 1) // 2 + np.minimum(row, columns)
+        entries, *markers = (np.memmap(each, "<f4", "r")[places].astype(np.float64) for each in paths)
+        return _Block(entries, markers=markers[0] if markers else None)
+
+    return read
+
+
+def _open_square(path: Path, samples: int) -> Reader:
+    square = np.loadtxt(path, ndmin=2)
+    if square.shape != (samples, samples) or not np.array_equal(square, square.T, equal_nan=True):
+        raise ValueError(f"it has the shape {square.shape}, or is not symmetric")
+    return lambda rows, columns: _Block(square[rows.start : rows.stop, columns.start : columns.stop])
+
+
+def _open_sparse(path: Path, samples: int) -> Reader:
+    row, column, value = np.loadtxt(path, "i8,i8,f8", ndmin=1, unpack=True)
+    if np.any((column < 0) | (column > row) | (row >= samples)) or np.any(
+        np.diff(row * samples + column) <= 0
+    ):
+        raise ValueError("its entries are not those of the lower triangle, each once and in order")
+
+    def read(rows: range, columns: range) -> _Block:
+        some = np.arange(*np.searchsorted(row, [rows.start, rows.stop]))
+        some = some[(column[some] >= columns.start) & (column[some] < columns.stop)]
+        entries, listed = np.zeros((len(rows), len(columns))), np.zeros((len(rows), len(columns)), bool)
+        at = row[some] - rows.start, column[some] - columns.start
+        entries[at], listed[at] = value[some], True
+        return _Block(entries, listed)
+
+    return read

@@ -1,0 +1,198 @@
+"""Rechecks a .kin0 file, or a table's large entries: each pair is right, and none is left out."""
+
+import gzip
+import zlib
+from collections.abc import Iterator
+from itertools import islice
+from pathlib import Path
+from typing import Literal, TextIO
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.client.transport.transfer import Progress
+from kinmul.client.verify import recount
+from kinmul.data.cohorts.sources import Source
+from kinmul.errors import Corrupt, Refused
+
+SIDE = 2048  # samples of each cohort that are compared at a time
+_LINES = 1 << 16
+_LONGEST_HEADINGS = 1000  # characters
+_COUNTS = ("NSNP", "HETHET", "IBS0")
+_LINE = np.dtype(
+    [*((name, "i4") for name in ("row", "column", *_COUNTS)), ("KINSHIP", "f8"), ("DEGREE", "S13")]
+)
+_ENTRY = np.dtype([("row", "i4"), ("column", "i4"), ("VALUE", "i8")])
+_UNREADABLE = (OSError, EOFError, ValueError, OverflowError, zlib.error)
+
+
+def listed_in(path: Path) -> Literal["kinship", "entries"] | None:
+    """What a file with a line for each pair holds. Like a .kin0 file, one from --above may have any name."""
+    try:
+        with _open(path) as file:
+            headings = file.readline(_LONGEST_HEADINGS).split()
+    except _UNREADABLE:
+        return None
+    if headings[:1] not in (["#FID1"], ["#IID1"]):
+        return None
+    return "entries" if headings[-1] == "VALUE" else "kinship"
+
+
+def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progress: Progress | None) -> int:
+    """Returns the number of pairs.
+
+    If `b` is `a`, each pair within it must be listed once, either way round.
+    """
+    lines = _read(path, a, b, _LINE)
+    if a is b:
+        lines["row"], lines["column"] = np.sort([lines["row"], lines["column"]], axis=0)
+        if len(own := lines["row"][lines["row"] == lines["column"]]):
+            raise _wrong(path, a, b, own[0], own[0], "are one sample")
+    for top, left, listed in _by_block(lines, a, b, progress, triangle=a is b):
+        counts = recount.count(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
+        wanted = ~(counts.kinship() < (-np.inf if minimum is None else minimum))
+        wanted = np.triu(wanted, top - left + 1) if a is b else wanted
+        for row, column, fault in _faults(listed, counts, wanted, top, left):
+            raise _wrong(path, a, b, top + row, left + column, fault)
+    return len(lines)
+
+
+def verify_entries(path: Path, a: Source, b: Source, minimum: float | None, progress: Progress | None) -> int:
+    """Returns the number of entries. The list cannot vouch for its own minimum: it may have been cut."""
+    if minimum is None:
+        raise Refused(
+            "bad-input", f"{path} has no provenance; give the least entry that belongs in it as --min"
+        )
+    lines = _read(path, a, b, _ENTRY)
+    for top, left, listed in _by_block(lines, a, b, progress, triangle=False):
+        exact = recount.products(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
+        at, times, wanted = (
+            (listed["row"] - top, listed["column"] - left),
+            np.zeros_like(exact),
+            exact >= minimum,
+        )
+        np.add.at(times, at, 1)
+        values = exact.copy()
+        values[at] = listed["VALUE"]
+        for fault, where in {
+            "are listed twice": times > 1,
+            "have the entry {listed}, and not {exact}": values != exact,
+            "are left out, although their entry is {exact}": times < wanted,
+            "are listed, although their entry of {exact} is not above the threshold": times > wanted,
+        }.items():
+            for row, column in np.argwhere(where):
+                words = fault.format(listed=values[row, column], exact=exact[row, column])
+                raise _wrong(path, a, b, top + row, left + column, words)
+    return len(lines)
+
+
+def _by_block(
+    lines: NDArray[np.void], a: Source, b: Source, progress: Progress | None, *, triangle: bool
+) -> Iterator[tuple[int, int, NDArray[np.void]]]:
+    """The first row and column of every block, with the lines that lie in it."""
+    across = -(-b.samples // SIDE)
+    blocks = lines["row"].astype(np.int64) // SIDE * across + lines["column"] // SIDE
+    order = np.argsort(blocks)
+    lines, blocks = lines[order], blocks[order]
+    corners = [
+        (top, left) for top in range(0, a.samples, SIDE) for left in range(top * triangle, b.samples, SIDE)
+    ]
+    for done, (top, left) in enumerate(corners, start=1):
+        block = top // SIDE * across + left // SIDE
+        yield top, left, lines[slice(*np.searchsorted(blocks, [block, block + 1]))]
+        if progress:
+            progress(done, len(corners))
+
+
+def _faults(
+    listed: NDArray[np.void], counts: recount.Counts, wanted: NDArray[np.bool_], top: int, left: int
+) -> Iterator[tuple[int, int, str]]:
+    """What is wrong with the lines of one block, and at which of its rows and columns."""
+    rows, columns = listed["row"] - top, listed["column"] - left
+    exact = recount.Counts(*(each[rows, columns] for each in counts))
+    for name, values in zip(
+        (*_COUNTS, "KINSHIP", "DEGREE"), (*exact[:3], exact.kinship(), exact.degree()), strict=True
+    ):
+        if name == "KINSHIP":
+            right = recount.agrees_to_six_digits(listed[name], values.astype(np.float64))
+        elif name == "DEGREE":  # which plink2 does not write
+            right = (listed[name] == values.astype("S")) | (listed[name] == b"")
+        else:
+            right = listed[name] == values
+        for line in np.flatnonzero(~right):
+            yield (
+                rows[line],
+                columns[line],
+                f"have {name} {listed[name][line].astype(str)}, and not {values[line]}",
+            )
+    times = np.bincount(rows * wanted.shape[1] + columns, minlength=wanted.size).reshape(wanted.shape)
+    for row, column in np.argwhere(times != wanted):
+        kinship = f"{counts.kinship()[row, column]:.6g}"
+        if not times[row, column]:
+            yield row, column, f"are left out, although their kinship is {kinship}"
+        elif not wanted[row, column]:
+            yield row, column, f"are listed, although their kinship of {kinship} is below the minimum"
+        else:
+            yield row, column, "are listed twice"
+
+
+def _wrong(path: Path, a: Source, b: Source, row: int, column: int, fault: str) -> Corrupt:
+    first, second = _sample_ids(a)[row], _sample_ids(b)[column]
+    return Corrupt(f"{path} is wrong: {first} and {second} {fault}; fetch it again")
+
+
+def _read(path: Path, a: Source, b: Source, line: np.dtype[np.void]) -> NDArray[np.void]:
+    """The samples' numbers as `row` and `column`, and the other fields of `line` by their headings."""
+    try:
+        with _open(path) as file:
+            headings = file.readline().removeprefix("#").rstrip("\n").split("\t")
+            needed = {"IID1", "IID2", *(line.names or ())} - {"row", "column", "DEGREE"}
+            if lacking := needed - set(headings):
+                raise Refused(
+                    "bad-input", f"{path} is not a .kin0 file: it lacks {', '.join(sorted(lacking))}"
+                )
+            numbers = _row_numbers(a, "FID1" in headings), _row_numbers(b, "FID2" in headings)
+            parts = [np.empty(0, line)]
+            while some := [text.rstrip("\n").split("\t") for text in islice(file, _LINES)]:
+                parts.append(_parse(dict(zip(headings, zip(*some, strict=True), strict=True)), numbers, line))
+    except KeyError as error:
+        raise Corrupt(
+            f"{path} names a sample that the inputs do not have: {' '.join(error.args[0])}"
+        ) from None
+    except _UNREADABLE as error:
+        raise Corrupt(f"{path} has a line that cannot be read ({error}); fetch it again") from None
+    return np.concatenate(parts)
+
+
+def _parse(
+    columns: dict[str, tuple[str, ...]],
+    numbers: tuple[dict[tuple[str, ...], int], ...],
+    line: np.dtype[np.void],
+) -> NDArray[np.void]:
+    lines = np.zeros(len(columns["IID1"]), line)
+    for field, side, known in zip(("row", "column"), "12", numbers, strict=True):
+        ids = [columns[name] for name in (f"FID{side}", f"IID{side}") if name in columns]
+        lines[field] = [known[sample] for sample in zip(*ids, strict=True)]
+    for name in columns.keys() & set(line.names or ()):
+        if name == "DEGREE":
+            lines[name] = [degree or "nothing" for degree in columns[name]]
+        else:
+            lines[name] = list(map(float if name == "KINSHIP" else int, columns[name]))
+    return lines
+
+
+def _row_numbers(source: Source, with_families: bool) -> dict[tuple[str, ...], int]:
+    families = source.labels.families or ["0"] * source.samples
+    ids = zip(*[families] * with_families, _sample_ids(source), strict=True)
+    numbers = {sample: row for row, sample in enumerate(ids)}
+    if len(numbers) < source.samples:
+        raise Refused("bad-input", f"samples of {source.name} share IDs, so their pairs cannot be told apart")
+    return numbers
+
+
+def _sample_ids(source: Source) -> list[str]:
+    return source.labels.samples or [str(row) for row in range(source.samples)]
+
+
+def _open(path: Path) -> TextIO:
+    return gzip.open(path, "rt", encoding="utf-8") if path.suffix == ".gz" else path.open(encoding="utf-8")

@@ -1,0 +1,313 @@
+"""Rechecks a saved table against the researcher's own files, with no service."""
+
+import json
+import os
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from itertools import product
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+import zarr
+from numpy.typing import NDArray
+
+from kinmul.client.cohorts.cohort import Cohort
+from kinmul.client.cohorts.inputs import read_inputs
+from kinmul.client.export.destinations import sidecar
+from kinmul.client.transport.transfer import Progress, in_parallel
+from kinmul.client.verify import grm_verification, recheck
+from kinmul.client.verify.pair_verification import listed_in, verify_entries, verify_pairs
+from kinmul.data import chunks
+from kinmul.data.cohorts.reading import Missing, Names, Reading
+from kinmul.data.cohorts.sources import Genotypes, Source
+from kinmul.errors import Corrupt, Refused
+
+BLOCK_ENTRIES = 1 << 22
+
+
+@dataclass(frozen=True)
+class Verified:
+    """What `verify` returns for a table that is right."""
+
+    shape: tuple[int, int]
+    digests: tuple[str, str]  # of the two inputs, as computed from the files
+    provenance_compared: bool  # False for a table that came without one
+    error_bound_log2: int | None  # a wrong table passes with at most this probability; None if it cannot
+    pairs: int | None = None  # in a .kin0 file, or in a list of large entries
+    tolerance: float | None = None  # of a relationship matrix's entries, beyond their rounding to float32
+
+
+@dataclass(frozen=True)
+class _Sketch:
+    weights: NDArray[np.uint8]  # (samples, trials)
+    sums: NDArray[np.int64]  # (markers, trials)
+
+
+@dataclass(frozen=True)
+class _Saved:
+    shape: tuple[int, ...]
+    dtype: np.dtype
+    step: tuple[int, int]
+    read: Callable[[slice, slice], Any]
+    attributes: dict[str, Any]
+
+
+def verify(
+    path: str | os.PathLike[str],
+    a: Genotypes,
+    b: Genotypes | None = None,
+    *,
+    progress: Progress | None = None,
+    min: float | None = None,
+    missing: Missing | None = None,
+    align: bool = False,
+    keep: Names | None = None,
+    extract: Names | None = None,
+    maf: float | None = None,
+    geno: float | None = None,
+    hard_calls: bool = False,
+    drop_unusable: bool = False,
+    autosomes: bool = False,
+    all_chromosomes: bool = False,
+    allow_marker_loss: bool = False,
+    allow_duplicate_ids: bool = False,
+    allow_duplicate_markers: bool = False,
+) -> Verified:
+    """Checks every entry of a saved table against your own genotypes, without the service.
+
+    Give it the same inputs and options as `kinmul.multiply`. It raises `Refused` if the table was made from
+    other inputs, and `Corrupt` if an entry is wrong. The table and the inputs need not fit in memory.
+
+    For a .kin0 file, give it those of `kinmul.kinship`. Every pair of samples is counted again, to show that
+    none is left out, so the time grows with the square of their number. So it does for a list of large
+    entries, and for a relationship matrix, for which you give the inputs and options of `kinmul.grm`.
+
+    Args:
+        path: The .zarr or .npy table, a list of its large entries, a .kin0 file, or a matrix's .grm.bin,
+            .grm.sp or .grm.txt file.
+        a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray.
+        b: The second cohort. Without it, the table must be A·Aᵀ.
+        progress: Is called with the number of the table's blocks that are checked, and their total.
+        min: For a list or a sparse matrix, the least kinship or entry that belongs in it. By default its
+            provenance says.
+        missing: "pairwise" counts over the markers called in both samples. Otherwise any missing call
+            is refused.
+        align: Matches the two cohorts' markers by position and alleles, or by name if one has no alleles.
+        keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
+        extract: The markers to use: a list of names, or a file of them.
+        maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
+        geno: Leaves out the markers at which more than this share of the samples used have no call.
+        hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
+        drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
+        autosomes: Leaves out X, Y and MT.
+        all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
+        allow_marker_loss: Goes on although most markers were unusable, not found or not matched.
+        allow_duplicate_ids: Accepts samples that have the same ID.
+        allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
+    """
+    reading = Reading(
+        missing=missing or Reading.missing,
+        align=align,
+        keep=keep,
+        extract=extract,
+        maf=maf,
+        geno=geno,
+        hard_calls=hard_calls,
+        drop_unusable=drop_unusable,
+        autosomes=autosomes,
+        allow_marker_loss=allow_marker_loss,
+        allow_duplicate_ids=allow_duplicate_ids,
+        allow_duplicate_markers=allow_duplicate_markers,
+    )
+    if Path(path).name.endswith(grm_verification.ENDINGS):
+        if b is not None:
+            raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
+        source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
+        return _verify_matrix(Path(path), source, min, progress)
+    if (listed := listed_in(Path(path))) == "entries":
+        return _verify_list(Path(path), *_own_files(a, b, reading), min, progress, verify_entries)
+    if listed == "kinship":
+        sides = _own_files(a, b, replace(reading, autosomes_if_known=not all_chromosomes))
+        return _verify_list(Path(path), *sides, min, progress, verify_pairs)
+    saved = _open(Path(path))
+    return _verify(Path(path), saved, *_own_files(a, b, reading), progress)
+
+
+def _own_files(a: Genotypes, b: Genotypes | None, reading: Reading) -> tuple[Source, Source]:
+    if isinstance(a, Cohort) or isinstance(b, Cohort):
+        raise Refused("bad-input", "a table is verified against your own files, not against stored cohorts")
+    sources = read_inputs(a, b, reading)
+    return sources[0], sources[-1]
+
+
+def _verify_list(
+    path: Path,
+    a: Source,
+    b: Source,
+    minimum: float | None,
+    progress: Progress | None,
+    verify_lines: Callable[[Path, Source, Source, float | None, Progress | None], int],
+) -> Verified:
+    if a.markers != b.markers:
+        raise Refused("bad-input", f"the inputs have {a.markers:,} and {b.markers:,} markers; pass --align")
+    a_digest = _digest(a)
+    b_digest = a_digest if b is a else _digest(b)
+    if compared := sidecar(path).exists():
+        try:
+            provenance = json.loads(sidecar(path).read_text())["provenance"]
+            recorded = [side["digest"] for side in provenance["inputs"]]
+            minimum = provenance["plan"]["reducer"]["minimum"] if minimum is None else minimum
+            _compare_digests(recorded[0], a, a_digest)
+            _compare_digests(recorded[1], b, b_digest)
+        except (ValueError, LookupError, TypeError) as error:
+            raise Corrupt(f"the provenance in {sidecar(path)} is damaged ({error!r})") from None
+    pairs = verify_lines(path, a, b, minimum, progress)
+    return Verified((a.samples, b.samples), (a_digest, b_digest), compared, None, pairs)
+
+
+def _verify_matrix(path: Path, source: Source, cutoff: float | None, progress: Progress | None) -> Verified:
+    notes, digest = grm_verification.notes_of(path), _digest(source)
+    try:
+        if recorded := notes and notes["provenance"]["inputs"][0]:
+            _compare_digests(recorded["digest"], source, digest)
+    except (LookupError, TypeError) as error:
+        raise Corrupt(f"the provenance of {path} is damaged ({error!r})") from None
+    if ids := grm_verification.ids_of(path, source.samples):
+        _compare_ids(f"the IDs beside {path}", *ids, source, recorded)
+    elif notes and source.labels.samples:
+        raise Refused("bad-input", f"the .grm.id that was written with {path} is absent; fetch it again")
+    grm_verification.compare(path, notes, source, cutoff, progress)
+    shape = source.samples, source.samples
+    return Verified(shape, (digest, digest), bool(notes), None, tolerance=grm_verification.TOLERANCE)
+
+
+def _digest(source: Source) -> str:
+    """The content hash that an upload would have."""
+    digests = in_parallel(lambda span: chunks.digest(source.packed(*span).tobytes()), list(source.spans()))
+    return chunks.cohort_digest(source.samples, source.markers, list(digests))
+
+
+def _verify(path: Path, saved: _Saved, a: Source, b: Source, progress: Progress | None) -> Verified:
+    if saved.shape != (a.samples, b.samples) or a.markers != b.markers:
+        inputs = " and ".join(f"{side.samples:,} x {side.markers:,}" for side in (a, b))
+        raise Refused("bad-input", f"{path} has the shape {saved.shape}, and the inputs are {inputs}")
+    (left, a_digest), (right, b_digest) = _sketch(a), _sketch(b)
+    if saved.attributes:
+        _compare(saved.attributes, 0, a, a_digest)
+        _compare(saved.attributes, 1, b, b_digest)
+    if _observe(saved, left, right, progress) != recheck.inner_products(left.sums, right.sums):
+        raise Corrupt(
+            f"{path} is not the product of {a.name} and {b.name}: some entry is wrong; fetch it again"
+        )
+    return Verified(
+        (a.samples, b.samples), (a_digest, b_digest), bool(saved.attributes), recheck.ERROR_BOUND_LOG2
+    )
+
+
+def _sketch(source: Source) -> tuple[_Sketch, str]:
+    """Computes the random sums for Freivalds' test, and the content hash that an upload would have."""
+    weights = recheck.draw_weights(source.samples)
+
+    def part(span: tuple[int, int]) -> tuple[NDArray[np.int64], str]:
+        rows = source.packed(*span)
+        return recheck.weigh_genotypes(rows, weights[slice(*span)], source.markers), chunks.digest(
+            rows.tobytes()
+        )
+
+    sums, digests = np.zeros((source.markers, recheck.TRIALS), np.int64), []
+    for some, digest in in_parallel(part, list(source.spans())):
+        sums += some
+        digests.append(digest)
+    return _Sketch(weights, sums), chunks.cohort_digest(source.samples, source.markers, digests)
+
+
+def _compare(attributes: dict[str, Any], side: int, source: Source, digest: str) -> None:
+    try:
+        recorded = attributes["provenance"]["inputs"][side]
+        axis, hashed = ("row", "column")[side], recorded["digest"]
+        samples, families = attributes[f"{axis}_samples"], attributes.get(f"{axis}_families")
+    except (LookupError, TypeError) as error:
+        raise Corrupt(f"the table's provenance is damaged: it lacks {error}") from None
+    _compare_digests(hashed, source, digest)
+    _compare_ids("the table's labels", samples, families, source, recorded)
+
+
+def _compare_ids(
+    where: str,
+    samples: list[str] | None,
+    families: list[str] | None,
+    source: Source,
+    recorded: dict[str, Any],
+) -> None:
+    """A result may lack IDs or families only if it was made from other files, such as a VCF of this .bed."""
+    converted = bool(recorded) and recorded.get("sources") != list(source.files)
+    no_family = ["0"] * source.samples  # as PLINK writes it
+    for what, saved, own, absent in (
+        ("sample", samples, source.labels.samples, None),
+        ("family", families or no_family, source.labels.families, no_family),
+    ):
+        if own and saved != own and not (converted and saved == absent):
+            raise Refused("bad-input", f"{where} are wrong: the {what} IDs are not those of {source.name}")
+
+
+def _compare_digests(recorded: object, source: Source, digest: str) -> None:
+    if recorded != digest:
+        raise Refused(
+            "bad-input",
+            f"the table was not made from {source.name}: its genotypes hash to {digest[:16]}, and the "
+            f"provenance has {str(recorded)[:16]}; give the same files, in the same order, with the same "
+            "--keep, --extract, --maf, --geno and --align",
+        )
+
+
+def _observe(saved: _Saved, left: _Sketch, right: _Sketch, progress: Progress | None) -> list[int]:
+    def part(block: tuple[slice, ...]) -> list[int]:
+        rows, columns = block
+        try:
+            entries = saved.read(rows, columns)
+        except (RuntimeError, ValueError) as error:  # what Zarr's codecs raise
+            where = f"row {rows.start:,}, column {columns.start:,}"
+            raise Corrupt(f"the table's block at {where} cannot be read ({error}); fetch it again") from None
+        return recheck.weigh_entries(entries, left.weights[rows], right.weights[columns])
+
+    axes = zip(saved.shape, saved.step, strict=True)
+    blocks = list(product(*([slice(at, at + step) for at in range(0, size, step)] for size, step in axes)))
+    return [sum(trial) for trial in zip(*in_parallel(part, blocks, progress), strict=True)]
+
+
+def _open(path: Path) -> _Saved:
+    try:
+        saved = _open_npy(path) if path.suffix == ".npy" else _open_zarr(path)
+    except (OSError, ValueError, EOFError, LookupError, TypeError) as error:
+        raise Refused("bad-input", f"{path} is not a readable .npy or .zarr table: {error}") from None
+    if saved.dtype.kind not in "iu" or saved.dtype.itemsize > 4:
+        raise Refused("bad-input", f"{path} holds {saved.dtype}, and kinmul's tables hold int32")
+    return saved
+
+
+def _open_npy(path: Path) -> _Saved:
+    array, notes = np.load(path, mmap_mode="r"), sidecar(path)
+    order: Literal["C", "F"] = "C" if array.flags.c_contiguous else "F"
+    return _Saved(
+        array.shape,
+        array.dtype,
+        (max(1, BLOCK_ENTRIES // max(1, array.shape[1])), array.shape[1]),
+        # Map each block separately, so that pages do not stay in this process's memory.
+        lambda rows, columns: np.memmap(path, array.dtype, "r", array.offset, array.shape, order)[
+            rows, columns
+        ],
+        json.loads(notes.read_text()) if notes.exists() else {},
+    )
+
+
+def _open_zarr(path: Path) -> _Saved:
+    array = zarr.open_array(path, mode="r")
+    height, width = array.chunks
+    return _Saved(
+        array.shape,
+        array.dtype,
+        (height, width),
+        lambda rows, columns: array[rows, columns],
+        dict(array.attrs),
+    )

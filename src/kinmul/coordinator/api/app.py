@@ -1,0 +1,51 @@
+"""The HTTP application. `kinmul.protocol.models` lists its routes."""
+
+from typing import Any
+
+from fastapi import Depends, FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from fastapi.security import HTTPBearer
+from starlette.exceptions import HTTPException
+
+import kinmul
+from kinmul.coordinator.api import access, cohorts, deriving, jobs, operation, page, sparse, tables, users
+from kinmul.coordinator.api.gate import RequestGate, problem
+from kinmul.coordinator.service import Service
+from kinmul.protocol import models
+
+_PROBLEMS: dict[int | str, dict[str, Any]] = {
+    "4XX": {"model": models.Problem, "description": "The request was refused, and nothing has changed"},
+    503: {"model": models.Problem, "description": "Try again, here or at another coordinator"},
+}
+
+
+def create(service: Service) -> FastAPI:
+    app = FastAPI(
+        title="kinmul",
+        version=kinmul.__version__,
+        docs_url=None,  # these pages load their scripts from the internet
+        redoc_url=None,
+        redirect_slashes=False,
+        generate_unique_id_function=lambda route: route.name,
+    )
+    app.state.service = service
+    described = [Depends(HTTPBearer(auto_error=False))]  # for OpenAPI; RequestGate checks the tokens
+    for routes in (cohorts, deriving, jobs, tables, sparse, access, users, operation):
+        app.include_router(routes.router, dependencies=described, responses=_PROBLEMS)
+    app.include_router(operation.open_router, responses=_PROBLEMS)
+    app.include_router(page.router)
+    app.add_middleware(RequestGate, service=service)
+    app.exception_handler(RequestValidationError)(_invalid)
+    app.exception_handler(HTTPException)(_unrouted)
+    return app
+
+
+async def _invalid(_: Request, error: RequestValidationError) -> Response:
+    return problem("bad-input", models.describe_faults(error.errors()))
+
+
+async def _unrouted(_: Request, error: HTTPException) -> Response:
+    reason = "not-found" if error.status_code == 404 else "bad-input"
+    response = problem(reason, f"{error.detail}; /openapi.json describes the routes", error.status_code)
+    response.headers.update(error.headers or {})
+    return response

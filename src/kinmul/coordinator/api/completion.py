@@ -1,0 +1,96 @@
+"""Reading the request that completes an upload. It is the only large one, since it carries the labels."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+from pydantic import ValidationError
+
+from kinmul.coordinator.cohorts import labels
+from kinmul.data.chunks import chunk_count
+from kinmul.errors import Refused
+from kinmul.ledger.records.cohorts import PackedLabels
+from kinmul.protocol import models
+
+
+@dataclass(frozen=True)
+class CheckedCompletion:
+    digests: list[str]
+    labels: PackedLabels
+    name: str | None
+    shared: bool
+    earlier: str | None
+    source: str | None
+    namings: int | None
+
+
+# These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
+# of empty lists take gigabytes. msgspec stops at the first value of a wrong type, and skips the notes.
+class _Markers(msgspec.Struct, forbid_unknown_fields=True):
+    names: list[str] | None = None
+    chromosomes: list[str] | None = None
+    positions: list[int] | None = None
+    counted: list[str] | None = None
+    other: list[str] | None = None
+
+
+class _Labels(msgspec.Struct, forbid_unknown_fields=True):
+    samples: list[str] | None = None
+    families: list[str] | None = None
+    markers: _Markers = msgspec.field(default_factory=_Markers)
+    alignment: msgspec.Raw = msgspec.field(default_factory=lambda: msgspec.Raw(b"null"))
+    sources: list[str] = []
+    steps: msgspec.Raw = msgspec.field(default_factory=lambda: msgspec.Raw(b"[]"))
+
+
+class _Outline(msgspec.Struct, forbid_unknown_fields=True):
+    digests: list[str]
+    labels: _Labels = msgspec.field(default_factory=_Labels)
+    name: str | None = None
+    shared: bool = False
+    earlier: str | None = None
+    namings: int | None = None
+
+
+def read(body: bytes, samples: int, markers: int) -> CheckedCompletion:
+    try:
+        asked = models.Completion.model_validate(_fields(msgspec.json.decode(body, type=_Outline)))
+    except ValidationError as error:
+        raise Refused("bad-input", models.describe_faults(error.errors(include_input=False))) from None
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Refused("bad-input", f"the request's body cannot be read: {error!s:.300}") from None
+    if len(asked.digests) != (chunks := chunk_count(samples, markers)):
+        raise Refused(
+            "bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests were sent"
+        )
+    packed, source = labels.pack(asked.labels, samples, markers), _source(asked.labels.sources)
+    return CheckedCompletion(
+        asked.digests, packed, asked.name, asked.shared, asked.earlier, source, asked.namings
+    )
+
+
+def description() -> dict[str, Any]:
+    """Describes the body for OpenAPI. FastAPI describes only the bodies that it parses itself."""
+    schema = models.Completion.model_json_schema(ref_template="#/components/schemas/{model}")
+    del schema["$defs"]  # the route that returns labels has put them among the components
+    return {"requestBody": {"required": True, "content": {"application/json": {"schema": schema}}}}
+
+
+def _source(files: list[str]) -> str | None:
+    """What lists call a cohort that has no name."""
+    if not files:
+        return None
+    first = "".join(filter(str.isprintable, files[0][:200]))
+    return f"{first} and {len(files) - 1} more" if files[1:] else first
+
+
+def _fields(outline: _Outline) -> dict[str, Any]:
+    given = outline.labels
+    if len(given.alignment) + len(given.steps) > labels.NOTES_BYTES:
+        raise labels.notes_too_large()
+    parts = {
+        "markers": msgspec.structs.asdict(given.markers),
+        "alignment": msgspec.json.decode(given.alignment),
+        "steps": msgspec.json.decode(given.steps),
+    }
+    return msgspec.structs.asdict(outline) | {"labels": msgspec.structs.asdict(given) | parts}

@@ -1,0 +1,99 @@
+"""Routes that count a stored cohort's calls and derive cohorts from it. No genotype leaves the service."""
+
+import numpy as np
+from fastapi import APIRouter
+
+from kinmul.coordinator.api.cohorts import claim_bucket_once, find_upload, read_cohort
+from kinmul.coordinator.cohorts.deriving import refuse_too_many_markers
+from kinmul.coordinator.service import Caller, Reference, Served
+from kinmul.data.chunks import chunk_count, chunk_rows
+from kinmul.errors import Refused
+from kinmul.ledger.records.cohorts import UploadRecord
+from kinmul.planning.plan import CohortFacts
+from kinmul.protocol import count_sums, models, numbers
+from kinmul.protocol.numbers import Numbers
+from kinmul.protocol.tasks import Derive
+
+MOST_ROWS = 1 << 24  # in one request
+
+router = APIRouter(prefix="/v1", tags=["cohorts"])
+
+
+@router.post("/cohorts/{reference}/counts")
+async def count_calls(
+    reference: Reference, asked: models.CountRequest, user: Caller, service: Served
+) -> models.Counts:
+    """Counts each marker's calls of 0, 1 and 2 copies, and its missing calls. Two machines must agree."""
+    cohort = (await read_cohort(service, user.name, reference)).facts
+    rows = None if asked.rows is None else await service.aside(_rows, asked.rows, cohort)
+    checksums: list[int] = []
+    counts = await service.runner.deriver.count(user.name, cohort, rows, checksums=checksums)
+    text = await service.aside(numbers.to_text, counts.T)
+    return models.Counts(counts=text, checksum=f"{count_sums.total(checksums):016x}")
+
+
+# With `receipts`, a caller can catch a coordinator that changed its choice; the cost was not measured. It is
+# off so that older callers get the answer that they know. Turn it on in any new caller, as our client does.
+# See journal/bugs/N46-a-coordinator-changes-what-a-filter-chose.md.
+@router.post("/uploads/{upload_id}/derive", response_model_exclude_none=True)
+async def derive_chunks(
+    upload_id: Reference, asked: models.Derivation, user: Caller, service: Served, receipts: bool = False
+) -> models.DerivedChunks:
+    """Has workers make chunks of an upload from its parent, in place of your sending them.
+
+    Two machines must agree on each. Complete the upload with the digests that this returns. By the
+    `receipts` you can first test that the workers were asked for what you chose.
+    """
+    upload = await find_upload(service, user.name, upload_id)
+    if upload.parent is None:
+        raise Refused("bad-input", f"upload {upload.id} has no parent; name one when you begin the upload")
+    parent = (await read_cohort(service, user.name, upload.parent)).facts
+    refuse_too_many_markers(parent)
+    requests = await service.aside(_requests, upload, parent, asked)
+    if upload.state == "staging":
+        await claim_bucket_once(service)
+    answers = await service.runner.deriver.derive(user.name, requests, stage=upload.state == "staging")
+    parts = [answer.partition(" ") for answer in answers]
+    return models.DerivedChunks(
+        digests=[part[0] for part in parts], receipts=[part[2] for part in parts] if receipts else None
+    )
+
+
+def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivation) -> list[Derive]:
+    rows, step = _rows(asked.rows, parent), chunk_rows(upload.markers)
+    end = asked.first_chunk * step + len(rows)
+    if end > upload.samples or (end < upload.samples and end % step) or len(rows) > models.MAX_BATCH * step:
+        raise Refused(
+            "bad-input",
+            f"{len(rows):,} samples from chunk {asked.first_chunk:,} on do not make 1 to "
+            f"{models.MAX_BATCH:,} of the upload's {chunk_count(upload.samples, upload.markers):,} chunks, "
+            f"which have {step:,} each",
+        )
+    columns = _within(asked.columns, parent.markers, "markers")
+    if len(columns) != upload.markers:
+        raise Refused("bad-input", f"the upload has {upload.markers:,} markers, not {len(columns):,}")
+    markers = numbers.compress(columns), numbers.compress(_within(asked.swapped, upload.markers, "markers"))
+    return [
+        Derive(
+            upload.id,
+            asked.first_chunk + at // step,
+            parent,
+            numbers.compress(rows[at : at + step]),
+            *markers,
+        )
+        for at in range(0, len(rows), step)
+    ]
+
+
+def _rows(text: str, cohort: CohortFacts) -> Numbers:
+    rows = _within(text, cohort.samples, "samples")
+    if not len(rows) or (np.diff(rows) <= 0).any():
+        raise Refused("bad-input", "list at least one sample, each once and in ascending order")
+    return rows
+
+
+def _within(text: str, count: int, what: str) -> Numbers:
+    chosen = numbers.from_text(text, min(count, MOST_ROWS))
+    if ((chosen < 0) | (chosen >= count)).any():
+        raise Refused("bad-input", f"the {what} are numbered from 0 to {count - 1:,}")
+    return chosen

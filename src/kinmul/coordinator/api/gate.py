@@ -1,0 +1,256 @@
+"""Middleware that checks each request's token, and limits the memory that one user's requests can take.
+
+It runs before FastAPI, which would read and parse a stranger's body before asking who sent it.
+"""
+
+import asyncio
+import hmac
+import json
+import re
+import secrets
+import socket
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from functools import cache
+
+import msgspec
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from kinmul.config import MIB, Node
+from kinmul.coordinator.cohorts.deriving import REQUESTS_PER_USER as CHOICES_PER_USER
+from kinmul.coordinator.service import Service
+from kinmul.coordinator.user_limits import Queued, Turns
+from kinmul.errors import Refused, Unavailable
+from kinmul.integrity import marks
+from kinmul.ledger.access.users import ADMIN, User
+from kinmul.ledger.fairness import on_behalf_of
+from kinmul.net import proof
+from kinmul.net.proof import token_hash
+from kinmul.protocol import models
+
+BODY_BYTES = MIB // 16
+LABELS_BYTES = 128 * MIB  # the body that completes an upload: about three million markers
+CHOICE_BYTES = 4 * MIB  # a body that chooses samples or markers of a stored cohort
+BODY_DEADLINE_S = 120
+REQUESTS_PER_USER = 2048
+SERVING = "serving"  # in a request's state: `Listener.serving`, which charges a connection to its user
+
+_STRANGERS = "(strangers)"  # all tokens that are not known yet share one user's turns at the ledger
+_REMEMBERED_TOKENS = 10_000
+_TOKEN_ID = re.compile(f"[0-9a-f]{{{proof.ID_DIGITS}}}")
+_UNKNOWN = "the token is unknown or was revoked; ask an administrator for one"
+_OPEN = ("/", "/healthz", "/openapi.json", "/pool/certificate")  # the last checks the pool's key itself
+_COMPLETION = re.compile("POST /v1/uploads/[^/]+/complete")
+_CHOICE = re.compile("POST /v1/(uploads/[^/]+/derive|cohorts/[^/]+/counts)")
+# The requests whose answers grow with what is stored.
+_LARGE_ANSWER = re.compile(
+    "GET /metrics|GET /v1/(audit|cohorts|groups|jobs|queue|shared-jobs|workers)"
+    "|GET /v1/.+/(data|labels|manifest|pairs|timeline)|POST /v1/.+/(above|tiles|urls)"
+)
+# The requests that confirm nothing. The answer to any other waits for a mark in the store.
+_UNMARKED = re.compile(
+    "(GET|HEAD) .*|POST /v1/(plans|uploads)"
+    "|POST /v1/[^/]+/[^/]+/(above|arrived|corrupt|counts|derive|tiles|urls)"
+)
+
+
+def new_token() -> str:
+    return f"km_{secrets.token_urlsafe(32)}"
+
+
+def problem(reason: str, message: str, status: int | None = None) -> Response:
+    headers = {"unauthorized": {"WWW-Authenticate": "Bearer"}, "unavailable": {"Retry-After": "1"}}
+    body = json.dumps({"reason": reason, "message": message})  # as ASCII, since it may quote broken Unicode
+    return Response(body, status or models.STATUS[reason], headers.get(reason), "application/json")
+
+
+class RequestLimit:
+    """Limits something that requests hold while they are served. One user may hold a third of the total."""
+
+    def __init__(self, unit: str, per_user: int) -> None:
+        self._unit, self._per_user = unit, per_user
+        self._held: Counter[str] = Counter()
+
+    @contextmanager
+    def holding(self, user: str, amount: int) -> Iterator[None]:
+        if self._held[user] + amount > self._per_user or self._held.total() + amount > 3 * self._per_user:
+            raise Unavailable(
+                f"the server's request buffer is full ({self._per_user:,} {self._unit} for each user and "
+                f"{3 * self._per_user:,} in all); retry shortly"
+            )
+        self._held[user] += amount
+        try:
+            yield
+        finally:
+            self._held[user] -= amount
+
+
+class RequestGate:
+    def __init__(self, app: ASGIApp, service: Service) -> None:
+        self._app, self._service = app, service
+        self._admin_hash = token_hash(service.config.secrets.admin_token)
+        self._requests = RequestLimit("requests", REQUESTS_PER_USER)
+        self._bytes = RequestLimit("bytes", LABELS_BYTES)
+        self._large_answers = Turns()
+        # A choice of a few kilobytes expands to over a hundred megabytes, so it waits as it was sent.
+        self._choices: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(CHOICES_PER_USER))
+        self._last_holders: dict[str, str] = {}  # by a token's hash; it grants nothing but a place in a queue
+        self._hashes: dict[str, str] = {}  # by their first digits, for challenges
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        began, status = time.monotonic(), 0
+
+        async def answer(message: Message) -> None:
+            nonlocal status
+            status = message.get("status", status)
+            await _send_in_pieces(send, message)
+
+        try:
+            await self._pass(scope, receive, answer)
+        except ClientDisconnect:
+            return
+        except (Refused, Unavailable) as error:
+            reason = error.reason if isinstance(error, Refused) else "unavailable"
+            self._service.metrics.refusals.labels(reason).inc()
+            is_admin = hmac.compare_digest(scope["state"].get("token_hash", ""), self._admin_hash)
+            response = problem(reason, str(error) if is_admin else marks.for_anybody(str(error)))
+            if isinstance(error, Queued):
+                response.headers[models.QUEUED_HEADER] = "1"
+            await response(scope, receive, answer)
+        route = getattr(scope.get("route"), "name", "none")
+        self._service.metrics.requests.labels(route, status).observe(time.monotonic() - began)
+
+    async def _pass(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["path"] == "/healthz" and "challenge" in Request(scope).query_params:
+            await (await self._prove(Request(scope)))(scope, receive, send)
+            return
+        if scope["path"] in _OPEN or scope["path"].startswith("/web/"):
+            await self._app(scope, receive, send)
+            return
+        request = Request(scope, receive)
+        request.state.user = user = await self._user_of(request)
+        with self._requests.holding(user.name, 1), on_behalf_of(user.name), ExitStack() as held:
+            if serving := scope["state"].get(SERVING):
+                held.enter_context(serving(scope["client"], user.name))
+            unread = [await self._body_of(request, user, held)]
+
+            async def replay() -> Message:
+                return {"type": "http.request", "body": unread.pop()} if unread else await receive()
+
+            async def confirm(message: Message) -> None:
+                if message.get("status", 400) < 400 and not _UNMARKED.fullmatch(_request_line(scope)):
+                    await self._service.witness.witnessed()
+                await send(message)
+
+            large = _LARGE_ANSWER.fullmatch(_request_line(scope))
+            async with (
+                self._choices[user.name] if _CHOICE.fullmatch(_request_line(scope)) else nullcontext(),
+                self._large_answers.of(user.name) if large else nullcontext() as turn,
+            ):
+                request.state.turn = turn
+                await self._app(scope, replay, confirm)
+
+    async def _prove(self, request: Request) -> Response:
+        try:
+            asked = msgspec.convert(dict(request.query_params), proof.Challenge, strict=False)
+        except msgspec.ValidationError as error:
+            raise Refused("bad-input", f"the challenge is malformed: {error}") from None
+        client, server = request.scope["client"], request.scope["server"]
+        if (asked.host, asked.port) != tuple(server[:2]):
+            for node in self._service.config.nodes_of("coordinator"):
+                if node.name != self._service.name and await _is_at(node, asked.host, asked.port):
+                    raise Unavailable(f"another program has taken {node.name}'s port, and got no token")
+        hashed = await self._hash_of(asked.token_id)
+        return Response(proof.answer(hashed, asked, client, server), headers={"Cache-Control": "no-store"})
+
+    async def _hash_of(self, token_id: str) -> str:
+        if token_id == self._admin_hash[: proof.ID_DIGITS]:
+            return self._admin_hash
+        if not (hashed := self._hashes.pop(token_id, None)) and _TOKEN_ID.fullmatch(token_id):
+            self._require_started()
+            await self._service.ledger.marks.admit(None)
+            with on_behalf_of(_STRANGERS):
+                hashed = await self._service.ledger.users.hash_beginning(token_id)
+        if not hashed:
+            raise Refused("unauthorized", _UNKNOWN)
+        self._hashes[token_id] = hashed
+        if len(self._hashes) > _REMEMBERED_TOKENS:
+            del self._hashes[next(iter(self._hashes))]
+        return hashed
+
+    def _require_started(self) -> None:
+        if not self._service.migrated.is_set():
+            raise Unavailable(f"{self._service.name} is starting, and has not yet reached the ledger")
+
+    async def _user_of(self, request: Request) -> User:
+        scheme, _, token = request.headers.get("authorization", "").partition(" ")
+        if scheme.lower() != "bearer" or not token.strip():
+            raise Refused("unauthorized", "no token was sent; set KINMUL_TOKEN to the one you were given")
+        self._require_started()
+        request.state.token_hash = hashed = token_hash(token.strip())
+        await self._service.ledger.marks.admit(None)
+        if hmac.compare_digest(hashed, self._admin_hash):
+            return ADMIN
+        with on_behalf_of(self._last_holders.get(hashed, _STRANGERS)):
+            user = await self._service.ledger.users.holder_of(hashed)
+        self._last_holders.pop(hashed, None)
+        if user:
+            self._last_holders[hashed] = user.name
+            if len(self._last_holders) > _REMEMBERED_TOKENS:
+                del self._last_holders[next(iter(self._last_holders))]
+            return user
+        raise Refused("unauthorized", _UNKNOWN)
+
+    async def _body_of(self, request: Request, user: User, held: ExitStack) -> bytes:
+        limit = _body_limit(_request_line(request.scope))
+        body = bytearray()
+        try:
+            async with asyncio.timeout(BODY_DEADLINE_S):
+                async for part in request.stream():
+                    if len(body) + len(part) > limit:
+                        raise Refused("bad-input", f"the request's body is over its limit of {limit:,} bytes")
+                    held.enter_context(self._bytes.holding(user.name, len(part)))
+                    body += part
+        except TimeoutError:
+            raise Unavailable(f"the request's body did not arrive within {BODY_DEADLINE_S} s") from None
+        return bytes(body)
+
+
+async def _is_at(node: Node, host: str, port: int) -> bool:
+    return port == node.port and host in await asyncio.to_thread(_addresses, node.host)
+
+
+@cache
+def _addresses(host: str) -> set[str]:
+    with suppress(OSError):
+        return {host, *(str(found[4][0]) for found in socket.getaddrinfo(host, None))}
+    return {host}
+
+
+def _body_limit(request_line: str) -> int:
+    if _COMPLETION.fullmatch(request_line):
+        return LABELS_BYTES
+    return CHOICE_BYTES if _CHOICE.fullmatch(request_line) else BODY_BYTES
+
+
+def _request_line(scope: Scope) -> str:
+    return f"{scope['method']} {scope['path']}"
+
+
+async def _send_in_pieces(send: Send, message: Message) -> None:
+    """Sends a large response in pieces, so that a client which stops reading cannot keep it in memory."""
+    body = message.get("body", b"")
+    if len(body) <= MIB:
+        await send(message)
+        return
+    try:
+        async with asyncio.timeout(BODY_DEADLINE_S):
+            for start in range(0, len(body), MIB):
+                await send({"type": message["type"], "body": body[start : start + MIB], "more_body": True})
+            await send({**message, "body": b""})
+    except TimeoutError:
+        raise ClientDisconnect from None

@@ -1,0 +1,146 @@
+"""Routes for jobs."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from typing import Annotated
+
+from fastapi import APIRouter, Header, Query
+
+from kinmul.coordinator import admission
+from kinmul.coordinator.api.tables import prepare_for_manifest
+from kinmul.coordinator.reports import report, reports
+from kinmul.coordinator.service import Caller, Reference, Served, Whose, not_found
+from kinmul.protocol import models
+
+RECHECK_S = 2.0  # a long poll looks again this often, in case a notification was lost
+
+Limit = Annotated[int, Query(ge=1, le=1000)]
+
+router = APIRouter(prefix="/v1", tags=["jobs"])
+log = logging.getLogger(__name__)
+
+
+@router.post("/plans")
+async def dry_run(asked: models.Submission, user: Caller, service: Served) -> models.DryRun:
+    """Returns the plan and the expected cost of a job, without accepting it."""
+    async with service.turns.of(user.name):
+        return await admission.dry_run(service, user.name, asked)
+
+
+@router.post("/jobs")
+async def submit(
+    asked: models.Submission,
+    user: Caller,
+    service: Served,
+    attempt: Annotated[models.Key | None, Header(alias=models.ATTEMPT_HEADER)] = None,
+    withdraw: bool = False,
+) -> models.JobInfo:
+    """Answers once the job and its plan are durably stored. With a key it is safe to repeat.
+
+    Give all copies of one request the same `Kinmul-Attempt`. If one is refused while another has gone
+    unanswered, send it once more with `withdraw`. That returns the job if a copy has made it, and otherwise
+    none will.
+    """
+    async with service.turns.of(user.name):
+        if attempt and withdraw:
+            await service.ledger.jobs.withdraw(user.name, attempt)
+        job = report(service, await admission.submit(service, user.name, asked, attempt))
+    prepare_for_manifest(service, job.tiles.total)
+    return job
+
+
+@router.get("/jobs")
+async def list_jobs(
+    whose: Whose,
+    service: Served,
+    state: models.State | None = None,
+    before: models.Name | None = None,
+    limit: Limit = 100,
+    search: Annotated[str, Query(max_length=200, pattern=r"^[^\x00]*$")] = "",
+) -> list[models.JobInfo]:
+    """Lists jobs, newest first. For the next page, pass the last ID as `before`.
+
+    `search` is the ID of a job or a cohort, a key, a user, or words that are all in the names of the job's
+    cohorts. It looks at the newest 50,000 jobs before `before`.
+    """
+    return reports(service, await service.ledger.jobs.newest(whose, state, before, limit, search))
+
+
+@router.get("/shared-jobs")
+async def list_shared_jobs(
+    user: Caller, service: Served, before: models.Name | None = None, limit: Limit = 100
+) -> list[models.JobInfo]:
+    """Lists the jobs that are shared with you or your groups, newest first."""
+    return reports(service, await service.ledger.jobs.shared_with(user.name, before, limit))
+
+
+@router.get("/queue")
+async def list_queue(whose: Whose, service: Served, limit: Limit = 100) -> list[models.JobInfo]:
+    """Lists the running jobs, and then the queued ones in the order in which they will start."""
+    return reports(service, await service.ledger.jobs.queue(whose, limit))
+
+
+@router.get("/jobs/{job_id}")
+async def get_job(
+    job_id: Reference,
+    whose: Whose,
+    service: Served,
+    wait: Annotated[float, Query(ge=0)] = 0,
+    archived: bool = False,
+) -> models.JobInfo:
+    """Returns the job's report as soon as the job has ended, or after `wait` seconds (at most 30).
+
+    With `archived`, a job that is done is also waited for until its whole table is in the store.
+    """
+    deadline = time.monotonic() + min(wait, models.MAX_WAIT_S)
+    with service.endings.watching(job_id) as ended:
+        while job := await service.ledger.jobs.get(whose, job_id):
+            left = deadline - time.monotonic()
+            archiving = archived and job.state == "done" and job.tiles_unarchived
+            if left <= 0 or (job.state in models.ENDED and not job.repairing and not archiving):
+                return report(service, job)
+            if archiving:
+                service.runner.archiver.hurry([job.table_id])
+                left = min(left, 0.5)  # the notification names the job that computed the table
+            if job.repairing:  # its other tiles are readable, so wait just enough to slow a busy loop
+                deadline, left = 0, min(left, 0.5)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(ended.wait(), min(left, RECHECK_S))
+            ended.clear()
+    raise not_found("job", job_id)
+
+
+@router.get("/jobs/{job_id}/timeline")
+async def get_timeline(
+    job_id: Reference,
+    whose: Whose,
+    service: Served,
+    start: Annotated[int, Query(ge=-(2**40), le=2**40)] = -models.TIMELINE_PAGE,
+) -> list[models.Span]:
+    """Lists which worker ran which task, and when, in the order in which the tasks ended.
+
+    It gives up to 20,000 from number `start`, which counts from the end if it is negative.
+    """
+    rows = await service.ledger.jobs.timeline(whose, job_id, start)
+    if rows is None:
+        raise not_found("job", job_id)
+    return [models.Span(**dict(zip(models.Span.model_fields, row, strict=True))) for row in rows]
+
+
+@router.post("/jobs/{job_id}/cancel")
+async def cancel_job(job_id: Reference, whose: Whose, service: Served) -> models.JobInfo:
+    """Cancels a job. One that has already ended stays as it is."""
+    if job := await service.ledger.jobs.cancel(whose, job_id):
+        log.info("asked to cancel; it is %s", job.state, extra={"job": job.id})
+        return report(service, job)
+    raise not_found("job", job_id)
+
+
+@router.delete("/jobs/{job_id}", status_code=204)
+async def delete_job(job_id: Reference, user: Caller, service: Served) -> None:
+    """Cancels the job if need be, and deletes it with its table."""
+    if not await service.ledger.jobs.delete(user.name, job_id):
+        raise not_found("job", job_id)
+    log.info("deleted", extra={"job": job_id})

@@ -1,1 +1,0 @@
-"""Archiving tiles from the workers to the store, behind the jobs."""

@@ -1,0 +1,1 @@
+"""Confirming uploads, deriving cohorts from stored ones, and checking their labels."""

@@ -1,0 +1,136 @@
+"""A cohort's labels: checked and packed for the ledger, and compared before two cohorts are multiplied."""
+
+import zlib
+from collections import Counter
+from collections.abc import Iterator
+from itertools import repeat
+from typing import Any
+
+from pydantic_core import PydanticSerializationError
+
+from kinmul.config import MIB
+from kinmul.coordinator.offload import INLINE_BYTES
+from kinmul.data.labels import (
+    UNKNOWN_ALLELE,
+    Marker,
+    Step,
+    are_a_frames,
+    comparable,
+    counts_first,
+    is_autosome,
+    is_beyond,
+    marker_differences,
+    recorded_autosomes,
+    refuse_control_characters,
+)
+from kinmul.errors import Refused
+from kinmul.ledger.records.cohorts import PackedLabels
+from kinmul.protocol import label_digests, models
+
+NOTES_BYTES = MIB  # of the alignment report and the file names, which every manifest repeats
+# Compressed. They pass through the event loop on their way to and from the ledger.
+PACKED_BYTES = 32 * MIB
+
+# What stands in for a list that one of two cohorts lacks, in the order of `Marker`'s fields.
+_BLANKS = {
+    "names": ".",
+    "chromosomes": "",
+    "positions": 0,
+    "counted": UNKNOWN_ALLELE,
+    "other": UNKNOWN_ALLELE,
+}
+
+
+def pack(labels: models.Labels, samples: int, markers: int) -> PackedLabels:
+    _check_lengths({"samples": labels.samples, "families": labels.families}, samples, "samples")
+    _check_lengths(dict(labels.markers), markers, "markers")
+    texts = (entries for name, entries in labels.markers if name != "positions")
+    refuse_control_characters(labels.samples, labels.families, *texts)
+    try:
+        of_samples = labels.model_dump_json(exclude={"markers"}).encode()
+        of_markers = labels.markers.model_dump_json().encode()
+        notes = len(labels.model_dump_json(include={"alignment", "sources", "steps"}))
+    except PydanticSerializationError:
+        raise Refused("bad-input", "the labels hold broken Unicode, or are nested too deeply") from None
+    if notes > NOTES_BYTES or _depth(labels.alignment) > 16:
+        raise notes_too_large()
+    digests = label_digests.of_labels(labels, of_markers)
+    packed = PackedLabels(digests, zlib.compress(of_samples, 1), zlib.compress(of_markers, 1))
+    if (size := len(packed.sample_labels) + len(packed.marker_labels)) > PACKED_BYTES:
+        raise Refused(
+            "bad-input",
+            f"the sample IDs and markers take {size:,} bytes compressed, and the most is {PACKED_BYTES:,}; "
+            "use fewer markers, or shorter names",
+        )
+    return packed
+
+
+def notes_too_large() -> Refused:
+    return Refused(
+        "bad-input", f"the alignment report, sources and steps must fit {NOTES_BYTES:,} bytes and 16 levels"
+    )
+
+
+def json_bytes(*compressed: bytes) -> int:
+    """The size of packed labels as JSON, counted only as far as `Offload` needs to know."""
+    return sum(len(zlib.decompressobj().decompress(each, INLINE_BYTES + 1)) for each in compressed)
+
+
+def without_markers(sample_labels: bytes) -> models.Labels:
+    return models.Labels.model_validate_json(zlib.decompress(sample_labels))
+
+
+def as_json(packed: PackedLabels) -> bytes:
+    whole = without_markers(packed.sample_labels).model_copy(update={"markers": _markers(packed)})
+    return whole.model_dump_json().encode()
+
+
+def differences(a: PackedLabels, b: PackedLabels) -> str | None:
+    """Why the markers do not match, judged by the lists that both cohorts have."""
+    sides = dict(_markers(a)), dict(_markers(b))
+    shared = {name for name in _BLANKS if all(side[name] is not None for side in sides)}
+    if all(any(side["counted"] or ()) or any(side["other"] or ()) for side in sides):
+        shared |= {"counted", "other"}  # what one counts may be the other's other allele
+    if not shared:
+        return None
+
+    def markers(side: dict[str, Any]) -> Iterator[Marker]:
+        blanks = _BLANKS | ({"counted": ""} if is_frame(side) else {})
+        return map(Marker, *((name in shared and side[name]) or repeat(blanks[name]) for name in blanks))
+
+    def is_frame(side: dict[str, Any]) -> bool:
+        return "other" in shared and are_a_frames(side["counted"], side["other"])
+
+    left, right = map(markers, sides)
+    if any(map(is_frame, sides)):
+        lists = list(left), list(right)
+        known = any(map(counts_first, lists, (_steps(a), _steps(b))))
+        return marker_differences(*comparable(*lists, order_is_known=known))
+    return marker_differences(left, right)
+
+
+def not_autosomal(packed: PackedLabels) -> int:
+    """How many markers lie on X, Y or MT, or beyond the autosomes that the cohort's files declared."""
+    counts = Counter(_markers(packed).chromosomes or ())
+    declared = recorded_autosomes(_steps(packed))
+    return sum(n for name, n in counts.items() if not is_autosome(name) or is_beyond(name, declared))
+
+
+def _steps(packed: PackedLabels) -> list[Step]:
+    return [Step(**dict(step)) for step in without_markers(packed.sample_labels).steps]
+
+
+def _markers(packed: PackedLabels) -> models.Markers:
+    return models.Markers.model_validate_json(zlib.decompress(packed.marker_labels))
+
+
+def _check_lengths(lists: dict[str, list[Any] | None], count: int, what: str) -> None:
+    for name, entries in lists.items():
+        if entries is not None and len(entries) != count:
+            raise Refused("bad-input", f"the cohort has {count:,} {what}, but {len(entries):,} in {name!r}")
+
+
+def _depth(value: object) -> int:
+    if isinstance(value, dict):
+        value = list(value.values())
+    return 1 + max(map(_depth, value), default=0) if isinstance(value, list) else 0

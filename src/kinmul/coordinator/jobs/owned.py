@@ -1,0 +1,444 @@
+"""A job that this coordinator owns: it feeds the job's scheduler events, and carries out its instructions."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import logging
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from typing import Concatenate, ParamSpec, TypeVar
+
+import msgspec
+
+from kinmul.coordinator.jobs.watchdog import Watchdog
+from kinmul.errors import Unavailable
+from kinmul.ledger import Ledger
+from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
+from kinmul.planning import costs
+from kinmul.pool.sessions import Pool, WorkerSession
+from kinmul.protocol import vouchers
+from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, JobSpec, Load, Outcome
+from kinmul.protocol.tiles import Release, VerifiedTile
+from kinmul.scheduling.events import (
+    Event,
+    Outranked,
+    PoolSeen,
+    TaskEnded,
+    TimePassed,
+    WorkerDown,
+    WorkerReleased,
+    WorkerUp,
+)
+from kinmul.scheduling.job import JobScheduler
+from kinmul.scheduling.outlook import Outlook
+from kinmul.scheduling.placement import panel_of
+
+log = logging.getLogger(__name__)
+
+COMMIT_EVERY_S = 0.25
+# A call to the ledger has 5 s, and 60,000 tiles did not fit in that. So many pile up during an outage.
+TILES_PER_CALL, ROWS_PER_CALL = 2000, 20_000
+PROGRESS_EVERY_S = 2.0
+SURVEY_EVERY_S = 0.5
+SHORT_S, SHORT_TICK_S = 1.0, 0.02  # a job with less time left than the first ticks as often as the second
+# The scan for late tasks goes through all that are under way, so it may take only this share of the time. If
+# it could fill the event loop, reports would lie unread, and their tasks would look late too.
+SCAN_SHARE, LONGEST_REST_S = 0.03, 1.0
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _step(method: Callable[Concatenate["OwnedJob", P], T]) -> Callable[Concatenate["OwnedJob", P], T | None]:
+    """Runs a method as one step of the job, under the watchdog.
+
+    The pool and the runner serve all jobs, so an error must not reach them. `run` raises it instead.
+    """
+
+    @functools.wraps(method)
+    def contained(self: "OwnedJob", /, *args: P.args, **kwargs: P.kwargs) -> T | None:
+        if self._error is None:
+            try:
+                with self._watchdog.step(self.claim.job_id, self.claim.epoch):
+                    return method(self, *args, **kwargs)
+            except Exception as error:
+                self._error = self._error or error
+                self._urgent.set()
+        return None
+
+    return contained
+
+
+class OwnedJob:
+    def __init__(
+        self,
+        claim: Claim,
+        pool: Pool,
+        ledger: Ledger,
+        watchdog: Watchdog,
+        confirm_failure: Callable[[str], Awaitable[None]] | None = None,
+    ) -> None:
+        self._confirm_failure = confirm_failure  # it raises, unless the reason holds
+        self.claim = claim
+        self.remaining_s = 0.0
+        self._pool = pool
+        self._ledger = ledger
+        self._watchdog = watchdog
+        self._error: Exception | None = None
+        self._job: JobScheduler | None = None  # until there is a worker for it
+        self._outlook: Outlook | None = None  # likewise
+        self._earlier_s = 0.0  # from the job's first start until `_job` was made
+        self._rows_recorded = 0  # of the timeline
+        self._stripes_recorded = 0
+        self._roster: list[Address] = []
+        self._spec = (0, b"")  # the job spec's version, and its encoding
+        self._spec_versions: dict[str, int] = {}  # that each worker has acknowledged
+        self._verified: list[VerifiedTile] = []
+        self._on_holders: dict[int, VerifiedTile] = {}  # committed, and not yet seen to be archived
+        self._accused: list[tuple[str, str]] = []
+        self._urgent = asyncio.Event()
+        self._events: list[Event] = []
+        self._absent: tuple[int, ...] = ()
+        self._early_tick: asyncio.TimerHandle | None = None
+        self._began = self._survey_at = self._next_scan_at = time.monotonic()
+        self._over = False
+        self._secret = secrets.token_bytes(32)  # from which the workers' keys are made
+
+    async def run(self) -> None:
+        """Returns when the job's end is in the ledger, or when it is no longer ours. Any error is a bug."""
+        try:
+            self.tick()
+            await self._record()
+        except Fenced:
+            log.info("the job is no longer ours", extra={"job": self.claim.job_id})
+        finally:
+            self._leave_workers()
+
+    @_step
+    def tick(self) -> None:
+        now = time.monotonic()
+        if self._over:
+            return
+        if self._job is None:
+            if not self._pool.live_count:
+                return
+            claim, self._survey_at = self.claim, now + SURVEY_EVERY_S
+            workers = self._pool.views(
+                self._pool.shortlist(panel_of(claim.plan), claim.plan.slots), claim.rank
+            )
+            self._job = JobScheduler(
+                claim.job_id,
+                claim.epoch,
+                claim.plan,
+                claim.done,
+                workers,
+                now,
+                machines=self._pool.machines,
+                misheard=self._pool.misheard,
+                # A ledger that has lost a claim gives its epoch again, and tiles are released by task.
+                first_task=secrets.randbits(30) << 32,
+            )
+            self._stripes_recorded = self._job.stripes_done
+            self._earlier_s = claim.running_s + now - self._began
+            forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds
+            self._outlook = Outlook(
+                self._job.state, forecast_s, costs.tile_count(claim.plan), self._earlier_s
+            )
+        if now >= self._survey_at:
+            self._survey_at = now + SURVEY_EVERY_S
+            self._notice_returns(self._job)
+            self._events += [self._outranked(self._job), self._survey()]
+            self._decide()
+            if self._outlook:
+                self._outlook.look(self._pool.round_trip_s)
+        self._decide()  # reports that have arrived come first, and do not count as time spent scanning
+        if now >= self._next_scan_at:
+            began = time.thread_time()
+            self._events.append(TimePassed(self._pool.round_trip_s))
+            self._decide()
+            self._next_scan_at = now + min(LONGEST_REST_S, (time.thread_time() - began) / SCAN_SHARE)
+        # The runner's ticks are too far apart for a job that takes a fraction of a second.
+        if self._early_tick:
+            self._early_tick.cancel()
+        if self.remaining_s < SHORT_S and now - self._began < 10 * SHORT_S:
+            self._early_tick = asyncio.get_running_loop().call_later(
+                max(SHORT_TICK_S, self._pool.lag_s), self.tick
+            )
+
+    @_step
+    def assignment_for(self, name: str) -> tuple[JobAssignment, int | None]:
+        job, claim, (version, spec) = self._scheduler, self.claim, self._spec
+        slot, tasks = job.state.by_name[name], job.tasks_of(name)
+        known = self._spec_versions.get(name)
+        # A later version differs only in its roster, which a worker needs only to fetch replies and tiles.
+        needed = known is None or (known < version and bool(slot.tile_tasks or slot.probe))
+        assignment = JobAssignment(
+            claim.job_id,
+            claim.epoch,
+            claim.rank,
+            self.remaining_s,
+            tasks,
+            tuple(slot.held),
+            job.report_delay_s(name),
+            spec if needed else None,
+            self._absent if tasks else (),
+            vouchers.key_for(self._secret, name),
+        )
+        return assignment, version if needed else None
+
+    def load_on(self, name: str) -> Load | None:
+        slot = self._job and self._job.state.by_name.get(name)
+        return (
+            Load(self.claim.rank, self.remaining_s) if slot and (slot.products or slot.tile_tasks) else None
+        )
+
+    def spec_acknowledged(self, name: str, version: int) -> None:
+        self._spec_versions[name] = version
+
+    def spec_lost(self, name: str) -> None:
+        self._spec_versions.pop(name, None)
+
+    def reported(self, name: str, outcome: Outcome) -> None:
+        self._queue_event(TaskEnded(name, outcome))
+        if self._outlook:
+            self._outlook.count(outcome)
+
+    @_step
+    def worker_changed(self, name: str, *, up: bool, for_good: bool) -> None:
+        if up:
+            self._note_address(name)
+        self._queue_event(WorkerUp(name) if up else WorkerDown(name, for_good))
+
+    async def release_leftovers(self, sessions: list[WorkerSession]) -> None:
+        """Has these workers drop the tiles that no owner will ever commit, and that would fill their room.
+
+        They are those of earlier epochs, and of a worker's earlier process. The uncommitted tiles are noted
+        before the ledger is asked, so that one which is committed meanwhile is not missed.
+        """
+        claim, uncommitted = self.claim, {tile.digest for tile in self._verified}
+        names = [session.member.name for session in sessions]
+        held = await self._ledger.archive.digests_held(claim.job_id, claim.epoch, names)
+        for name, session in zip(names, sessions, strict=True):
+            if name in held:
+                keep = (*uncommitted, *held[name])
+                session.releases.append(Release(claim.job_id, epoch=claim.epoch, keep=keep))
+                self._pool.send(name)
+
+    async def release_archived(self) -> None:
+        """Whoever archived a tile tells its holders too, but may die first. The job may need that room."""
+        tiles = [(number, tile.digest) for number, tile in self._on_holders.items()]
+        for start in range(0, len(tiles), TILES_PER_CALL):
+            await self._release_stored(dict(tiles[start : start + TILES_PER_CALL]))
+
+    async def _release_stored(self, held: dict[int, str]) -> None:
+        claim, digests = self.claim, dict[str, list[str]]()
+        for number in await self._ledger.archive.stored_among(claim.job_id, held):
+            for name in self._on_holders.pop(number).holders:
+                digests.setdefault(name, []).append(held[number])
+        for name, own in digests.items():
+            if session := self._pool.sessions.get(name):
+                session.releases.append(Release(claim.job_id, tuple(own), epoch=claim.epoch))
+
+    @property
+    def _scheduler(self) -> JobScheduler:
+        if self._job is None:
+            raise RuntimeError("a job without workers cannot hear from one")
+        return self._job
+
+    def _survey(self) -> PoolSeen:
+        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank), self._pool.machines)
+
+    def _outranked(self, job: JobScheduler) -> Outranked:
+        sessions = (self._pool.sessions.get(slot.name) for slot in job.state.slots)
+        return Outranked({each.member.name: each.backlog_s(self.claim.rank) for each in sessions if each})
+
+    def _notice_returns(self, job: JobScheduler) -> None:
+        for slot in job.state.slots:
+            if not slot.up and (session := self._pool.sessions.get(slot.name)) and session.live:
+                session.tenants[self.claim.job_id] = self  # it has a new session if it had left the pool
+                self._note_address(slot.name)
+                # Once the ledger has a quarantine, only an administrator can make that worker live again.
+                self._events += [WorkerUp(slot.name), *([] if self._accused else [WorkerReleased(slot.name)])]
+
+    def _enlist(self, names: list[str]) -> None:
+        for name in names:
+            session = self._pool.sessions.get(name)
+            self._roster.append(
+                Address(name, *((session.member.host, session.member.port) if session else ("", 0)))
+            )
+            if session:
+                session.tenants[self.claim.job_id] = self
+            if not (session and session.live):  # it has gone since the job last saw the pool
+                self._queue_event(WorkerDown(name))
+        self._update_spec()
+
+    def _note_address(self, name: str) -> None:
+        member, slot = self._pool.sessions[name].member, self._scheduler.state.by_name[name].index
+        if self._roster[slot] != (address := Address(name, member.host, member.port)):
+            self._roster[slot] = address
+            self._update_spec()
+
+    def _update_spec(self) -> None:
+        self._spec = self._spec[0] + 1, msgspec.msgpack.encode(JobSpec(self.claim.plan, tuple(self._roster)))
+
+    def _queue_event(self, event: Event) -> None:
+        """The events of one turn of the loop are handled together."""
+        if not self._events:
+            asyncio.get_running_loop().call_soon(self._decide)
+        self._events.append(event)
+
+    @_step
+    def _decide(self) -> None:
+        events, self._events = self._events, []
+        if self._over or not events:
+            return
+        job = self._scheduler
+        # Points move before lost work is repeated, or the first substitute would be given all of it.
+        if any(isinstance(event, WorkerDown) for event in events):
+            events.append(self._survey())
+        instructions = job.handle([self._screened(event) for event in events], time.monotonic())
+        self.remaining_s = job.remaining_s
+        self._verified += instructions.commit
+        self._accused += instructions.quarantine
+        self._abandon(instructions.abandon)
+        if not all(isinstance(event, TaskEnded) for event in events):
+            self._absent = tuple(slot.index for slot in job.state.slots if not slot.up)
+        if instructions.enlist:
+            self._enlist(instructions.enlist)
+        if job.finished or job.failure or instructions.quarantine:
+            self._urgent.set()
+        for name, reason in instructions.quarantine:
+            log.warning("%s is quarantined: it %s", name, reason, extra={"job": job.id})
+            self._pool.ban(name)
+        # Workers that have tiles to decode or check get their assignments first.
+        for name in sorted(instructions.send, key=lambda name: not job.state.by_name[name].tile_tasks):
+            self._pool.send(name)
+
+    def _screened(self, event: Event) -> Event:
+        """A passed check counts only if the tile's maker has vouched for all that it says of that tile.
+
+        Either of the two may be at fault. So the tile is made again, and it counts as a spoiled reply, for
+        which the maker is blamed only once checkers on two machines have brought one.
+        """
+        if not (isinstance(event, TaskEnded) and (said := event.outcome).status == "done"):
+            return event
+        run = self._scheduler.state.by_name[event.name].tile_tasks.get(said.task)
+        if not (run and isinstance(run.task, Check)):
+            return event
+        maker, tile = run.needs[0], run.task.tile
+        key = vouchers.key_for(self._secret, maker.slot.name)
+        if said.voucher == vouchers.voucher(key, tile, said.digest, said.size, said.entries_hash):
+            return event
+        names = event.name, maker.slot.name
+        log.warning("%s and %s name tile %d differently", *names, tile, extra={"job": self.claim.job_id})
+        fault = Fault(maker.task.id, "spoiled", f"vouched for other bytes than it sent for tile {tile}")
+        return TaskEnded(event.name, msgspec.structs.replace(said, status="short", faults=(fault,)))
+
+    def _abandon(self, tasks: list[tuple[str, int]]) -> None:
+        for name, own in itertools.groupby(sorted(tasks), key=lambda each: each[0]):
+            if session := self._pool.sessions.get(name):
+                numbers = tuple(task for _, task in own)
+                session.releases.append(Release(self.claim.job_id, epoch=self.claim.epoch, tasks=numbers))
+
+    def _leave_workers(self) -> None:
+        self._over = True
+        for address in self._roster:
+            session = self._pool.sessions.get(address.name)
+            if session and session.tenants.get(self.claim.job_id) is self:
+                del session.tenants[self.claim.job_id]
+                # A worker that has no task left learns of the job's end with its next assignment.
+                if self._error or self._scheduler.tasks_of(address.name):
+                    self._pool.send(address.name)
+
+    async def _record(self) -> None:
+        """Commits the job's progress until it ends. While the ledger is away, the workers go on."""
+        shown, shown_at = None, 0.0
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(COMMIT_EVERY_S):
+                    await self._urgent.wait()
+            self._urgent.clear()
+            if self._error:
+                raise self._error
+            job = self._job
+            state = job and (job.waiting_for, len(self._roster), job.finished, job.failure)
+            stale = time.monotonic() - shown_at > PROGRESS_EVERY_S
+            if not (self._verified or self._accused or stale or state != shown):
+                continue
+            try:
+                if await self._commit(with_timeline=stale):
+                    return
+                shown, shown_at = state, time.monotonic() if stale else shown_at
+            except Unavailable as error:
+                log.warning("progress is not recorded yet: %s", error, extra={"job": self.claim.job_id})
+
+    async def _commit(self, *, with_timeline: bool) -> bool:
+        claim, job = self.claim, self._job
+        await self._catch_up()
+        if job:
+            self._decide()  # so that `finished` is never true of tiles that are not in this batch
+        batch, finished, failure = list(self._verified), bool(job and job.finished), job and job.failure
+        if (progress := self._progress(with_timeline or finished or bool(failure))) is None:
+            return False  # a step has failed, so nothing that the job says can be trusted
+        await self._send(batch, progress, finished=finished)
+        if failure and not finished:
+            if self._confirm_failure:
+                await self._confirm_failure(failure)
+            await self._ledger.ownership.fail(claim.job_id, claim.epoch, failure, claim.owner)
+        return finished or bool(failure)
+
+    async def _quarantine(self) -> None:
+        while self._accused:
+            await self._ledger.members.quarantine(*self._accused[0], self.claim.job_id)
+            self._pool.ban(self._accused.pop(0)[0])  # afresh, since the ledger may have been away for long
+
+    async def _catch_up(self) -> None:
+        """Commits in parts what has piled up, until the rest fits one call. Quarantines go first."""
+        await self._quarantine()
+        while (job := self._job) and (
+            len(self._verified) > TILES_PER_CALL or len(job.state.timeline) > ROWS_PER_CALL // 2
+        ):
+            if (progress := self._progress(True)) is None:
+                return
+            progress = msgspec.structs.replace(progress, stripes_done=self._stripes_recorded)
+            await self._send(self._verified[:TILES_PER_CALL], progress, finished=False)
+            await self._quarantine()
+
+    async def _send(self, batch: list[VerifiedTile], progress: JobProgress, *, finished: bool) -> None:
+        claim, job = self.claim, self._job
+        self._stripes_recorded = progress.stripes_done  # it may take effect and not be answered
+        await self._ledger.ownership.commit(
+            claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner
+        )
+        del self._verified[: len(batch)]
+        self._on_holders |= {each.tile: each for each in batch}
+        if job and progress.timeline:
+            del job.state.timeline[: len(progress.timeline)]
+            self._rows_recorded += len(progress.timeline)
+
+    @_step
+    def _progress(self, with_timeline: bool) -> JobProgress:
+        if (job := self._job) is None or self._outlook is None:
+            claim = self.claim
+            done = sum(all(tile in claim.done for tile in stripe.tiles) for stripe in claim.plan.stripes)
+            return JobProgress([], done, "workers: none is answering")
+        return JobProgress(
+            workers=[slot.name for slot in job.state.slots],
+            stripes_done=job.stripes_done,
+            waiting_for=job.waiting_for,
+            quarantined=list(job.quarantined),
+            cpu_s=dict(job.cpu_s),
+            seconds_left=round(self._outlook.seconds_left, 2),
+            slow_because=self._outlook.slow_because,
+            timeline=self._new_rows(job) if with_timeline else None,
+            timeline_from=self._rows_recorded,
+        )
+
+    def _new_rows(self, job: JobScheduler) -> list[tuple[str, str, int, float, float, str]]:
+        """Their times count from the job's first start, so that all owners' rows lie on one axis."""
+        return [
+            (worker, kind, stripe, round(self._earlier_s + began, 3), round(self._earlier_s + ended, 3), how)
+            for worker, kind, stripe, began, ended, how in job.state.timeline[:ROWS_PER_CALL]
+        ]

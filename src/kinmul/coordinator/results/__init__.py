@@ -1,0 +1,1 @@
+"""Finished tables: archiving them behind the jobs, and serving their readers."""

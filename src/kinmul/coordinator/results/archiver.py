@@ -1,0 +1,285 @@
+"""Has the workers copy their tiles to the store, records it, and tells them what they need no longer keep.
+
+Every coordinator works through the whole backlog, and a worker copies a tile once however many ask. So the
+archiver has no lease and needs no takeover, and any coordinator can serve a reader.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+
+import msgspec
+
+from kinmul.config import Config
+from kinmul.coordinator.results.backlog import RELAY, Backlog, Call, Entry
+from kinmul.coordinator.results.losses import Losses
+from kinmul.coordinator.results.relay import Relay
+from kinmul.engine.client import Engine
+from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
+from kinmul.integrity import bucket, marks
+from kinmul.ledger import Ledger
+from kinmul.ledger.records.archive import TILES_AT_ONCE, UnarchivedTile
+from kinmul.pool.sessions import Pool
+from kinmul.protocol.tiles import Copied, Copy, Release
+from kinmul.store import keys
+from kinmul.store.client import Store
+
+log = logging.getLogger(__name__)
+
+BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
+PLAN_EVERY_S = 0.1
+RELEASE_EVERY_S = 1.0
+MARK_S = 20.0  # for which a store that has just gone away may hold up the rest of the archiver's work
+RESTART_S = 2.0  # a store that was not heard from for longer may have changed its disk
+REREADS_AT_ONCE = 4  # a tile can be tens of megabytes
+STREAMS_PER_STORE_NODE = 5  # more hardly speed the archive, and a reader waits in the same queue
+FEWEST_STREAMS, EXTERNAL_STREAMS = 16, 128
+
+_decode_answer = msgspec.msgpack.Decoder(Copied).decode
+
+
+def streams_for(config: Config) -> int:
+    bundled = max(FEWEST_STREAMS, STREAMS_PER_STORE_NODE * len(config.nodes_of("store")))
+    return config.policy.archive_streams or (EXTERNAL_STREAMS if config.external.store_urls else bundled)
+
+
+class Archiver:
+    def __init__(
+        self,
+        config: Config,
+        ledger: Ledger,
+        store: Store,
+        pool: Pool,
+        engine: Engine,
+        reopened: Callable[[], None],
+    ) -> None:
+        self._ledger, self._pool, self._engine, self._reopened = ledger, pool, engine, reopened
+        self._store, self._relay = store, Relay(pool, engine)
+        self._bucket_owner: str | None = None  # the ledger that was last found to belong with the bucket
+        self._backlog = Backlog(streams_for(config))
+        self._after: dict[str, int] = {}  # by table, the last tile that was read from the ledger
+        self._marking: asyncio.Task[list[Entry]] | None = None
+        self._unmarked_since = time.monotonic()  # every tile that awaits its mark was stored later
+        self._lost: list[Entry] = []
+        self._losses = Losses()
+        self._rereading = asyncio.Semaphore(REREADS_AT_ONCE)
+        self._refusals: dict[str, str] = {}  # by table, until the ledger knows
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._answered = asyncio.Event()  # replaced after every answer
+        self._woken = asyncio.Event()
+        self._running = False
+
+    async def run(self) -> None:
+        """Call it once the pool is known, since a holder that is not in it counts as gone."""
+        self._running = True
+        await asyncio.gather(*map(_keep_doing, (self._follow_ledger, self._keep_planning, self._release)))
+
+    @property
+    def is_anyone_uploading(self) -> bool:
+        return self._backlog.yielding
+
+    def wake(self) -> None:
+        self._woken.set()
+
+    def hurry(self, table_ids: Iterable[str]) -> None:
+        """Puts these tables before the others for the next few seconds."""
+        self._backlog.hurry(table_ids, time.monotonic())
+        self.wake()
+
+    async def archive(self, tiles: Sequence[UnarchivedTile], needed: int, timeout_s: float) -> set[int]:
+        """Puts a reader's tiles first, and waits for the first `needed`. Returns those that the store has."""
+        entries = self._backlog.want(tiles, time.monotonic())
+        if any(entry.waits_for_a_call for entry in entries[:needed]):
+            self._plan()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not all(entry.stored for entry in entries[:needed]):
+                    await self._answered.wait()
+        return {entry.tile.tile for entry in entries if entry.stored}
+
+    async def _follow_ledger(self) -> None:
+        """Reads after it has written, so that it does not read back a tile that it has just archived."""
+        self._woken.clear()
+        await self._record()
+        await self._read_backlog()
+        self._plan()
+        busy = self._backlog.tables or any(session.tenants for session in self._pool.sessions.values())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(BUSY_S if busy else IDLE_S):
+                await self._woken.wait()
+
+    async def _keep_planning(self) -> None:
+        """Hedging and copying go on while the ledger is slow or away."""
+        await asyncio.sleep(PLAN_EVERY_S)
+        self._plan()
+
+    async def _read_backlog(self) -> None:
+        tables = self._backlog.tables
+        enough = TILES_AT_ONCE // max(1, len(tables))
+        skip = {name for name, table in tables.items() if sum(not e.stuck for e in table.values()) > enough}
+        behind, now = await self._ledger.archive.backlog(self._after, skip), time.monotonic()
+        self._after = {
+            each.id: self._after[each.id] for each in behind if each.id in skip & self._after.keys()
+        }
+        for table in behind:
+            for tile in table.tiles:
+                self._backlog.add(tile)
+            if table.more:
+                self._after[table.id] = table.tiles[-1].tile
+        self._backlog.hurry((table.id for table in behind if table.awaited), now)
+        self._backlog.keep_only({table.id for table in behind}, now)
+        self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
+
+    def _plan(self) -> None:
+        if not (self._running and self._backlog.tables):
+            self._backlog.see_pool(set(), set(), 0)  # or an old silence would be taken to have lasted since
+            return
+        now, sessions = time.monotonic(), self._pool.sessions
+        self._backlog.see_pool(set(sessions), {name for name in sessions if sessions[name].answering}, now)
+        self._lost = self._backlog.plan(now)
+        self._start_calls()
+
+    def _start_calls(self) -> None:
+        for call in self._backlog.start(time.monotonic()):
+            self._tasks.add(task := asyncio.create_task(self._call(call)))
+            task.add_done_callback(self._tasks.discard)
+
+    async def _call(self, call: Call) -> None:
+        tiles = [entry.tile for entry in call.entries]
+        request = msgspec.msgpack.encode(
+            Copy(tuple((t.table_id, t.digest, t.epoch) for t in tiles), call.awaited)
+        )
+        try:
+            if any(tile.ledger != self._bucket_owner for tile in tiles):
+                self._bucket_owner = (await bucket.require_own(self._ledger, self._store)).name
+            if call.holder == RELAY:
+                answer = await self._relay.copy(tiles, self._store)
+            else:
+                actor = self._pool.sessions[call.holder].member.actor
+                answer = _decode_answer(await self._engine.call(actor, "archive", request))
+                await self._require_here([tiles[position] for position in answer.stored])
+        except (KeyError, KinmulError, msgspec.DecodeError) as error:
+            answer = Copied(unavailable=repr(error))
+        if answer.no_room:
+            self._refusals[tiles[len(answer.stored) + len(answer.lacking)].table_id] = answer.no_room
+        elif answer.unavailable:
+            log.info("%s could not archive tiles: %s", call.holder, answer.unavailable)
+        self._backlog.ended(call, answer, time.monotonic())
+        self._answered.set()
+        self._answered = asyncio.Event()
+        self._start_calls()
+        if not self._tasks - {asyncio.current_task()}:
+            self.wake()
+
+    async def _require_here(self, tiles: list[UnarchivedTile]) -> None:
+        """A worker that was not restarted after a restore still writes to the former store."""
+        if not all(await asyncio.gather(*map(self._is_here, tiles))):
+            raise Unavailable(
+                "what it stored is not in this store; unless it was deleted, restart that worker"
+            )
+
+    async def _is_here(self, tile: UnarchivedTile) -> bool:
+        key = keys.table_tile(tile.table_id, tile.digest)
+        if not tile.again:
+            return await self._store.has(key)
+        try:
+            async with self._rereading:
+                await self._store.get_checked(key, tile.digest)
+        except Corrupt:
+            return False
+        return True
+
+    async def _record(self) -> None:
+        for table_id, stored in (await self._marked()).items():
+            recorded = await self._ledger.archive.archived(table_id, [entry.tile for entry in stored])
+            self._backlog.forget(stored)
+            self._release_tiles(table_id, recorded)
+        while self._refusals:
+            await self._ledger.archive.refused(*self._refusals.popitem())
+        lost: dict[str, list[Entry]] = defaultdict(list)
+        for entry in self._lost:
+            lost[entry.tile.table_id].append(entry)
+        counts = {table_id: len(entries) for table_id, entries in lost.items()}
+        for table_id in self._losses.due(counts, time.monotonic()):
+            await self._reopen(table_id, lost[table_id])
+
+    async def _marked(self) -> dict[str, list[Entry]]:
+        """The tiles that the store has confirmed before a mark, by table. A slow mark goes on by itself."""
+        if not self._marking:
+            tables = self._backlog.tables.values()
+            if not (stored := [entry for table in tables for entry in table.values() if entry.stored]):
+                self._unmarked_since = time.monotonic()
+                return {}
+            self._marking = asyncio.create_task(self._mark(stored, time.monotonic()))
+            await asyncio.wait([self._marking], timeout=MARK_S)
+        marked: dict[str, list[Entry]] = defaultdict(list)
+        if (marking := self._marking).done():
+            self._marking = None
+            with contextlib.suppress(Unavailable):  # the rest of the work needs no store
+                for entry in marking.result():
+                    marked[entry.tile.table_id].append(entry)
+        return marked
+
+    async def _mark(self, stored: list[Entry], listed_at: float) -> list[Entry]:
+        """Those that may have gone to another disk are copied again."""
+        try:
+            await marks.mark(self._ledger.marks, self._store)
+        except marks.Mismatch:
+            self._backlog.forget(stored)
+            raise
+        if time.monotonic() - self._unmarked_since > RESTART_S:
+            held = await asyncio.gather(*(self._is_here(entry.tile) for entry in stored))
+            self._backlog.forget(entry for entry, is_held in zip(stored, held, strict=True) if not is_held)
+            stored = list(itertools.compress(stored, held))
+        self._unmarked_since = listed_at
+        return stored
+
+    async def _reopen(self, table_id: str, entries: list[Entry]) -> None:
+        log.warning(
+            "%d tiles have no holder left, and are computed again", len(entries), extra={"job": table_id}
+        )
+        await self._ledger.tables.reopen_unarchived(table_id, [entry.tile for entry in entries])
+        for entry in entries:
+            entry.reported_lost = True
+        self._reopened()
+
+    def _release_tiles(self, table_id: str, tiles: list[UnarchivedTile]) -> None:
+        """A silent holder is told when it is back, since the job may need that room to end."""
+        digests: dict[tuple[str, int], list[str]] = defaultdict(list)
+        for tile in tiles:
+            for name in tile.holders:
+                digests[name, tile.epoch].append(tile.digest)
+        for (name, epoch), own in digests.items():
+            if session := self._pool.sessions.get(name):
+                session.releases.append(Release(table_id, tuple(own), epoch=epoch))
+
+    async def _release(self) -> None:
+        """Clears away all else: tiles that were not accepted, that are deleted, or whose holder was away."""
+        await asyncio.sleep(RELEASE_EVERY_S)
+        held = [(each, holding) for each in self._pool.sessions.values() for holding in each.holdings]
+        if not held:
+            return
+        needed = await self._ledger.archive.needed({holding.job for _, holding in held})
+        for session, holding in held:
+            release = Release(holding.job, up_to=holding.newest)
+            if holding.job not in needed and release not in session.releases:
+                session.releases.append(release)
+            elif holding.job in needed and (session.leaving or session.member.draining):
+                self._backlog.hurry([holding.job], time.monotonic())
+
+
+async def _keep_doing(step: Callable[[], Awaitable[None]]) -> None:
+    """A failure here must not take the API and the running jobs down with it."""
+    while True:
+        try:
+            await step()
+            continue
+        except (Unavailable, Refused) as error:
+            log.warning("archiving is put off: %s", error)
+        except Exception:
+            log.exception("archiving failed")
+        await asyncio.sleep(0.5)

@@ -1,0 +1,263 @@
+"""Which holder is to copy which tiles next, and which tiles are lost. It has no clock and does no I/O.
+
+A call asks one worker to copy a batch of tiles, one after another. So the calls in flight are the streams
+that the store sees. Their number is fixed: enough to keep the store busy, and few enough that a reader's tile
+or a running job's input does not wait in a long queue there.
+"""
+
+import itertools
+import math
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator, Sequence, Set
+from dataclasses import dataclass, field
+
+from kinmul.config import MIB
+from kinmul.ledger.records.archive import UnarchivedTile
+from kinmul.protocol.tiles import Copied
+
+BATCH_TILES, BATCH_BYTES = 16, 8 * MIB  # about a second of one stream, since a batch cannot be called back
+READER_BATCH_TILES = 2
+CALLS_PER_HOLDER = 4  # in the background, and as many again for readers
+WANTED_S = 2.0  # a reader that still waits asks again sooner
+# A call is late after this much, plus three times its tiles' usual time. The other holder is then asked.
+LATE_S, READER_LATE_S, LATE_FACTOR = 1.0, 0.15, 3
+# A holder that has been silent for so long is given up. That costs only the time to compute its tiles again.
+AWAY_S, READER_AWAY_S = 30.0, 3.0
+RETRY_S = 0.5
+YIELDING_SHARE = 0.25  # of the streams, for tiles that no job waits for, while a cohort is being uploaded
+FAILING_SHARE = 0.25  # so many streams more may go to workers whose last call achieved nothing
+RELAY = "this coordinator"  # in place of a holder: it fetches the tile and writes it to the store
+
+
+@dataclass(eq=False, slots=True)
+class Entry:
+    tile: UnarchivedTile
+    calls: list["Call"] = field(default_factory=list)
+    lacking: set[str] = field(default_factory=set)  # workers that found it neither on disk nor in the store
+    stored: bool = False
+    stuck: bool = False  # nobody could be asked for it when the calls were last planned
+    reported_lost: bool = False
+    unrelayed_since: float = math.inf
+    wanted_until: float = 0
+    place: int = 0  # in the request of the reader that wants it
+
+    @property
+    def waits_for_a_call(self) -> bool:
+        return not (self.stored or self.stuck or any(call.for_reader for call in self.calls))
+
+
+@dataclass(eq=False, slots=True)
+class Call:
+    holder: str
+    entries: list[Entry]
+    for_reader: bool
+    awaited: bool = False
+    began: float = 0
+    late_at: float = 0
+
+
+class Backlog:
+    """The part of the ledger's backlog that this coordinator is working on."""
+
+    def __init__(self, streams: int) -> None:
+        self.tables: dict[str, dict[int, Entry]] = {}
+        self.yielding = False  # jobs need the store
+        self._streams = streams
+        self._calls: set[Call] = set()
+        self._planned: deque[Call] = deque()
+        self._tile_s = 0.03  # the usual time to copy a tile
+        self._hurried_until: dict[str, float] = {}
+        self._read_until: dict[str, float] = {}
+        self._answering: Set[str] = set()
+        self._listed: Set[str] = set()
+        self._silent_since: dict[str, float] = {}
+        self._retry_at: dict[str, float] = {}
+        self._failing: set[str] = set()  # they answer, but their disk or their link to the store does not
+
+    def add(self, tile: UnarchivedTile) -> Entry:
+        table = self.tables.setdefault(tile.table_id, {})
+        known = table.get(tile.tile)
+        if not known or known.tile.epoch < tile.epoch or known.tile.ledger != tile.ledger:
+            table[tile.tile] = Entry(tile)
+        return table[tile.tile]
+
+    def want(self, tiles: Sequence[UnarchivedTile], now: float) -> list[Entry]:
+        """A reader waits for these, in this order. The rest of their table goes next."""
+        entries = [self.add(tile) for tile in tiles]
+        for place, entry in enumerate(entries):
+            entry.place = min(place, entry.place) if entry.wanted_until > now else place
+            entry.wanted_until = now + WANTED_S
+        self._read_until |= dict.fromkeys({tile.table_id for tile in tiles}, now + WANTED_S)
+        return entries
+
+    def hurry(self, table_ids: Iterable[str], now: float) -> None:
+        self._hurried_until |= dict.fromkeys(table_ids, now + WANTED_S)
+
+    def keep_only(self, table_ids: Set[str], now: float) -> None:
+        self._hurried_until = {each: until for each, until in self._hurried_until.items() if until > now}
+        self._read_until = {each: until for each, until in self._read_until.items() if until > now}
+        for table_id in self.tables.keys() - table_ids - self._hurried_until.keys() - self._read_until.keys():
+            del self.tables[table_id]
+
+    def forget(self, entries: Iterable[Entry]) -> None:
+        for entry in entries:
+            table = self.tables.get(entry.tile.table_id, {})
+            if table.get(entry.tile.tile) is entry:
+                del table[entry.tile.tile]
+
+    def see_pool(self, listed: Set[str], answering: Set[str], now: float) -> None:
+        """While next to nobody answers, the fault may be this coordinator's, so silence does not count."""
+        self._listed, self._answering = listed, answering
+        before = self._silent_since if len(answering) >= 2 else {}
+        self._silent_since = {name: before.get(name, now) for name in listed - answering}
+
+    def plan(self, now: float) -> list[Entry]:
+        """Plans the next calls afresh. Returns the tiles that have to be computed again."""
+        late = {call.holder for call in self._calls if now > call.late_at} - {RELAY}
+        if max(self._failing_calls().values(), default=0) >= FAILING_SHARE * self._streams:
+            late |= self._failing
+        for_readers: list[tuple[Entry, str]] = []
+        others: list[tuple[Entry, str]] = []
+        lost = []
+        for entry in self._in_turn(now):
+            wanted = entry.wanted_until > now
+            if entry.stored or any(now < call.late_at and call.for_reader >= wanted for call in entry.calls):
+                continue
+            holders = self._sources(entry, wanted, now)
+            entry.stuck = not holders
+            if holder := self._choose(entry, holders, late, wanted, now):
+                (for_readers if wanted else others).append((entry, holder))
+            elif not holders and not entry.reported_lost and self._is_lost(entry, wanted, now):
+                lost.append(entry)
+        for_readers.sort(key=lambda pair: pair[0].place)
+        self._planned = deque(self._batches(for_readers, for_reader=True))
+        self._planned += self._batches(others, for_reader=False)
+        return lost
+
+    def start(self, now: float) -> list[Call]:
+        """The planned calls for which there is a stream now. Readers have as many again of their own."""
+        counted = [call for call in self._calls if call.holder in self._answering or call.holder == RELAY]
+        failing = self._failing_calls()
+        streams = Counter(call.for_reader for call in counted) - failing
+        at_holder = Counter((call.holder, call.for_reader) for call in counted)
+        # Late calls do not count towards a smaller share, or one slow holder could take all of that.
+        late = Counter(c.for_reader for c in counted if now > c.late_at and c.holder not in self._failing)
+        started, passed = [], []
+        while self._planned and (self._planned[0].for_reader or streams.total() < self._streams):
+            call = self._planned.popleft()
+            place = call.holder, call.for_reader
+            hurried = self._hurried_until.get(call.entries[0].tile.table_id, 0) > now
+            call.awaited = call.for_reader or hurried
+            most = self._streams * (YIELDING_SHARE if self.yielding and not hurried else 1)
+            most = min(self._streams, most + (late[True] if call.for_reader else late.total()))
+            count = failing if call.holder in self._failing else streams
+            if (
+                (streams[True] if call.for_reader else streams.total()) >= most
+                or at_holder[place] >= CALLS_PER_HOLDER
+                or (count is failing and failing[call.for_reader] >= FAILING_SHARE * self._streams)
+            ):
+                passed.append(call)
+            elif self._begin(call, now):
+                count[call.for_reader] += 1
+                at_holder[place] += 1
+                started.append(call)
+        self._planned.extendleft(reversed(passed))
+        return started
+
+    def ended(self, call: Call, answer: Copied, now: float) -> None:
+        self._calls.remove(call)
+        for entry in call.entries:
+            entry.calls.remove(call)
+        for position in answer.stored:
+            call.entries[position].stored = True
+        for entry in map(call.entries.__getitem__, answer.lacking):
+            if call.holder == RELAY:
+                self._relay_failed(entry, now)
+            else:
+                entry.lacking.add(call.holder)
+        if answer.stored or answer.lacking or answer.no_room:
+            self._failing.discard(call.holder)
+        elif call.holder != RELAY:
+            self._failing.add(call.holder)
+        if answer.no_room or answer.unavailable:
+            self._retry_at[call.holder] = now + RETRY_S
+        elif answer.stored:  # capped, or one pause would put off every hedge for as long again
+            took_s = min((now - call.began) / len(answer.stored), 4 * self._tile_s + 0.01)
+            self._tile_s += (took_s - self._tile_s) / 8
+
+    def _relay_failed(self, entry: Entry, now: float) -> None:
+        """Holders that keep sending the tile neither to the store nor here are taken to lack it."""
+        self._retry_at[RELAY] = now + RETRY_S
+        entry.unrelayed_since = min(entry.unrelayed_since, now)
+        if now - entry.unrelayed_since >= READER_AWAY_S:
+            entry.lacking |= {RELAY, *self._failing.intersection(self._answering, entry.tile.holders)}
+
+    def _failing_calls(self) -> Counter[bool]:
+        """By whether they are for a reader."""
+        failing = self._failing.intersection(self._answering)
+        return Counter(call.for_reader for call in self._calls if call.holder in failing)
+
+    def _goes_first(self, table_id: str, now: float) -> bool:
+        return max(self._hurried_until.get(table_id, 0), self._read_until.get(table_id, 0)) > now
+
+    def _in_turn(self, now: float) -> Iterator[Entry]:
+        """Tables take turns, so that a small one does not wait behind a large one."""
+        for first in (True, False):
+            tables = [
+                table.values()
+                for table_id, table in self.tables.items()
+                if self._goes_first(table_id, now) == first
+            ]
+            yield from filter(None, itertools.chain.from_iterable(itertools.zip_longest(*tables)))
+
+    def _sources(self, entry: Entry, wanted: bool, now: float) -> list[str]:
+        """Once its holders are given up, any worker can look whether one left the tile in the store."""
+        holders = [
+            name for name in entry.tile.holders if name in self._answering and name not in entry.lacking
+        ]
+        if not (holders or entry.lacking) and self._are_given_up(entry, wanted, now):
+            holders = sorted(self._answering)[:2]
+        return [*holders, RELAY] if holders and self._failing.issuperset(holders) else holders
+
+    def _choose(
+        self, entry: Entry, holders: list[str], late: Set[str], wanted: bool, now: float
+    ) -> str | None:
+        """Every coordinator prefers the first holder, so that one worker sends the tile, and only once."""
+        asked = {call.holder for call in entry.calls if call.for_reader >= wanted}
+        free = [name for name in holders if name not in asked and self._retry_at.get(name, 0) <= now]
+        return min(free, key=late.__contains__, default=None)
+
+    def _is_lost(self, entry: Entry, wanted: bool, now: float) -> bool:
+        return bool(entry.lacking) and self._are_given_up(entry, wanted, now)
+
+    def _are_given_up(self, entry: Entry, wanted: bool, now: float) -> bool:
+        limit_s = READER_AWAY_S if wanted else AWAY_S
+        return all(
+            name in entry.lacking
+            or name not in self._listed
+            or now - self._silent_since.get(name, now) >= limit_s
+            for name in entry.tile.holders
+        )
+
+    def _batches(self, chosen: list[tuple[Entry, str]], *, for_reader: bool) -> Iterator[Call]:
+        """Batches shrink with the backlog, so that all streams are busy until its end."""
+        most = min(READER_BATCH_TILES if for_reader else BATCH_TILES, len(chosen) // (2 * self._streams))
+        filling: dict[str, Call] = {}
+        for entry, holder in chosen:
+            call = filling.get(holder)
+            if call and len(call.entries) < min(most, BATCH_BYTES // max(1, entry.tile.size_bytes)):
+                call.entries.append(entry)
+            else:
+                filling[holder] = Call(holder, [entry], for_reader)
+                yield filling[holder]
+
+    def _begin(self, call: Call, now: float) -> bool:
+        call.entries = [entry for entry in call.entries if not entry.stored]
+        if not call.entries:
+            return False
+        least_s = READER_LATE_S if call.for_reader else LATE_S
+        call.began, call.late_at = now, now + least_s + LATE_FACTOR * self._tile_s * len(call.entries)
+        self._calls.add(call)
+        for entry in call.entries:
+            entry.calls.append(call)
+        return True

@@ -1,0 +1,223 @@
+"""Makes two cohorts count the same alleles at the same markers, and drops the markers that are ambiguous."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Literal
+
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.selection import unusable
+from kinmul.data.cohorts.sources import Source, describe
+from kinmul.data.labels import (
+    UNKNOWN_ALLELE,
+    UNNAMED,
+    Marker,
+    comparable,
+    count_orders,
+    counts_first,
+    marker_differences,
+    places,
+    same_alleles,
+)
+from kinmul.errors import Refused
+
+Relation = Literal["same", "swapped", "flipped", "flipped_and_swapped", "ambiguous"]
+
+_COMPLEMENT = {"A": "T", "C": "G", "G": "C", "T": "A", UNKNOWN_ALLELE: UNKNOWN_ALLELE}
+_MOST_IN_OTHER_ORDER = 0.25  # of the markers that a frame shares with a file
+_MOST_AT_ONE_POSITION = 32  # more have no real position, and comparing them all would take quadratic time
+
+
+@dataclass(frozen=True)
+class Alignment:
+    """The shared markers, in A's order. Each report accounts for every marker of its cohort."""
+
+    a_columns: list[int]
+    b_columns: list[int]
+    swapped: list[bool]  # B counts the other allele
+    a_report: dict[str, int]
+    b_report: dict[str, int]
+
+
+def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False) -> tuple[Source, Source]:
+    """Returns both with the same columns. Cohorts that differ are aligned if `align`, and else refused."""
+    if a.axes and a.axes == b.axes[::-1]:
+        raise Refused(
+            "bad-input",
+            f"one input has the axes {a.axes} and the other {b.axes}; make both samples by markers",
+        )
+    if a.labels.markers is None or b.labels.markers is None:
+        if align:
+            bare = a if a.labels.markers is None else b
+            raise Refused("bad-input", f"--align needs marker labels, and {bare.name} has none")
+        _refuse_other_count(a, b, "both need the same markers in the same order")
+        _refuse_shuffled_numbers(a if a.labels.markers else b)
+        return a, b
+    known = counts_first(a.labels.markers, a.steps) or counts_first(b.labels.markers, b.steps)
+    left, right = comparable(a.labels.markers, b.labels.markers, order_is_known=known)
+    if align:
+        _refuse_other_orders(a.labels.markers, b.labels.markers, known)
+    if not align:
+        return a, _in_order(a, b, left, right)
+    found = align_markers(left, right)
+    _refuse_loss(a, b, found, Reading(allow_marker_loss=allow_marker_loss))
+    a, b = (
+        a.take(found.a_columns).after("align", b.origin, found.a_report),
+        b.take(found.b_columns, found.swapped).after("align", a.origin, found.b_report),
+    )
+    return a, replace(b, labels=replace(b.labels, markers=a.labels.markers))
+
+
+def align_markers(a: Sequence[Marker], b: Sequence[Marker], *, same_set: bool = False) -> Alignment:
+    """`same_set` is for lists that must match in full. There a position does for a marker without a name."""
+    at: defaultdict[tuple[str, int | str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+    for side, of_side in enumerate(places(a, b)):
+        for column, place in enumerate(of_side):
+            at[place][side].append(column)
+    shared: list[tuple[int, int, Relation]] = []
+    dropped: tuple[Counter[str], Counter[str]] = (Counter(), Counter())
+    for left, right in at.values():
+        shared += _pair_off({i: a[i] for i in left}, {j: b[j] for j in right}, dropped, same_set)
+    shared.sort()
+    corrected = Counter(relation for _, _, relation in shared if relation != "same")
+    return Alignment(
+        [i for i, _, _ in shared],
+        [j for _, j, _ in shared],
+        [relation.endswith("swapped") for _, _, relation in shared],
+        {"matched": len(shared), **dropped[0]},
+        {"matched": len(shared), **{str(how): count for how, count in corrected.items()}, **dropped[1]},
+    )
+
+
+def _pair_off(
+    a: dict[int, Marker], b: dict[int, Marker], dropped: tuple[Counter[str], Counter[str]], same_set: bool
+) -> list[tuple[int, int, Relation]]:
+    """Pairs the markers at one position that match exactly one of the other cohort. Counts the rest."""
+    crowded = max(len(a), len(b)) > _MOST_AT_ONE_POSITION
+    fits = [] if crowded else [(i, j, how) for i in a for j in b if (how := _relate(a[i], b[j], same_set))]
+    if len(a) == len(b) == len(fits) == 1 and fits[0][2] != "ambiguous":
+        return fits
+    partners = Counter(i for i, _, _ in fits), Counter(j for _, j, _ in fits)
+    unique = [fit for fit in fits if partners[0][fit[0]] == partners[1][fit[1]] == 1]
+    for side, columns in enumerate((a, b)):
+        relations = {fit[side]: fit[2] for fit in unique}
+        for column in columns:
+            if not (a and b):
+                dropped[side]["dropped_unshared"] += 1
+            elif column not in relations:
+                duplicate = crowded or partners[side][column]
+                dropped[side]["dropped_duplicate" if duplicate else "dropped_other_alleles"] += 1
+            elif relations[column] == "ambiguous":
+                dropped[side]["dropped_ambiguous"] += 1
+    return [fit for fit in unique if fit[2] != "ambiguous"]
+
+
+def _relate(a: Marker, b: Marker, same_set: bool) -> Relation | None:
+    """Without alleles, only the name tells a variant from another that begins at the same base."""
+    if not (a.counted or b.counted):  # the labels of a DataFrame or DataArray
+        if not same_alleles(a.alleles, b.alleles):  # they do not say which is counted, so none is swapped
+            return None
+        if UNNAMED in (a.name, b.name):
+            return "same" if same_set else "ambiguous"
+        return "same" if a.name == b.name else None
+    if a.name == UNNAMED and not a.position:  # nothing says where it is
+        return "ambiguous"
+    return _relate_alleles(a.alleles, b.alleles)
+
+
+def _relate_alleles(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
+    """What was done to A's alleles to give B's, or None if they are another variant's."""
+    readings: dict[Relation, tuple[str, str]] = {"same": b, "swapped": (b[1], b[0])}
+    if all(allele in _COMPLEMENT for allele in (*a, *b)):
+        counted, other = _COMPLEMENT[b[0]], _COMPLEMENT[b[1]]
+        readings |= {"flipped": (counted, other), "flipped_and_swapped": (other, counted)}
+    fitting = [how for how, alleles in readings.items() if same_alleles(a, alleles)]
+    if not fitting:
+        return None
+    # A/T and C/G fit in two ways. A marker whose other allele neither side knows may be one of those.
+    if len(fitting) > 1 or (UNKNOWN_ALLELE in a and UNKNOWN_ALLELE in b):
+        return "ambiguous"
+    # A/AT against AT/A may be one variant swapped, or an insertion against a deletion.
+    # Either side may be the one that shows it, since the other may know only one of its alleles.
+    if fitting[0] == "swapped" and any(len(counted) != len(other) for counted, other in (a, b)):
+        return "ambiguous"
+    # The only allele that one side knows may be the reference, and yet be spelt as the other's indel is.
+    # In a .bim, either column may hold the reference.
+    if UNKNOWN_ALLELE in (*a, *b) and any(UNKNOWN_ALLELE not in x and len(x[0]) != len(x[1]) for x in (a, b)):
+        return "ambiguous"
+    return fitting[0]
+
+
+def _in_order(a: Source, b: Source, left: list[Marker], right: list[Marker]) -> Source:
+    """Returns B if its markers are A's, or reorders it if they are bare names in another order."""
+    why = marker_differences(left, right) if a.markers == b.markers else "their numbers differ"
+    if why is None:
+        return b
+    columns = align_markers(left, right, same_set=a.markers == b.markers).b_columns
+    _refuse_other_count(a, b, f"pass --align to use the {len(columns):,} that can be matched")
+    by_name = not left[0].counted
+    if by_name and len(columns) == a.markers and not marker_differences(left, (right[j] for j in columns)):
+        moved = sum(i != j for i, j in enumerate(columns))
+        return b.take(columns).after("reorder", a.origin, {"reordered": moved})
+    hint = "; if its columns are samples, pass its transpose" if by_name and not columns else ""
+    raise Refused("bad-input", f"{a.name} and {b.name}: {why}{hint}")
+
+
+def _refuse_other_orders(a: list[Marker], b: list[Marker], order_is_known: bool) -> None:
+    """A frame's genotypes are never swapped, and only a clear majority tells which allele it counts."""
+    of_frame, of_file = sorted((a, b), key=lambda side: bool(side[0].counted))
+    if of_frame[0].counted or not (of_frame[0].other and of_file[0].counted):
+        return
+    first, second = count_orders(of_file, of_frame)
+    if order_is_known and second > first:
+        raise Refused(
+            "bad-input",
+            f"the array counts another allele than the file at {second:,} of {first + second:,} markers; "
+            "take 2 minus its genotypes there, and exchange COUNTED and ALT",
+        )
+    if not order_is_known and min(first, second) > _MOST_IN_OTHER_ORDER * (first + second):
+        raise Refused(
+            "bad-input",
+            f"the array lists the file's counted allele first at {first:,} markers and second at {second:,}, "
+            "so nothing shows which it counts; call the counted allele's labels COUNTED, and the other's ALT",
+        )
+
+
+def _refuse_shuffled_numbers(source: Source) -> None:
+    """pandas' default column numbers count as no labels only while they are in order."""
+    names = [marker.name for marker in source.labels.markers or () if not marker.counted]
+    numbers = [str(number) for number in range(len(names))]
+    if names != numbers and set(names) == set(numbers):
+        raise Refused(
+            "bad-input",
+            f"{source.name} has the columns 0 to {len(names) - 1:,} in another order, and the other input "
+            "has no marker labels; sort the columns, or name the markers of both",
+        )
+
+
+def _refuse_other_count(a: Source, b: Source, remedy: str) -> None:
+    if a.markers != b.markers:
+        raise Refused(
+            "bad-input", f"{a.name} has {a.markers:,} markers and {b.name} has {b.markers:,}; {remedy}"
+        )
+
+
+def _refuse_loss(a: Source, b: Source, found: Alignment, reading: Reading) -> None:
+    """Compares with the cohort that has fewer markers, since a SNP array matches little of a sequenced one.
+
+    Markers that were dropped as unusable count as lost too, so that two losses cannot each stay under half.
+    """
+    remedy = "check that both are on the same genome build"
+    if not all(side.labels.markers and side.labels.markers[0].counted for side in (a, b)):
+        remedy += ", and that they give their markers the same names, since one has no alleles to go by"
+    elif all({marker.other for marker in side.labels.markers or ()} == {UNKNOWN_ALLELE} for side in (a, b)):
+        remedy = "one of them must name both alleles, or a swap cannot be told from another strand"
+    if not found.a_columns:
+        raise Refused(
+            "bad-input",
+            f"{a.name} and {b.name} share no marker that can be aligned ({describe(found.a_report)}); "
+            f"{remedy}",
+        )
+    possible = min(side.markers + unusable(side.report) for side in (a, b))
+    what = f"{a.name} ({describe(a.report | found.a_report)}) and {b.name}: --align matches"
+    reading.refuse_loss(len(found.a_columns), possible, what, remedy)

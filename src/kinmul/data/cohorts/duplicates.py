@@ -1,0 +1,80 @@
+"""Refuses samples that cannot be told apart, and markers that would count twice."""
+
+from collections import Counter
+from collections.abc import Hashable, Iterator, Sequence
+
+from kinmul.data.labels import UNNAMED, Marker, SourceLabels, spelling
+from kinmul.errors import Refused
+
+_OTHER_STRAND = str.maketrans("ACGT", "TGCA")
+
+
+def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:
+    """As in PLINK, an IID need be unique only within its family."""
+    if labels.samples is None:
+        return
+    counts = Counter(zip(labels.families or [""] * len(labels.samples), labels.samples, strict=True))
+    if repeated := [(" ".join(ids).strip(), count) for ids, count in counts.items() if count > 1]:
+        raise Refused(
+            "bad-input",
+            f"{name} has duplicate sample IDs: {len(repeated):,} of its {len(counts):,} IDs, such as "
+            f"{repeated[0][0]!r} ({repeated[0][1]:,} times); give each sample an ID of its own, or pass "
+            "--allow-duplicate-ids",
+        )
+
+
+def refuse_repeated_markers(name: str, markers: Sequence[Marker]) -> None:
+    """Two probes for one variant have different names and pass, as they do in PLINK."""
+    known = [marker for marker in markers if marker.position or marker.name != UNNAMED]
+    alike = Counter((marker.name, marker.position) for marker in known)  # so that few need be normalised
+    variants: dict[Hashable, list[Marker]] = {}
+    spelt = spelling(markers)
+    for marker in known:
+        if alike[marker.name, marker.position] > 1:
+            # A/AT and AT/A are an insertion and a deletion, to which dbSNP often gives one name.
+            alleles = marker.alleles if len(set(map(len, marker.alleles))) > 1 else _either_way(marker)
+            key = marker.name, spelt(marker.chromosome), marker.position, *alleles
+            variants.setdefault(key, []).append(marker)
+    if repeated := [copies[0] for copies in variants.values() if copies[1:]]:
+        distinct = len(known) - sum(len(copies) - 1 for copies in variants.values())
+        raise Refused(
+            "bad-input",
+            f"{name} has duplicate markers, which would count twice: {len(repeated):,} of its "
+            f"{distinct:,}, such as {repeated[0]}; remove the copies (`plink2 --rm-dup force-first`), or "
+            "pass --allow-duplicate-markers",
+        )
+
+
+def refuse_overlap(files: Sequence[tuple[str, Sequence[Marker]]]) -> None:
+    """`files` are the names and markers of one cohort's files. No variant may be in two of them."""
+    homes: dict[Hashable, int] = {}
+    repeated: list[tuple[Marker, str, str]] = []
+    spelt = spelling(marker for _, markers in files for marker in markers)
+    for number, (name, markers) in enumerate(files):
+        for marker in markers:
+            keys = _identities(marker, spelt(marker.chromosome))
+            earliest = min([number, *(homes.setdefault(key, number) for key in keys)])
+            if earliest != number:
+                repeated.append((marker, files[earliest][0], name))
+    if repeated:
+        marker, first, second = repeated[0]
+        raise Refused(
+            "bad-input",
+            f"{len(repeated):,} markers are in more than one of the {len(files):,} files and would count "
+            f"twice, such as {marker}, in {first} and in {second}; name only one file for each part of the "
+            "genome, or pass --allow-duplicate-markers",
+        )
+
+
+def _either_way(marker: Marker) -> list[str]:
+    """Its alleles in a form that neither a swap nor the other strand changes."""
+    return min(sorted(marker.alleles), sorted(each.translate(_OTHER_STRAND) for each in marker.alleles))
+
+
+def _identities(marker: Marker, chromosome: str) -> Iterator[Hashable]:
+    """A copy may have been renamed or moved to another genome build, and its alleles swapped or flipped."""
+    alleles = _either_way(marker)
+    if marker.position:
+        yield (chromosome, marker.position, *alleles)
+    if marker.name != UNNAMED:
+        yield (chromosome, marker.name, *alleles)

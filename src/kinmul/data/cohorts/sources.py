@@ -1,0 +1,305 @@
+"""Opens files and arrays as validated, packed rows of genotypes."""
+
+import os
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
+from fractions import Fraction
+from pathlib import Path
+from typing import Any, Self, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data import species
+from kinmul.data.chunks import MAX_MARKERS, chunk_rows
+from kinmul.data.cohorts import duplicates, files
+from kinmul.data.cohorts.frequencies import called_enough, common_enough
+from kinmul.data.cohorts.reading import Location, Missing, Reading
+from kinmul.data.cohorts.selection import Selection, read_panels, short_name
+from kinmul.data.formats import frames, npy
+from kinmul.data.formats.arrays import ArrayRows, Matrix, in_memory
+from kinmul.data.labels import COUNTS_FIRST, SourceLabels, Step, recorded_autosomes, refuse_control_characters
+from kinmul.data.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
+from kinmul.data.panel import Versions
+from kinmul.errors import Refused
+
+COUNTERS = 4  # threads
+
+
+@dataclass(frozen=True, kw_only=True)
+class Source:
+    """A cohort on the researcher's machine. Any number of threads may read it at once."""
+
+    name: str
+    samples: int
+    markers: int
+    read: Callable[[int, int], Packed]  # like `packed`, but lets missing calls through
+    missing: Missing = "refuse"
+    labels: SourceLabels = field(default_factory=SourceLabels)
+    files: tuple[str, ...] = ()  # their names, without folders
+    axes: tuple[str, ...] = ()  # what a DataFrame or DataArray calls its rows and its columns
+    report: dict[str, int] = field(default_factory=dict)  # what was left out or corrected, for the provenance
+    steps: tuple[Step, ...] = ()  # the same, step by step
+
+    def __post_init__(self) -> None:
+        if self.missing not in ("refuse", "pairwise"):
+            raise Refused("bad-input", f"missing is 'refuse' or 'pairwise', not {self.missing!r}")
+        if not (self.samples and self.markers):
+            size = f"{self.samples:,} samples and {self.markers:,} markers"
+            left_out = f" ({describe(self.report)})" if self.report else ""
+            raise Refused("bad-input", f"{self.name} is empty: it has {size}{left_out}")
+        if self.markers > MAX_MARKERS:
+            raise Refused(
+                "bad-input",
+                f"{self.name} has {self.markers:,} markers, and beyond {MAX_MARKERS:,} a table's entries "
+                "could be too large for int32; split the markers and add up the tables",
+            )
+
+    @property
+    def origin(self) -> str:
+        """What the provenance of another cohort calls this one."""
+        opened = [step.value for step in self.steps if step.step in ("read", "stored")]
+        return str(opened[-1]) if opened else self.name
+
+    def packed(self, lo: int, hi: int) -> Packed:
+        """The packed rows of samples `lo` to `hi`. `hi` may lie past the end."""
+        rows = self.read(min(lo, self.samples), min(hi, self.samples))
+        if self.missing == "refuse" and count_missing(rows, self.markers):
+            raise self._refuse_missing()
+        return rows
+
+    def spans(self) -> Iterator[tuple[int, int]]:
+        """Yields the range of samples (lo, hi) of each input chunk."""
+        step = chunk_rows(self.markers)
+        return ((lo, min(lo + step, self.samples)) for lo in range(0, self.samples, step))
+
+    def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> Self:
+        """Selects these markers, in this order. Those that are `swapped` count their other allele."""
+        order, turned = np.array(columns), np.flatnonzero(swapped)
+
+        def read(lo: int, hi: int) -> Packed:
+            return take_markers(self.read(lo, hi), self.markers, order, turned)
+
+        markers = self.labels.markers and [self.labels.markers[column] for column in columns]
+        return replace(self, markers=len(columns), read=read, labels=replace(self.labels, markers=markers))
+
+    def take_samples(self, rows: Sequence[int]) -> Self:
+        """Selects these samples, which are in ascending order."""
+        chosen, step = np.array(rows), chunk_rows(self.markers)
+
+        def read(lo: int, hi: int) -> Packed:
+            some = chosen[lo:hi]
+            groups = np.split(some, np.flatnonzero(np.diff(some // step)) + 1) if len(some) else []
+            parts = [self.read(int(each[0]), int(each[-1]) + 1)[each - each[0]] for each in groups]
+            return np.concatenate(parts) if parts else self.read(0, 0)
+
+        samples, families = (
+            ids and [ids[row] for row in rows] for ids in (self.labels.samples, self.labels.families)
+        )
+        labels = replace(self.labels, samples=samples, families=families)
+        return replace(self, samples=len(rows), read=read, labels=labels)
+
+    def count_codes(self) -> NDArray[np.int64]:
+        """(markers, 4): how many samples have 0, 1 or 2 copies at each marker, and how many have no call."""
+        spans = list(self.spans())
+
+        def count(first: int) -> NDArray[np.int64]:
+            counts = (count_by_marker(self.read(*span), self.markers) for span in spans[first::COUNTERS])
+            return sum(counts, start=np.zeros((self.markers, 4), np.int64))
+
+        with ThreadPoolExecutor(COUNTERS) as pool:
+            return np.asarray(np.sum(list(pool.map(count, range(COUNTERS))), axis=0))
+
+    def after(self, step: str, value: str, counts: dict[str, int]) -> Self:
+        """Notes the step that has just given the source its present size."""
+        return self.noting([Step(step, value, self.samples, self.markers, counts)])
+
+    def noting(self, steps: Iterable[Step]) -> Self:
+        """Adds the steps to its record, and their counts to its report."""
+        steps, report = tuple(steps), dict(self.report)
+        for what, count in (each for step in steps for each in step.counts.items()):
+            report[what] = count if what == "matched" else count + report.get(what, 0)
+        return replace(self, steps=self.steps + steps, report=report)
+
+    def _refuse_missing(self) -> Refused:
+        counts = {span: count_missing(self.read(*span), self.markers) for span in self.spans()}
+        lo, hi = next(span for span, count in counts.items() if count)
+        first = int((unpack(self.read(lo, hi), self.markers) == MISSING).argmax())
+        row, column = divmod(lo * self.markers + first, self.markers)
+        where = f"row {row}, column {column}"
+        if self.labels.samples and self.labels.markers:
+            where = f"sample {self.labels.samples[row]}, marker {self.labels.markers[column].name}"
+        return refuse_missing(self.name, sum(counts.values()), where)
+
+
+def refuse_missing(name: str, count: int, first: str) -> Refused:
+    return Refused(
+        "bad-input",
+        f"{name} has {count:,} missing calls, the first at {first}; impute them, drop their markers with "
+        "--geno 0, or pass --missing pairwise to count over the markers called in both samples",
+    )
+
+
+Genotypes = Location | Sequence[Location] | Matrix | Sequence[Sequence[float]] | Source
+
+
+def open_source(source: Genotypes, **options: Any) -> Source:
+    """`read_source` with the fields of `Reading` as keywords, for tests and benchmarks."""
+    return read_source(source, Reading(**options))
+
+
+def read_source(genotypes: Genotypes, reading: Reading) -> Source:
+    """Opens a path, a pattern or a list of paths, or anything with .shape and row slices.
+
+    Several files hold the same samples at successive markers. A file that is stored marker by marker is read
+    to its end here, into a scratch file. A Source was checked when it was opened, and is not checked again.
+    """
+    if isinstance(genotypes, Source):
+        return filter_markers([_select(genotypes, reading)], reading)[0]
+    given = genotypes if isinstance(genotypes, list | tuple) else [genotypes]
+    locations = [location for location in given if isinstance(location, str | os.PathLike)]
+    if locations and len(locations) == len(given):
+        source = _read_files(files.find(locations), reading)
+    else:
+        source = _select(_read_array(_as_array(genotypes), reading), reading)
+    # Aligning leaves out the markers that are listed twice, and counts them.
+    if source.labels.markers and not (reading.allow_duplicate_markers or reading.align):
+        duplicates.refuse_repeated_markers(source.name, source.labels.markers)
+    return filter_markers([source], reading)[0]
+
+
+def mostly_not_found(sources: Sequence[Source]) -> str | None:
+    """A list may well cover other cohorts too, so as in plink2 this is not refused."""
+    steps = [[step for step in source.steps if step.step == "keep"][-1] for source in sources]
+    by_family = all(source.labels.families for source in sources)
+    kept = {  # a sample may be in both cohorts
+        ids
+        for labels in (source.labels for source in sources)
+        for ids in zip(labels.samples or (), *[labels.families or ()] * by_family, strict=True)
+    }
+    found = max(len(kept), *(step.samples for step in steps))
+    listed = max(step.samples + step.counts.get("samples_not_found", 0) for step in steps)
+    if 2 * found >= listed:
+        return None
+    return f"--keep lists {listed:,} samples, and only {found:,} were found. Check its FIDs and IIDs."
+
+
+def describe(report: dict[str, int]) -> str:
+    return ", ".join(f"{what.replace('_', ' ')} {count:,}" for what, count in report.items())
+
+
+def _read_files(paths: list[Path], reading: Reading) -> Source:
+    name = str(paths[0]) + (f" with {len(paths) - 1} more files" if paths[1:] else "")
+    arrays = paths[0].suffix == ".npy"
+    versions = Versions([each for path in paths for each in files.parts_of(path)])
+    rows, labels, steps = (
+        (npy.read(paths, name), SourceLabels(), []) if arrays else read_panels(paths, name, reading)
+    )
+    versions.refuse_change()
+    if quoted := next((each.chromosome for each in labels.markers or () if '"' in each.chromosome), None):
+        raise Refused(
+            "bad-input",
+            f"{name} has the chromosome {quoted} in quotes, where X could pass for an autosome; "
+            "write the file without them (in R, with `quote = FALSE`)",
+        )
+    source = Source(
+        name=name,
+        samples=rows.samples,
+        markers=rows.markers,
+        read=rows.packed,
+        missing=reading.missing,
+        labels=labels,
+        files=tuple(path.name for path in paths),
+        report={what: count for step in steps for what, count in step.counts.items()},
+        steps=tuple(steps),
+    )
+    return _select(source.after("read", short_name(paths), {}), reading) if arrays else source
+
+
+def _read_array(array: Matrix, reading: Reading) -> Source:
+    frame = frames.read(array)
+    if not reading.allow_duplicate_ids:
+        duplicates.refuse_duplicate_ids(frame.name, frame.labels)
+    names = (marker.name for marker in frame.labels.markers or ())
+    refuse_control_characters(frame.labels.samples, frame.labels.families, names)
+    rows = ArrayRows(frame.rows, frame.name, transposed=frame.transposed)
+    source = Source(
+        name=frame.name,
+        samples=rows.samples,
+        markers=rows.markers,
+        read=rows.packed,
+        missing=reading.missing,
+        labels=frame.labels,
+        axes=frame.axes,
+    ).after("read", frame.name, {})
+    return source.after(COUNTS_FIRST, "COUNTED", {}) if frame.counts_first else source
+
+
+def _select(source: Source, reading: Reading) -> Source:
+    """Applies to any other source what `read_panels` applies to files, or refuses. No option is ignored."""
+    samples, markers = source.labels.samples, source.labels.markers or []
+    for option, asked, possible, needed in (
+        ("--keep", reading.keep is not None, samples, "sample IDs"),
+        ("--extract", reading.extract is not None, markers, "marker names"),
+        ("--autosomes", reading.autosomes, markers and markers[0].chromosome, "chromosomes"),
+    ):
+        if asked and not possible:
+            raise Refused("bad-input", f"{option} needs {needed}, and {source.name} names none; slice it")
+    if not reading.filters:
+        return source
+    if reading.autosomes or reading.autosomes_if_known:
+        species.refuse_other_declaration(source.name, recorded_autosomes(source.steps))
+    selection = Selection(reading)
+    rows = selection.choose_samples(samples, source.labels.families, source.name) if samples else None
+    columns = selection.choose_markers(markers, {}, source.name)
+    source = source.noting(selection.steps(source.samples, source.markers))
+    if rows is not None and len(rows) < source.samples:
+        source = source.take_samples(rows)
+    if len(columns) < len(markers):
+        source = source.take(columns)
+    if markers:
+        selection.refuse_losses(source.name)
+    return source
+
+
+def _as_array(rows: object) -> Matrix:
+    if hasattr(rows, "shape") and not hasattr(rows, "__getitem__"):
+        raise Refused(
+            "bad-input", f"this {type(rows).__name__} cannot be sliced; pass its file's path, or an array"
+        )
+    try:
+        return cast(Matrix, rows) if hasattr(rows, "shape") else in_memory(rows)
+    except (ValueError, TypeError) as error:
+        raise Refused(
+            "bad-input", f"a cohort is a path or a matrix of samples by markers: {error}"
+        ) from error
+
+
+def filter_markers(sources: Sequence[Source], reading: Reading) -> list[Source]:
+    """`sources` have the same markers, and keep the same.
+
+    So their samples are counted together, as plink2 would count them in the merged cohort.
+    """
+    if reading.geno is None and reading.maf is None:
+        return list(sources)
+    counts = np.sum([source.count_codes() for source in sources], axis=0)
+    kept = np.ones(len(counts), bool)
+    steps = []
+    for option, threshold, test, reason in (
+        ("geno", reading.geno, called_enough, "dropped_often_missing"),
+        ("maf", reading.maf, common_enough, "dropped_rare"),
+    ):
+        if threshold is not None:
+            before = int(kept.sum())
+            kept &= test(counts, Fraction(str(float(threshold))))
+            left = int(kept.sum())
+            steps.append(
+                Step(option, float(threshold), 0, left, {reason: before - left} if left < before else {})
+            )
+    columns = np.flatnonzero(kept).tolist()
+    return [
+        source.noting(step._replace(samples=source.samples) for step in steps).take(columns)
+        for source in sources
+    ]

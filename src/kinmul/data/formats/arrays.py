@@ -1,0 +1,80 @@
+"""Arrays, and anything else with a shape and row slices: samples by markers."""
+
+import threading
+from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data.chunks import row_bytes
+from kinmul.data.packing import MISSING, pack
+from kinmul.errors import Refused
+
+MISSING_VALUES = (-1, -9, -127)  # of scikit-allel, pgenlib and bed-reader; NaN and masked entries count too
+_FETCH_ENTRIES = 1 << 23
+_PACK_ENTRIES = 1 << 21  # with fewer, the threads of an upload mostly wait for each other to release the GIL
+
+
+class Matrix(Protocol):
+    """Anything with a shape and row slices."""
+
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+
+    def __getitem__(self, rows: slice, /) -> object: ...
+
+
+def in_memory(rows: Any) -> NDArray[Any]:
+    """As `np.asarray`, which drops the mask of a Dask array, also inside a DataArray, or of listed rows."""
+    if hasattr(rows, "__dask_graph__") and rows.__dask_graph__() is not None:
+        rows = (rows.data if hasattr(rows, "dims") and hasattr(rows, "shape") else rows).compute()
+    if isinstance(rows, list | tuple) and any(map(np.ma.isMaskedArray, rows)):
+        return np.ma.stack(rows)
+    return rows if isinstance(rows, np.ma.MaskedArray) else np.asarray(rows)
+
+
+class ArrayRows:
+    def __init__(self, array: Matrix, name: str, *, transposed: bool = False) -> None:
+        """`transposed` means that these rows are the user's columns, which matters for messages."""
+        shape = tuple(array.shape)
+        if len(shape) != 2 or not all(isinstance(size, int | np.integer) for size in shape):
+            raise Refused("bad-input", f"{name} has the shape {shape}; a cohort is samples by markers")
+        self.samples, self.markers = int(shape[0]), int(shape[1])
+        self._array, self._name, self._transposed = array, name, transposed
+        self._turn = threading.Lock()  # not every kind of array can be sliced by two threads at once
+
+    def packed(self, lo: int, hi: int) -> Packed:
+        out = np.empty((hi - lo, row_bytes(self.markers)), np.uint8)
+        fetch, step = (max(1, entries // self.markers) for entries in (_FETCH_ENTRIES, _PACK_ENTRIES))
+        for top in range(lo, hi, fetch):
+            rows = self._fetch(top, min(top + fetch, hi))
+            for start in range(0, len(rows), step):
+                some = rows[start : start + step]
+                out[top - lo + start :][: len(some)] = pack(self._codes(some, top + start))
+        return out
+
+    def _fetch(self, lo: int, hi: int) -> NDArray[np.number]:
+        with self._turn:
+            rows = in_memory(self._array[lo:hi])
+        if rows.dtype.kind not in "biuf":
+            raise Refused("bad-input", f"{self._name} holds {rows.dtype}; genotypes are the numbers 0, 1, 2")
+        if rows.shape != (hi - lo, self.markers):
+            wanted = (hi - lo, self.markers)
+            raise Refused("bad-input", f"{self._name}[{lo}:{hi}] has the shape {rows.shape}, not {wanted}")
+        return np.ma.filled(rows.astype(float), np.nan) if np.ma.isMaskedArray(rows) else rows
+
+    def _codes(self, values: NDArray[np.number], top: int) -> NDArray[np.number]:
+        if values.dtype.kind != "f" and values.min() >= 0 and values.max() <= 2:
+            return values
+        valid = (values == 0) | (values == 1) | (values == 2)
+        if valid.all():
+            return values
+        wrong = ~(valid | np.isnan(values) | np.isin(values, MISSING_VALUES))
+        if wrong.any():
+            row, column = np.argwhere(wrong)[0]
+            value = values[row, column]
+            row, column = (column, top + row) if self._transposed else (top + row, column)
+            why = "fractional dosages are never rounded" if 0 < value < 2 else "genotypes are 0, 1 or 2"
+            raise Refused("bad-input", f"{self._name} has {value} at row {row}, column {column}; {why}")
+        return np.where(valid, values, MISSING)

@@ -1,0 +1,163 @@
+"""VCF Zarr, as bio2zarr and sgkit write it."""
+
+import math
+import struct
+from collections.abc import Generator
+from itertools import product
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import zarr
+from numpy.typing import NDArray
+
+from kinmul.data.calls import NO_COPY, from_alleles, from_dosages
+from kinmul.data.chunks import row_bytes
+from kinmul.data.labels import UNKNOWN_ALLELE, Marker
+from kinmul.data.packing import pack
+from kinmul.data.panel import Flaw, Panel, Slab, bad_file
+
+_SLAB_BYTES = 64 << 20  # generous, since a chunk that is taller than a slab is expanded once for each
+_FETCH_CALLS = 1 << 23
+_NEEDED = ("call_genotype", "sample_id", "contig_id", "variant_contig", "variant_position", "variant_allele")
+_DOSAGES = ("call_DS", "call_HDS", "call_dosage")
+_MASK = "call_genotype_mask"
+_BLOSC_HEADER = struct.Struct("<12xI")  # it ends with the size of the compressed chunk
+_NOT_STORED = 2**64 - 1  # in a shard's index
+
+
+def read(path: Path, hard_calls: bool) -> Panel:
+    group = zarr.open_group(path.absolute(), mode="r", use_consolidated=False)  # that copy may be stale
+    dosages = () if hard_calls else _DOSAGES
+    optional = (*dosages, "variant_id", _MASK)
+    arrays: dict[str, Any] = {name: group[name] for name in (*_NEEDED, *optional) if name in group}
+    for name in optional:
+        if name not in arrays and any(each.is_file() for each in (path / name).rglob("*")):
+            raise bad_file(path / name, "has lost its metadata (.zarray or zarr.json); copy it again")
+    _check(path, arrays)
+    return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays))
+
+
+def _check(path: Path, arrays: dict[str, Any]) -> None:
+    if absent := [name for name in _NEEDED if name not in arrays]:
+        raise bad_file(path, f"is not VCF Zarr with called genotypes: it lacks {', '.join(absent)}")
+    if (kind := arrays["call_genotype"].dtype).kind not in "iu":
+        raise bad_file(path, f"call_genotype holds {kind}, and not the numbers of alleles; write it as int8")
+    markers, samples = arrays["variant_position"].shape[0], arrays["sample_id"].shape[0]
+    for name, array in arrays.items():
+        start = {"call": (markers, samples), "variant": (markers,)}.get(name.split("_")[0], ())
+        if array.shape[: len(start)] != start:
+            size = f"{markers:,} markers and {samples:,} samples"
+            raise bad_file(path, f"{name} has the shape {array.shape}, but there are {size}")
+        if not name.startswith("call_"):  # those have too many files to open before the first slab
+            _refuse_cut_chunks(path / name, array, slice(0, array.shape[0]))
+        # Zarr leaves out chunks of zeros, and reads lost ones as zeros. Only the mask and the first contig's
+        # number make such chunks in the ordinary course.
+        chunks = _chunks(array)
+        lost = 0 if name == _MASK else chunks - array.nchunks_initialized
+        if lost and not (name == "variant_contig" and _first_contig_is_in_order(arrays)):
+            raise bad_file(
+                path,
+                f"{name} lacks {lost:,} of its {chunks:,} chunks; copy it again, or if they truly "
+                "hold only zeros, write it with zarr's write_empty_chunks",
+            )
+    if _MASK in arrays and arrays[_MASK].shape != arrays["call_genotype"].shape:
+        raise bad_file(path, f"{_MASK} does not have the shape of call_genotype")
+
+
+def _refuse_cut_chunks(folder: Path, array: Any, rows: slice) -> None:
+    """Blosc reads on beyond the end of a cut chunk, and Zarr fills in what a cut shard lacks."""
+    spans = [rows, *(slice(0, size) for size in array.shape[1:])]
+    sides = zip(spans, array.shards or array.chunks, strict=True)
+    for place in product(*(range(span.start // side, -(-span.stop // side)) for span, side in sides)):
+        file = folder / array.metadata.encode_chunk_key(place)
+        if file.is_file() and file.stat().st_size < _least_bytes(file, array):
+            raise bad_file(file, "is truncated; copy it again")
+
+
+def _least_bytes(file: Path, array: Any) -> int:
+    """The size that a chunk or shard states for itself. The other codecs notice a cut on their own."""
+    if array.shards:
+        if array.metadata.codecs[0].to_dict()["configuration"]["index_location"] == "end":
+            return 1  # a cut spoils the index's checksum
+        count = 2 * math.prod(array.shards) // math.prod(array.chunks)
+        if len(index := np.fromfile(file, "<u8", count)) < count:
+            return 8 * count
+        return max((at + size for at, size in index.reshape(-1, 2).tolist() if at != _NOT_STORED), default=1)
+    if not any("Blosc" in type(codec).__name__ for codec in (*array.filters, *array.compressors)[-1:]):
+        return 1
+    with file.open("rb") as stream:
+        header = stream.read(_BLOSC_HEADER.size).ljust(_BLOSC_HEADER.size, b"\xff")
+    return int(_BLOSC_HEADER.unpack(header)[0])
+
+
+def _chunks(array: Any) -> int:
+    """Zarr counts all the chunks of a shard as stored, even those that overhang the array."""
+    sides = zip(array.shape, array.shards or array.chunks, array.chunks, strict=True)
+    return math.prod(-(-size // shard) * (shard // chunk) for size, shard, chunk in sides)
+
+
+def _first_contig_is_in_order(arrays: dict[str, Any]) -> bool:
+    """Markers that a loss has moved there show by coming after another contig's, or by their positions."""
+    contigs = arrays["variant_contig"][:]
+    if arrays["contig_id"].shape[0] == 1:
+        return not contigs.any()
+    first = contigs == (arrays["variant_contig"].fill_value or 0)
+    count = int(first.sum())
+    positions = arrays["variant_position"][:count]
+    return bool(contigs.min() >= 0 and first[:count].all() and (positions[1:] >= positions[:-1]).all())
+
+
+def _slabs(path: Path, arrays: dict[str, Any]) -> Generator[Slab, None, None]:
+    count, samples, _ = arrays["call_genotype"].shape
+    step = max(1, min(arrays["call_genotype"].chunks[0], _SLAB_BYTES // row_bytes(samples)))
+    contigs = _strings(arrays["contig_id"][:])
+    for start in range(0, count, step):
+        rows = slice(start, min(start + step, count))
+        for name, array in arrays.items():
+            if name.startswith("call_"):
+                _refuse_cut_chunks(path / name, array, rows)
+        yield _slab(path, arrays, rows, _markers(arrays, rows, contigs))
+
+
+def _slab(path: Path, arrays: dict[str, Any], rows: slice, markers: list[Marker]) -> Slab:
+    genotypes = arrays["call_genotype"]
+    listed = np.array([0 if m.counted == UNKNOWN_ALLELE else 1 + m.counted.count(",") for m in markers])
+    flaws: dict[int, Flaw] = {}
+    parts = []
+    step = 4 * row_bytes(min(genotypes.chunks[1], 1 + 4 * _FETCH_CALLS // len(markers)))
+    for left in range(0, genotypes.shape[1], step):
+        alleles = genotypes[rows, left : left + step]
+        if _MASK in arrays:  # it also covers the copies that a sample does not have
+            masked = arrays[_MASK][rows, left : left + step].astype(bool)
+            alleles = np.where(masked & (alleles >= 0), np.int8(-1), alleles)
+        wrong = (alleles.max(axis=(1, 2)) > listed) | (alleles.min(axis=(1, 2)) < NO_COPY)
+        if wrong.any():
+            raise bad_file(path, f"{markers[wrong.argmax()]} has a call of an allele that it does not list")
+        codes, polyploid = from_alleles(alleles)
+        parts.append(pack(codes))
+        flaws |= _flag(polyploid, "polyploid")
+        for name in arrays.keys() & _DOSAGES:
+            dosages = arrays[name][rows, left : left + step]
+            flaws |= _flag(from_dosages(dosages.reshape(len(markers), -1))[1], "fractional")
+    return Slab(markers, np.hstack(parts), flaws | _flag(listed > 1, "multi_allelic"))
+
+
+def _flag(rows: NDArray[np.bool_], flaw: Flaw) -> dict[int, Flaw]:
+    return dict.fromkeys(np.flatnonzero(rows).tolist(), flaw)
+
+
+def _markers(arrays: dict[str, Any], rows: slice, contigs: list[str]) -> list[Marker]:
+    positions = arrays["variant_position"][rows].tolist()
+    names = _strings(arrays["variant_id"][rows]) if "variant_id" in arrays else ["."] * len(positions)
+    alleles = map(_strings, arrays["variant_allele"][rows])
+    return [
+        Marker(name or ".", contigs[contig], position, ",".join(filter(None, alt)) or UNKNOWN_ALLELE, ref)
+        for name, contig, position, (ref, *alt) in zip(
+            names, arrays["variant_contig"][rows].tolist(), positions, alleles, strict=True
+        )
+    ]
+
+
+def _strings(array: NDArray[np.generic]) -> list[str]:
+    return [item.decode() if isinstance(item, bytes) else str(item) for item in array.tolist()]

@@ -1,0 +1,105 @@
+"""Two-bit codes, four to a byte, as `kinmul.arithmetic.kernel.operand` lays them out."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data.chunks import row_bytes
+
+MISSING = 3
+LOW_BITS = 0x55
+_BLOCK_BYTES = 1 << 18  # what `transpose` turns at a time, so that it stays in the cache
+_SUMMED_ROWS = 255  # the most whose count fits a byte
+_CODES = ((np.arange(256)[:, None] >> np.array([0, 2, 4, 6])) & 3).astype(np.uint8)
+
+
+def pack(codes: NDArray[np.number]) -> Packed:
+    """(rows, columns) codes from 0 to 3, of any number type."""
+    rows, columns = codes.shape
+    wide = np.empty((rows, 4 * row_bytes(columns)), np.uint8)
+    wide[:, :columns] = codes
+    wide[:, columns:] = MISSING
+    words = wide.view("<u4")
+    words *= 0x01041040  # moves each byte's two bits to their place in the top byte
+    words >>= 24
+    return words.astype(np.uint8)
+
+
+def unpack(packed: Packed, columns: int) -> NDArray[np.uint8]:
+    codes: NDArray[np.uint8] = _CODES.take(packed, axis=0)
+    return codes.reshape(len(packed), 4 * packed.shape[1])[:, :columns]
+
+
+def count_missing(packed: Packed, columns: int) -> int:
+    both = packed >> 1
+    both &= packed
+    both &= LOW_BITS
+    return int(np.bitwise_count(both[both != 0]).sum()) - len(packed) * (-columns % 4)
+
+
+def count_other_allele(packed: Packed) -> Packed:
+    """Zeros become twos and twos zeros."""
+    return packed ^ ((~packed & LOW_BITS) * 2)
+
+
+def count_by_marker(packed: Packed, columns: int) -> NDArray[np.int64]:
+    """(columns, 4): how many rows have each code in each column."""
+    rows, width = packed.shape
+    set_bits = np.zeros((3, width, 4), np.int64)  # codes with their low bit set, their high bit, and both
+    for top in range(0, rows, _SUMMED_ROWS):
+        some = packed[top : top + _SUMMED_ROWS]
+        low, high = some & LOW_BITS, (some >> 1) & LOW_BITS
+        for sums, bits in zip(set_bits, (low, high, low & high), strict=True):
+            threes = bits[::3].copy()  # three rows add up within the two bits of each code
+            for other in (bits[1::3], bits[2::3]):
+                threes[: len(other)] += other
+            for place in range(4):
+                sums[:, place] += ((threes >> 2 * place) & 3).sum(axis=0, dtype=np.uint8)
+    odd, large, missing = set_bits.reshape(3, -1)[:, :columns]
+    return np.stack([rows - odd - large + missing, odd - missing, large - missing, missing], axis=1)
+
+
+def take_markers(
+    packed: Packed, columns: int, chosen: NDArray[np.int64], swapped: NDArray[np.int64]
+) -> Packed:
+    """The chosen columns in their order. Those at the places `swapped` count their other allele."""
+    by_marker = transpose(packed, columns).take(chosen, axis=0)
+    by_marker[swapped] = count_other_allele(by_marker[swapped])
+    return transpose(by_marker, len(packed))
+
+
+def transpose(packed: Packed, columns: int) -> Packed:
+    """The packed transpose of a packed (rows, columns) matrix. The input's filler may be anything."""
+    rows, width = packed.shape
+    out = np.empty((4 * width, row_bytes(rows)), np.uint8)
+    tall = 4 * max(128, _BLOCK_BYTES // max(1, 4 * width))
+    wide = max(1, _BLOCK_BYTES // max(1, min(rows, tall)))
+    for top in range(0, rows, tall):
+        for left in range(0, width, wide):
+            block = packed[top : top + tall, left : left + wide]
+            _turn(block, out[4 * left : 4 * (left + wide), top // 4 : (top + tall) // 4])
+    return out[:columns]
+
+
+def _turn(block: Packed, out: Packed) -> None:
+    rows, width = block.shape
+    # An odd number of words a row keeps the strided reads below from all meeting in one cache set.
+    planes = np.full((4, row_bytes(rows), 8 * (-(-width // 8) | 1)), 0xFF, np.uint8)
+    for index, plane in enumerate(planes):
+        some = block[index::4]
+        plane[: len(some), :width] = some
+    words = planes.view("<u8")
+    # The same byte of the four planes is a 4 x 4 matrix of codes, which two rounds of swaps transpose.
+    _swap(words[:2], words[2:], 4, 0x0F0F0F0F0F0F0F0F)
+    _swap(words[::2], words[1::2], 2, 0x3333333333333333)
+    for index, plane in enumerate(planes):
+        out[index::4] = plane[:, :width].T
+
+
+def _swap(upper: NDArray[np.uint64], lower: NDArray[np.uint64], shift: int, mask: int) -> None:
+    change = upper >> shift
+    change ^= lower
+    change &= mask
+    lower ^= change
+    change <<= shift
+    upper ^= change

@@ -1,0 +1,104 @@
+"""The types and helpers that all readers of marker-by-marker files share."""
+
+from collections.abc import Generator, Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data.labels import Marker, is_utf8
+from kinmul.errors import Refused
+
+SLAB_BYTES = 8 << 20
+
+# Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele, or are not to be read:
+# in PLINK, a negative position excludes a marker.
+NO_MARKERS = "has no markers, as a failed step may leave it; make it again, or leave it out"
+
+Flaw = Literal["multi_allelic", "fractional", "polyploid", "unscaled", "negative_position"]
+
+
+@dataclass(frozen=True)
+class Slab:
+    """Some consecutive markers."""
+
+    markers: list[Marker]
+    calls: Packed  # one row a marker
+    flaws: dict[int, Flaw] = field(default_factory=dict)  # by row; those rows hold nothing of use
+
+
+class PartEdge(msgspec.Struct, tag=True):
+    """Where the records of one part of a file begin, or end."""
+
+    offset: int  # decompressed bytes beyond the part's start, or beyond its end
+    last: bool = False  # the file ends here
+
+
+@dataclass(frozen=True)
+class Panel:
+    """One file, to be read once from its first marker to its last."""
+
+    samples: list[str]
+    families: list[str] | None
+    slabs: Generator[Slab, None, None]
+
+
+class Versions:
+    """Remembers which version each of some files is, so that no cohort is a mixture of two."""
+
+    def __init__(self, paths: Iterable[Path]) -> None:
+        self._seen = {path: self._version(path) for path in paths}
+
+    def refuse_change(self) -> None:
+        for path, version in self._seen.items():
+            if self._version(path) != version:
+                raise bad_file(path, "changed while it was being read; try again once nothing writes to it")
+
+    @staticmethod
+    def _version(path: Path) -> tuple[int, int, int] | None:
+        try:
+            status = path.stat()
+        except OSError:
+            return None
+        return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def slab_markers(bytes_a_marker: int) -> int:
+    return 4 * min(4096, max(1, SLAB_BYTES // (4 * bytes_a_marker)))
+
+
+def bad_file(path: Path | str, why: str) -> Refused:
+    return Refused("bad-input", f"{path}: {why}")
+
+
+def check_name(path: Path) -> None:
+    """An input's name, without its folders, goes into the provenance."""
+    if not is_utf8(path.name):
+        raise bad_file(ascii(str(path)), "its name is not UTF-8; rename it")
+
+
+def read_lines(path: Path) -> Iterator[tuple[int, list[str]]]:
+    """The number and the fields of each line of a text file that is not blank."""
+    return ((number, split(line)) for number, line in read_text(path))
+
+
+def split(text: str, most: int = -1) -> list[str]:
+    """As in PLINK, only ASCII white space divides fields. `str.split` also cuts at a no-break space."""
+    if text.isascii():
+        return text.split(None, most)
+    return [field.decode() for field in text.encode().split(None, most)]
+
+
+def read_text(path: Path) -> Iterator[tuple[int, str]]:
+    """The same lines, not yet cut into fields."""
+    try:
+        with path.open(encoding="utf-8-sig") as file:
+            for number, line in enumerate(file, start=1):
+                if line.strip():
+                    yield number, line.rstrip("\n")
+    except OSError as error:
+        raise bad_file(path, f"cannot be read ({error.strerror})") from error
+    except UnicodeDecodeError as error:
+        raise bad_file(path, "is not UTF-8 text; it is damaged or of another format") from error

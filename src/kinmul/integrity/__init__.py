@@ -1,0 +1,1 @@
+"""Whether the ledger and the store belong together, and whether either is on an old disk."""

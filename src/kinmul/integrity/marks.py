@@ -1,0 +1,305 @@
+"""Noticing that the ledger or the store is on an old disk, or on a new one. Each is the other's witness.
+
+After a change, the ledger issues a number, the store gets a one-byte mark under it, and the ledger records
+that it is stored. However that is interrupted, and however late a request is, two things stay true:
+
+- The store has no mark beyond the last that the ledger issued. If it has, the ledger went back.
+- The store has the very mark that the ledger recorded. If it has not, the store went back. A later mark
+  proves nothing, since a PUT that was under way may have reached the old disk.
+
+While the store can take no mark, the coordinators remember the last number, also on their own disks.
+No key is used twice, and only marks before the recorded one are deleted. See journal/marks.md.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.integrity.memory import Memory
+from kinmul.ledger.marks import Marks, Position
+from kinmul.store.client import Missing, Store
+from kinmul.store.keys import MARKS
+
+COMPARE_EVERY_S = 1.0
+# After this the store counts as away, and changes are confirmed without a mark. It is longer than the
+# ledger's deadline, so that a silent ledger fails the request instead.
+AWAY_AFTER_S = 6.0
+OLD_MARKS = 16  # are deleted together
+REMEDY = "back, or give that up with `kinmul accept-loss --config FILE`; see docs/operating.md"
+_STORE_IS_BEHIND = "the store is behind the ledger"
+
+log = logging.getLogger(__name__)
+
+
+class Mismatch(Unavailable):
+    """The ledger or the store lacks something that the other has seen."""
+
+
+class StoreBehind(Mismatch):
+    """It is the store."""
+
+
+class LedgerBehind(Mismatch):
+    """It is the ledger, as it was `at` that reading."""
+
+    def __init__(self, at: Position, newest: "Mark") -> None:
+        super().__init__(_ledger_lacks(at, newest))
+        self.at = at
+
+
+class Mark(NamedTuple):
+    number: int
+    ledger: str
+    cluster: str
+
+    @property
+    def key(self) -> str:
+        return f"{MARKS}{self.number:020}_{self.ledger}_{self.cluster}"
+
+
+async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
+    """Raises `Mismatch`, but only on answers from both. It writes nothing, so a full store passes."""
+    at = await ledger.position()
+    if why := _recalled(at):
+        raise Mismatch(why)
+    held = await _held(store, at)
+    newest = max(held, default=Mark(0, at.ledger, ""))
+    lacks = at.stored and not await _has(store, held, at)
+    if lacks or newest.number > at.last_mark:
+        now = await ledger.position()  # other coordinators may have gone on meanwhile
+        if now.run != at.run:
+            raise Unavailable("the ledger has just started anew")
+        if newest.number > now.last_mark:
+            raise LedgerBehind(now, newest)
+        if lacks and now.stored == at.stored:
+            raise StoreBehind(await _store_lacks(ledger, at, held))
+    return at, held
+
+
+async def in_full(ledger: Marks, store: Store, found: Mismatch) -> str:
+    """For the operator. A comparison ends at the ledger's loss, though the store may have one too."""
+    if isinstance(found, StoreBehind):
+        return str(found)
+    at = await ledger.position()
+    held = await _held(store, at)
+    # A store that is further on than this ledger has deleted the mark that it recorded, and rightly so.
+    further_on = any(each.number > max(at.last_mark, at.stored) for each in held)
+    if not at.stored or further_on or await _has(store, held, at):
+        return str(found)
+    of_ledger, _, advice = str(found).partition(". ")
+    of_store = (await _store_lacks(ledger, at, held)).partition(". ")[0]
+    return f"{of_ledger}; and {of_store}. If you have the store's newest disk, put that back first. {advice}"
+
+
+async def approve(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
+    """Compares, and lets the coordinators use the ledger until its server next starts."""
+    try:
+        at, held = await compare(ledger, store)
+    except LedgerBehind as error:
+        with contextlib.suppress(Unavailable):
+            await ledger.dispute(error.at, str(error))
+        raise
+    if not at.compared or at.lacking or at.unverified_from is not None:
+        await ledger.agreed(at)
+    return at, held
+
+
+async def mark(ledger: Marks, store: Store) -> None:
+    """From its return on, the loss of anything that either held before it is noticed, unless it is full."""
+    await _write(ledger, store, (await compare(ledger, store))[0])
+
+
+async def accept_loss(ledger: Marks, store: Store) -> str:
+    """Makes the two agree as they are. Returns what was given up, if anything."""
+    at = await ledger.position()
+    try:
+        await compare(ledger, store)
+        return ""
+    except Mismatch as error:
+        lost = await in_full(ledger, store, error)
+    except Unavailable:
+        if not (at.lacking and at.lacking.startswith(_STORE_IS_BEHIND)):
+            raise
+        await ledger.accept(at, 0)  # the store has refused to start, and gets its mark once it has
+        return at.lacking
+    await ledger.accept(at, max((each.number for each in await _held(store, at)), default=0))
+    await mark(ledger, store)
+    return lost
+
+
+def for_anybody(message: str) -> str:
+    """A mismatch's message names users' cohorts and tables, and no token can be checked meanwhile."""
+    if not message.endswith(REMEDY):
+        return message
+    return f"{message.partition(':')[0]}. `kinmul doctor` tells the operator what is missing, and what to do"
+
+
+class Witness:
+    """A coordinator's comparisons and marks. Requests that wait at the same time share one mark."""
+
+    def __init__(self, ledger: Marks, store: Store, memory: Memory | None = None) -> None:
+        self._ledger, self._store, self._memory = ledger, store, memory
+        self._is_on_record = False  # the refusal, in the ledger
+        self._waiting: list[asyncio.Future[str]] = []
+        self._owed = False
+        self._began: float | None = None  # the round under way, or the first of those that the store failed
+        ledger.store_silent_s = self._silent_s
+
+    async def witnessed(self) -> None:
+        """Call it between a change and its confirmation. A store that is away or full holds nothing up."""
+        self._owed = True
+        self._ledger.wanted.set()
+        if (wait_s := AWAY_AFTER_S - self._silent_s()) > 0:
+            self._waiting.append(outcome := asyncio.get_running_loop().create_future())
+            await asyncio.wait([outcome], timeout=wait_s)
+            if outcome.done():
+                if failure := outcome.result():
+                    raise Unavailable(failure)
+                if self._owed and self._memory:  # the store may be full
+                    await self._memory.saved()
+                return
+        if self._ledger.refusal or not (at := await self._ledger.position()).compared:
+            raise Unavailable(self._ledger.refusal or "the ledger has just started anew")
+        number = await self._ledger.issue(at, agreed=False)  # which only the coordinators witness
+        await self._ledger.confirmed(at, number)
+        if self._memory:
+            await self._memory.saved()
+
+    async def round(self) -> None:
+        """The refusal is judged afresh each time, so it ends by itself when the right disk is back."""
+        waiting, self._waiting, failure = self._waiting, [], "the change could not be marked in the store"
+        self._ledger.wanted.clear()
+        began = time.monotonic()
+        self._began = self._began or began
+        try:
+            await self._compare_and_mark()
+            failure = ""
+        except Mismatch as error:
+            self._refuse(failure := str(error))
+        except Unavailable as error:
+            failure = str(error)
+            raise
+        finally:
+            if not failure or time.monotonic() - began < AWAY_AFTER_S:
+                self._began = None
+            for outcome in waiting:
+                outcome.set_result(failure)
+
+    async def watch(self) -> None:
+        """A round can wait a minute for the store. Meanwhile others may find fault with the ledger."""
+        if self._silent_s() > COMPARE_EVERY_S:
+            with contextlib.suppress(Unavailable):
+                await self._heed_the_record()
+
+    async def rest(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(COMPARE_EVERY_S):
+                await self._ledger.wanted.wait()
+
+    async def _compare_and_mark(self) -> None:
+        owed, self._owed, written = self._owed, False, False
+        try:
+            await self._heed_the_record()
+            at, held = await approve(self._ledger, self._store)
+            self._refuse("")
+            if owed or at.changed:
+                written = await _write(self._ledger, self._store, at)
+        finally:
+            self._owed |= owed and not written
+        if len(old := [each.key for each in held if each.number < at.stored]) >= OLD_MARKS:
+            with contextlib.suppress(Refused):
+                await self._store.delete(old)
+
+    async def _heed_the_record(self) -> None:
+        """It needs no store. A refusal that is written in the ledger goes when that disk does."""
+        at = await self._ledger.position()
+        if why := _recalled(at) or at.lacking:
+            self._refuse(self._ledger.refusal if self._is_on_record else why)
+            self._is_on_record = True
+        elif self._is_on_record:
+            self._refuse("")
+
+    def _silent_s(self) -> float:
+        return time.monotonic() - self._began if self._began else 0
+
+    def _refuse(self, why: str) -> None:
+        if why and why != self._ledger.refusal:
+            log.error("%s", why)
+        elif self._ledger.refusal and not why:
+            log.info("nothing is known to be missing from the ledger or the store any more")
+        self._ledger.refusal = why
+        self._is_on_record &= bool(why)
+
+
+async def _write(ledger: Marks, store: Store, at: Position) -> bool:
+    """False if the store is full."""
+    new = Mark(await ledger.issue(at), at.ledger, store.cluster_id)
+    try:
+        await store.put(new.key, b"?")
+    except Refused:
+        await ledger.confirmed(at, new.number)
+        return False
+    held = await _held(store, at)  # one listing, so that the last mark and this one are seen on one disk
+    if new not in held or await ledger.stored(at, new.number, [each.number for each in held]) < new.number:
+        await compare(ledger, store)  # either another coordinator's mark came between, or the store went back
+    return True
+
+
+async def _held(store: Store, at: Position) -> list[Mark]:
+    """This ledger's marks, and those of any other that this cluster has had."""
+    names = [key.removeprefix(MARKS).split("_", 2) for key in await store.keys(MARKS)]
+    found = [Mark(int(name[0]), *name[1:]) for name in names if len(name) == 3 and name[0].isdecimal()]
+    return [each for each in found if each.ledger == at.ledger or each.cluster == store.cluster_id]
+
+
+async def _has(store: Store, held: list[Mark], at: Position) -> bool:
+    """A listing alone does not prove that an object is missing."""
+    if any(each.number == at.stored for each in held):
+        return True
+    try:
+        await store.get(Mark(at.stored, at.ledger, store.cluster_id).key)
+    except Corrupt as error:
+        return not isinstance(error, Missing)
+    return True
+
+
+def _recalled(at: Position) -> str:
+    return _ledger_lacks(at, Mark(at.recalled, at.ledger, "")) if at.recalled > at.last_mark else ""
+
+
+def _ledger_lacks(at: Position, newest: Mark) -> str:
+    if newest.ledger != at.ledger:
+        return (
+            f"the ledger is a stranger to the store, as on a new disk: this cluster had another (made "
+            f"{newest.ledger}) until {_when(newest.number)}, and all its users, cohorts and jobs are "
+            f"missing. Nothing is answered or deleted. Put the ledger's own disk {REMEDY}"
+        )
+    return (
+        f"the ledger has gone back, as on an old disk: it lacks the uploads, jobs, shares, deletions "
+        f"and revocations from {_when(at.last_mark)} to {_when(newest.number)}. Nothing is answered or "
+        f"deleted. Stop all its nodes before you change any disk. If the right disk is refused too, the old "
+        f"one has confirmed changes meanwhile; then accept the loss on the right one. Put the "
+        f"ledger's newest disk {REMEDY}"
+    )
+
+
+async def _store_lacks(ledger: Marks, at: Position, held: list[Mark]) -> str:
+    since = max((each.number for each in held if each.number < at.stored), default=0)
+    cohorts, tables = await ledger.made_since(since)
+    return (
+        f"{_STORE_IS_BEHIND}, as on an old or a new disk: it lacks what was stored from "
+        f"{_when(since)} to {_when(at.stored)}, which may be all of {_some(cohorts, 'cohorts')} and "
+        f"{_some(tables, 'tables')}. Nothing is answered or deleted. Put the store's newest disk {REMEDY}"
+    )
+
+
+def _when(number: int) -> str:
+    return f"{datetime.fromtimestamp(number / 1e6, UTC):%F %T} UTC" if number else "the beginning"
+
+
+def _some(ids: list[str], kind: str) -> str:
+    return f"{len(ids):,} {kind}" + (f" ({', '.join(ids[:5])}{', ...' * (len(ids) > 5)})" if ids else "")

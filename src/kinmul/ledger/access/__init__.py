@@ -1,0 +1,1 @@
+"""Users, what they may read, and the log of what they did."""

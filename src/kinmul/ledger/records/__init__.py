@@ -1,0 +1,1 @@
+"""Cohorts, jobs, tables and workers, and the room that they take."""

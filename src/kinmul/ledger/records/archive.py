@@ -1,0 +1,146 @@
+"""The archive's backlog: the tiles that are committed, and so far lie only on the workers' disks."""
+
+from collections.abc import Collection, Mapping, Sequence
+
+import msgspec
+
+from kinmul.config import Config
+from kinmul.ledger.connect import current_connection
+from kinmul.ledger.database import Database, as_json
+from kinmul.ledger.records.ownership import FINISH, LOCK_JOB
+from kinmul.ledger.schema import LEDGER_NAME
+
+TILES_AT_ONCE = 1024  # that one call returns, shared among the tables
+FEWEST_OF_A_TABLE = 16
+
+
+class UnarchivedTile(msgspec.Struct, frozen=True):
+    table_id: str
+    tile: int
+    epoch: int
+    digest: str
+    size_bytes: int
+    holders: tuple[str, ...]
+    ledger: str = ""  # that it was read from. A restored one has the same tiles, but another store
+    again: bool = False  # it was computed before, so the store may have a rotten copy
+
+
+class UnarchivedTable(msgspec.Struct, frozen=True):
+    id: str
+    awaited: bool  # it is computed, and not done before it is archived
+    tiles: list[UnarchivedTile]
+    more: bool  # there may be tiles after these
+
+
+# Tables that nobody can read any more keep their rows until the collector comes by.
+_BEHIND = """tiles_unarchived > 0 AND state IN ('running', 'done')
+    AND (NOT deleted OR EXISTS (SELECT FROM jobs j WHERE j.table_id = jobs.id AND NOT j.deleted OFFSET 0))"""
+
+_BACKLOG = f"""
+WITH behind AS (SELECT id, computed FROM jobs WHERE {_BEHIND} ORDER BY accepted_at),
+share AS (SELECT greatest({FEWEST_OF_A_TABLE}, {TILES_AT_ONCE} / greatest(1, count(*))) AS most FROM behind)
+SELECT id, computed AS awaited, page.* FROM behind, share, LATERAL (
+    SELECT coalesce(json_agg(found), '[]') AS tiles, count(*) = most AS more FROM (
+        SELECT job_id AS table_id, tile, epoch, digest, size_bytes, holders, again, {LEDGER_NAME} AS ledger
+        FROM unarchived_tiles
+        WHERE job_id = id AND tile > coalesce((%(after)s::jsonb ->> id)::int, -1)
+            AND id <> ALL (%(skip)s::text[])
+        ORDER BY tile LIMIT most) AS found) AS page
+"""
+
+# A tile that was given up for lost is good again if a holder has come back with it before it was recomputed.
+_ARCHIVED = f"""
+{LOCK_JOB}
+WITH archived AS (
+    DELETE FROM unarchived_tiles WHERE job_id = %(id)s AND tile = ANY (%(tiles)s::int[])
+        AND epoch = (%(epochs)s::int[])[array_position(%(tiles)s::int[], tile)]
+        AND {LEDGER_NAME} = (%(ledgers)s::text[])[array_position(%(tiles)s::int[], tile)]
+    RETURNING tile, size_bytes
+), found AS (
+    UPDATE tiles SET good = true
+    WHERE job_id = %(id)s AND tile = ANY (ARRAY(SELECT tile FROM archived)) AND NOT good
+)
+UPDATE jobs SET no_room = NULL, (tiles_unarchived, unarchived_bytes) = (
+    SELECT tiles_unarchived - count(*), unarchived_bytes - sum(size_bytes) FROM archived)
+WHERE id = %(id)s AND EXISTS (SELECT FROM archived);
+UPDATE jobs SET error = NULL WHERE id = %(id)s AND state = 'done' AND error IS NOT NULL
+    AND NOT EXISTS (SELECT FROM tiles WHERE job_id = %(id)s AND NOT good);
+{FINISH};
+SELECT {LEDGER_NAME} AS ledger
+"""
+
+_REFUSED = f"UPDATE jobs SET no_room = %(reason)s WHERE id = %(id)s AND {_BEHIND} AND no_room IS NULL"
+
+
+class Archive:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def backlog(self, after: Mapping[str, int], skip: Collection[str] = ()) -> list[UnarchivedTable]:
+        """Every table that is behind, with its next tiles `after` the one given, unless it is in `skip`."""
+        rows = await self._database.run(_BACKLOG, {"after": as_json(after), "skip": list(skip)})
+        return msgspec.convert(rows, list[UnarchivedTable])
+
+    async def is_anyone_uploading(self) -> bool:
+        """An upload touches its row once a second for as long as it confirms chunks."""
+        sql = "SELECT 1 FROM cohorts WHERE state = 'staging' AND touched_at > now() - interval '2 s' LIMIT 1"
+        return bool(await self._database.run(sql, confirm=False))
+
+    async def archived(self, table_id: str, tiles: Sequence[UnarchivedTile]) -> list[UnarchivedTile]:
+        """Records that the store has confirmed these tiles. A job that waited only for them is then done.
+
+        It ignores those that were read from another ledger, and returns the rest.
+        """
+        values = {"id": table_id, "tiles": [t.tile for t in tiles], "epochs": [t.epoch for t in tiles]}
+        [row] = await self._database.run(_ARCHIVED, values | {"ledgers": [t.ledger for t in tiles]})
+        return [tile for tile in tiles if tile.ledger == row["ledger"]]
+
+    async def refused(self, table_id: str, reason: str) -> None:
+        """The store is full. The tiles stay on the workers, and no job starts or ends until it takes them."""
+        await self._database.run(_REFUSED, {"id": table_id, "reason": reason})
+
+    async def needed(self, table_ids: Collection[str]) -> set[str]:
+        """Those of the tables whose tiles the workers must keep.
+
+        A job that waits for room has no use for those that it did not commit, and no owner to release them.
+        """
+        sql = f"""SELECT id FROM jobs
+            WHERE id = ANY (%(ids)s::text[]) AND (active AND waits_for_bytes IS NULL OR {_BEHIND})"""
+        return {row["id"] for row in await self._database.run(sql, {"ids": list(table_ids)})}
+
+    async def digests_held(self, job_id: str, epoch: int, holders: Collection[str]) -> dict[str, list[str]]:
+        """The unarchived tiles that each of these workers must keep. Empty if the job has another epoch."""
+        sql = """SELECT holder, ARRAY(SELECT DISTINCT digest FROM unarchived_tiles
+                WHERE job_id = %(id)s AND holder = ANY (holders)) AS digests
+            FROM jobs, unnest(%(holders)s::text[]) AS holder WHERE id = %(id)s AND epoch = %(epoch)s"""
+        rows = await self._database.run(sql, {"id": job_id, "epoch": epoch, "holders": list(holders)})
+        return {row["holder"]: row["digests"] for row in rows}
+
+    async def stored_among(self, job_id: str, digests: Mapping[int, str]) -> list[int]:
+        """Those of these tiles that are in the store, with these digests."""
+        sql = """SELECT tile FROM unnest(%(tiles)s::int[], %(digests)s::text[]) AS given (tile, digest)
+            WHERE EXISTS (SELECT FROM tiles
+                WHERE job_id = %(id)s AND tile = given.tile AND digest = given.digest AND good OFFSET 0)
+            AND NOT EXISTS (
+                SELECT FROM unarchived_tiles WHERE job_id = %(id)s AND tile = given.tile OFFSET 0)"""
+        values = {"id": job_id, "tiles": list(digests), "digests": list(digests.values())}
+        return [row["tile"] for row in await self._database.run(sql, values)]
+
+    async def depending_on(self, user: str, cohort_id: str) -> list[str]:
+        """The done tables that pin this cohort of the user's until they are archived."""
+        sql = f"""SELECT id FROM jobs WHERE {_BEHIND} AND state = 'done' AND error IS NULL
+            AND %(cohort)s IN (coalesce(repair_a, a), coalesce(repair_b, b))
+            AND EXISTS (SELECT FROM cohorts WHERE id = %(cohort)s AND user_name = %(user)s)"""
+        return [row["id"] for row in await self._database.run(sql, {"user": user, "cohort": cohort_id})]
+
+    async def size_bytes(self) -> int:
+        sql = f"SELECT coalesce(sum(unarchived_bytes), 0)::bigint AS size FROM jobs WHERE {_BEHIND}"
+        [row] = await self._database.run(sql, confirm=False)
+        return int(row["size"])
+
+
+def unarchived_tiles(config: Config) -> dict[str, int]:
+    """How many each done table has. For a process that is not a coordinator."""
+    sql = f"SELECT id, tiles_unarchived FROM jobs WHERE {_BEHIND} AND state = 'done'"
+    with current_connection(config) as connection:
+        return dict(connection.execute(sql.encode()).fetchall())

@@ -1,0 +1,436 @@
+"""Uploads, and the cohorts that they become. Every query names the user, so an ID alone grants nothing."""
+
+from datetime import UTC, datetime
+from typing import Any, Literal
+
+import msgspec
+
+from kinmul.config import PolicySettings
+from kinmul.data.endings import named_like_files
+from kinmul.errors import Refused
+from kinmul.ledger.access.audit import LOG, log_read
+from kinmul.ledger.access.sharing import is_shared, newest_shared, record_names, shared_with
+from kinmul.ledger.database import Database, as_json
+from kinmul.ledger.records.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
+from kinmul.ledger.records.room import CAPACITY, FREE, RESERVING, UPLOAD_FITS, store_full
+from kinmul.planning.plan import CohortFacts
+
+OPEN_UPLOADS = 1000  # for each user
+LISTED = 10_000
+OUT_OF_REACH = "could not be read"  # how the scrub's finding begins if the cohort may well be sound
+READ_AGAIN_S = 600
+
+
+class PackedLabels(msgspec.Struct, frozen=True):
+    """Labels as the API packed them. Equal digests spare it from comparing the labels themselves."""
+
+    label_digests: dict[str, str]
+    sample_labels: bytes
+    marker_labels: bytes
+
+
+class UploadRecord(msgspec.Struct, frozen=True):
+    id: str
+    state: Literal["staging", "ready"]
+    samples: int
+    markers: int
+    parent: str | None = None
+    borrowed_from: str | None = None
+    fresh: bool = False  # made by this very call
+    namings_seen: int = 0  # how often the user had given a name when it first began
+    namings: int = 0  # and by now
+
+
+class CohortRecord(msgspec.Struct, frozen=True):
+    facts: CohortFacts
+    user: str
+    name: str | None
+    shared: bool
+    size_bytes: int
+    label_digests: dict[str, str]
+    created_at: datetime
+    revision: int
+    source: str | None
+    shared_with: list[str]
+    parent: str | None  # the cohort that it was derived from
+    borrowed_from: str | None  # another user's that it descends from
+
+
+def readable_by(user: str) -> str:
+    """The condition that a cohort is this user's own, or shared with them."""
+    return f"state = 'ready' AND (user_name = {user} OR shared OR {is_shared('id', user)})"
+
+
+_RECORD = f"""facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at,
+    revision, source, parent, borrowed_from, {shared_with("id")}"""
+_NAMINGS = "(SELECT namings FROM users WHERE name = %(user)s)"
+_UPLOAD = f"id, state, samples, markers, parent, borrowed_from, namings_seen, {_NAMINGS} AS namings"
+# What was derived from another user's cohort is hidden from the moment that the original is.
+_NOT_WITHDRAWN = f"""(borrowed_from IS NULL OR EXISTS (
+    SELECT FROM cohorts original WHERE original.id = cohorts.borrowed_from AND {readable_by("%(user)s")}
+    OFFSET 0))"""
+VISIBLE = f"{readable_by('%(user)s')} AND {_NOT_WITHDRAWN}"
+_OWN = "id = %(id)s AND user_name = %(user)s"
+_OPEN = "(SELECT count(*) FROM cohorts WHERE user_name = %(user)s AND state = 'staging')"
+_ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free"
+
+# The server draws the ID, so that a late copy of this call cannot bring back one that has been deleted.
+_NEW_ID = "'c-' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 20)"
+_BEGIN = f"""
+{ONE_AT_A_TIME}
+{RESERVING}
+UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
+WITH made AS (
+    INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
+        namings_seen)
+    SELECT {_NEW_ID}, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s,
+        {_NAMINGS}
+    WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING
+    RETURNING {_UPLOAD}
+)
+SELECT *, true AS fresh FROM made
+UNION ALL SELECT {_UPLOAD}, false FROM cohorts WHERE user_name = %(user)s AND key = %(key)s
+ORDER BY fresh DESC
+"""
+
+_STAGING = f"EXISTS (SELECT FROM cohorts WHERE {_OWN} AND state = 'staging')"
+_GIVEN = "unnest(%(chunks)s::int[], %(digests)s::text[]) AS given (chunk, digest)"
+_REPLACED = (
+    "upload_id = %(id)s AND upload_chunks.chunk = given.chunk AND upload_chunks.digest <> given.digest"
+)
+
+_NOTE_CHUNKS = f"""
+{ONE_AT_A_TIME}
+INSERT INTO upload_chunks SELECT %(id)s, chunk, digest FROM {_GIVEN} WHERE {_STAGING} ON CONFLICT DO NOTHING;
+SELECT count(*) AS replaced, {_STAGING} AS staging FROM upload_chunks, {_GIVEN} WHERE {_REPLACED}
+"""
+
+_REPLACE_CHUNKS = f"""
+{ONE_AT_A_TIME}
+{RESERVING}
+WITH changed AS (
+    UPDATE upload_chunks SET digest = given.digest FROM {_GIVEN}
+    WHERE {_REPLACED} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} RETURNING 1
+)
+UPDATE cohorts SET size_bytes = size_bytes + %(each)s * (SELECT count(*) FROM changed)
+WHERE {_OWN} AND state = 'staging';
+SELECT count(*) AS refused, {_STAGING} AS staging, {WITHIN_QUOTA} AS fits,
+    stored_bytes(%(user)s) AS stored, {_ROOM_LEFT}
+FROM upload_chunks, {_GIVEN} WHERE {_REPLACED}
+"""
+
+
+def _given_since(namings: str) -> str:
+    """The condition that the user has given the name to a cohort after so many namings."""
+    return f"""EXISTS (
+        SELECT FROM used_names WHERE user_name = %(user)s AND name = %(name)s AND naming > {namings})"""
+
+
+def _naming(condition: str, changes: str, first: str = "") -> str:
+    """Changes a cohort that meets the condition. Another of the user's that bears its new name loses it.
+
+    Both are locked in the order of their IDs, as when a job is accepted.
+    """
+    namesake = "user_name = %(user)s AND name = %(name)s AND state = 'ready' AND id <> %(id)s"
+    return f"""
+        {ONE_AT_A_TIME}
+        SELECT FROM cohorts WHERE ({_OWN}) OR ({namesake}) ORDER BY id FOR NO KEY UPDATE;
+        UPDATE users SET namings = namings + 1 WHERE name = %(user)s AND %(name)s IS NOT NULL;
+        {first}
+        UPDATE cohorts SET name = NULL, lost_name = true, revision = revision + 1, namings_seen = {_NAMINGS}
+        WHERE {namesake} AND EXISTS (SELECT FROM cohorts WHERE {_OWN} AND {condition});
+        WITH changed AS (
+            UPDATE cohorts SET {changes}, namings_seen = {_NAMINGS} WHERE {_OWN} AND {condition} RETURNING *
+        ), used AS (
+            INSERT INTO used_names SELECT user_name, name, namings_seen FROM changed WHERE name IS NOT NULL
+            ON CONFLICT (user_name, name) DO UPDATE SET naming = excluded.naming WHERE %(name)s IS NOT NULL
+        ), published AS (
+            INSERT INTO shared_names SELECT name, user_name FROM changed WHERE name IS NOT NULL AND shared
+            ON CONFLICT DO NOTHING
+        ), logged AS (
+            {LOG} SELECT %(user)s, action, id, %(user)s, detail
+            FROM changed JOIN cohorts old USING (id), LATERAL (VALUES
+                ('upload', NULL, old.state = 'staging'),
+                ('share', '*', changed.shared AND NOT old.shared),
+                ('unshare', '*', old.shared AND NOT changed.shared)) AS entries (action, detail, happened)
+            WHERE happened
+        )"""
+
+
+_COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %(facts)s,
+    first_chunk = %(first_chunk)s, source = coalesce(
+        (SELECT left(coalesce(p.name, p.source), 200) || ' (filtered)'
+         FROM cohorts p WHERE p.id = cohorts.parent),
+        %(source)s),
+    label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
+    size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
+_IN_TIME = f"state = 'staging' AND NOT {_given_since('%(namings)s')} AND {WITHIN_QUOTA}"
+_COMPLETE = f"""
+{_naming(_IN_TIME, _COMPLETED)}
+INSERT INTO tombstones SELECT 'staging/' || id FROM changed ON CONFLICT DO NOTHING;
+DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {_STAGING};
+SELECT {_RECORD} FROM cohorts WHERE {_OWN} AND state = 'ready'
+"""
+
+# A filter without a name finds its earlier copy by the key, and its caller may delete that as a scratch copy.
+_CHANGED = """name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared), revision = revision + 1,
+    key = CASE WHEN parent IS NULL OR %(name)s IS NULL THEN key END"""
+# If the name has been given since the cohort got its revision, the request may be older than that. A new
+# revision voids every copy of it, and a caller who still waits asks again.
+_VOID_IF_LATE = f"""UPDATE cohorts SET revision = revision + 1, namings_seen = {_NAMINGS}
+    WHERE {_OWN} AND state = 'ready' AND revision = %(revision)s AND {_given_since("namings_seen")};"""
+_CHANGE = f"""
+{_naming("state = 'ready' AND revision = coalesce(%(revision)s, revision)", _CHANGED, _VOID_IF_LATE)},
+received AS ({record_names("subject = %(id)s", "changed")})
+SELECT {_RECORD} FROM changed
+"""
+
+# Filtering leaves copies that nobody has ever named, and whoever deletes a cohort means those too. Naming and
+# completing take the user's lock as well, so none of them gets a name between being listed and being deleted.
+# They are locked in the order of their IDs, as when a job is accepted. `garbage` deletes what other users
+# have derived.
+_DELETE = f"""
+{ONE_AT_A_TIME}
+WITH RECURSIVE family AS (
+    SELECT id FROM cohorts WHERE {_OWN} AND (state = 'staging' OR (state = 'ready' AND NOT %(unfinished)s))
+    UNION SELECT child.id FROM family JOIN cohorts child ON child.parent = family.id
+    WHERE child.user_name = %(user)s AND child.name IS NULL AND NOT child.lost_name
+        AND child.state IN ('staging', 'ready')
+), deleted AS (
+    UPDATE cohorts SET state = 'deleted', key = NULL WHERE id = ANY (ARRAY(
+        SELECT id FROM cohorts WHERE id = ANY (ARRAY(SELECT id FROM family)) AND state IN ('staging', 'ready')
+        ORDER BY id FOR NO KEY UPDATE))
+    RETURNING id, user_name
+) {LOG} SELECT %(user)s, 'delete', id, user_name, NULL FROM deleted RETURNING 1
+"""
+
+# The cohorts that each reference could mean, the user's own first. No name has the form of an ID.
+_CANDIDATES = f"""
+SELECT found.*, reference,
+    EXISTS (SELECT FROM used_names WHERE user_name = %(user)s AND name = reference) AS used,
+    ARRAY(SELECT user_name FROM shared_names WHERE name = reference
+        UNION SELECT owner FROM received_names WHERE user_name = %(user)s AND name = reference)
+        AS first_sharers
+FROM unnest(%(references)s::text[]) AS reference, LATERAL (
+    SELECT {_RECORD} FROM cohorts WHERE {VISIBLE} AND (id = reference OR name = reference)
+    ORDER BY user_name = %(user)s DESC, touched_at LIMIT 5) AS found
+ORDER BY found.user = %(user)s DESC, created_at
+"""
+
+
+_DUE = """
+UPDATE cohorts SET checked_at = now() WHERE id = ANY (ARRAY(
+    SELECT id FROM cohorts
+    WHERE state = 'ready' AND facts IS NOT NULL AND checked_at < now() - make_interval(secs => %(age_s)s)
+    ORDER BY checked_at LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED))
+RETURNING facts
+"""
+_SCRUBBED = """
+UPDATE cohorts SET damage = %(damage)s, checked_at = now() WHERE id = %(id)s AND state = 'ready' RETURNING 1
+"""
+# It replaces no other finding. Only the first brings the next reading forward: on Ceph, each read of an
+# object that is lost for good ties up a gateway.
+_UNREAD = f"""
+UPDATE cohorts SET damage = %(damage)s,
+    checked_at = now() - make_interval(secs => CASE WHEN damage IS NULL THEN %(sooner_s)s ELSE 0 END)
+WHERE id = %(id)s AND state = 'ready' AND coalesce(starts_with(damage, '{OUT_OF_REACH}'), true)
+"""
+
+
+def _resolve(user: str, reference: str, rows: list[dict[str, Any]]) -> CohortRecord:
+    """A name must never come to mean another user's cohort, or anybody could slip theirs into a script."""
+    candidates = msgspec.convert(rows, list[CohortRecord])
+    first = candidates[0]
+    if first.facts.id == reference or first.user == user:
+        return first
+    if rows[0]["used"]:
+        why = "you have had a cohort of that name, and others share one"
+    elif len(candidates) > 1:
+        why = "several users share a cohort of that name"
+    elif set(rows[0]["first_sharers"]) - {first.user}:
+        why = "another user shared a cohort of that name before"
+    else:
+        return first
+    choices = ", ".join(f"{cohort.facts.id} ({cohort.user}'s)" for cohort in candidates)
+    raise Refused("bad-input", f"the name {reference!r} is ambiguous: {why}; give an ID instead: {choices}")
+
+
+class Cohorts:
+    def __init__(self, database: Database, policy: PolicySettings, room: int) -> None:
+        self._database = database
+        self._policy = policy
+        self._room = room
+
+    async def begin(
+        self, user: str, key: str, samples: int, markers: int, size: int, parent: CohortRecord | None = None
+    ) -> UploadRecord:
+        """The user's upload with this key, which is made if there is none."""
+        quota = self._policy.quota_bytes
+        values = {"user": user, "key": key, "samples": samples, "markers": markers, "size": size}
+        values |= {"quota": quota, "room": self._room, "parent": None, "borrowed_from": None}
+        if parent:
+            original = parent.borrowed_from if parent.user == user else parent.facts.id
+            values |= {"parent": parent.facts.id, "borrowed_from": original}
+        for upload in await self._database.read(UploadRecord, _BEGIN, values):
+            return upload
+        sql = f"SELECT stored_bytes(%(user)s) AS stored, {_OPEN} AS open, {_ROOM_LEFT}"
+        [row] = await self._database.run(f"{sql}, {WITHIN_QUOTA} AS fits", values)
+        if row["fits"] and row["open"] < OPEN_UPLOADS:
+            raise store_full("cohort", size, row["capacity"], row["free"])
+        if quota and row["open"] < OPEN_UPLOADS:
+            raise over_quota("cohort", size, row["stored"], quota)
+        raise Refused(
+            "no-room",
+            f"you have {OPEN_UPLOADS} unfinished uploads, which is the limit; complete or delete some, or "
+            f"wait {self._policy.abandon_uploads_s:g} s for them to be dropped",
+        )
+
+    async def touch(self, user: str, upload_id: str) -> UploadRecord | None:
+        """The upload, which now counts as alive."""
+        sql = f"""
+            UPDATE cohorts SET touched_at = now()
+            WHERE {_OWN} AND state = 'staging' AND touched_at < now() - interval '1 s';
+            SELECT {_UPLOAD} FROM cohorts WHERE {_OWN} AND state IN ('staging', 'ready')"""
+        return next(iter(await self._database.read(UploadRecord, sql, {"user": user, "id": upload_id})), None)
+
+    async def reserve_chunks(self, user: str, upload_id: str, digests: dict[int, str], each: int) -> bool:
+        """Whether these chunks may be stored. They may not if the upload has ended meanwhile.
+
+        The upload has room for one of each number. Any that replaces another takes `each` bytes more.
+        """
+        quota = self._policy.quota_bytes
+        if not (quota or self._room):
+            return True
+        values = {"user": user, "id": upload_id, "chunks": list(digests), "digests": list(digests.values())}
+        [row] = await self._database.run(_NOTE_CHUNKS, values)
+        if size := row["replaced"] * each:
+            limits = {"each": each, "size": size, "quota": quota, "room": self._room}
+            [row] = await self._database.run(_REPLACE_CHUNKS, values | limits)
+            what = "change to chunks that were sent before"
+            if row["refused"] and row["fits"]:
+                raise store_full(what, size, row["capacity"], row["free"])
+            if row["refused"]:
+                raise over_quota(what, size, row["stored"], quota)
+        return bool(row["staging"])
+
+    async def complete(
+        self,
+        user: str,
+        facts: CohortFacts,
+        labels: PackedLabels,
+        name: str | None,
+        shared: bool,
+        first_chunk: str | None = None,
+        source: str | None = None,
+        namings: int | None = None,
+    ) -> CohortRecord | None:
+        """The cohort as the first completion left it, or None if the upload was dropped meanwhile.
+
+        None also if the name has been given after the user's first `namings`. The upload then stays open,
+        as it does when it is refused because the labels would exceed the quota.
+        """
+        values = {
+            "id": facts.id,
+            "user": user,
+            "name": name,
+            "shared": shared,
+            "facts": as_json(facts),
+            "first_chunk": first_chunk,
+            "source": source,
+            "namings": namings,
+            "digests": as_json(labels.label_digests),
+            "samples": labels.sample_labels,
+            "markers": labels.marker_labels,
+            "size": (size := len(labels.sample_labels) + len(labels.marker_labels)),
+            "quota": (quota := self._policy.quota_bytes),
+        }
+        for cohort in await self._database.read(CohortRecord, _COMPLETE, values):
+            return cohort
+        sql = f"SELECT stored_bytes(%(user)s) AS stored WHERE {_STAGING} AND NOT {WITHIN_QUOTA}"
+        for row in await self._database.run(sql, values):
+            raise over_quota("cohort's list of sample IDs and markers", size, row["stored"], quota)
+        return None
+
+    async def beginning_with(self, user: str, first_chunk: str) -> CohortRecord | None:
+        """The newest of the user's own cohorts whose first chunk has this digest."""
+        sql = f"""
+            SELECT {_RECORD} FROM cohorts
+            WHERE user_name = %(user)s AND first_chunk = %(first)s AND state = 'ready'
+                AND borrowed_from IS NULL
+            ORDER BY touched_at DESC LIMIT 1"""
+        values = {"user": user, "first": first_chunk}
+        return next(iter(await self._database.read(CohortRecord, sql, values)), None)
+
+    async def find(self, user: str, *references: str) -> dict[str, CohortRecord]:
+        """The cohort that each ID or name means to this user, if any. An ambiguous name is refused."""
+        rows = await self._database.run(_CANDIDATES, {"user": user, "references": list(set(references))})
+        # Another user's cohort must neither stand in for a file that is absent, nor get in the way of one.
+        rows = [row for row in rows if row["user"] == user or not named_like_files(row["reference"])]
+        found = {each: [row for row in rows if row["reference"] == each] for each in references}
+        return {each: _resolve(user, each, candidates) for each, candidates in found.items() if candidates}
+
+    async def are_alike(self, first: str, second: str) -> bool:
+        """Whether two cohorts have the same calls and labels. Either may be a job's deleted input."""
+        sql = """SELECT 1 FROM cohorts a, cohorts b WHERE a.id = %(first)s AND b.id = %(second)s
+            AND a.facts ->> 'digest' = b.facts ->> 'digest'
+            AND a.label_digests::jsonb = b.label_digests::jsonb"""
+        return bool(await self._database.run(sql, {"first": first, "second": second}))
+
+    async def visible(self, user: str) -> list[CohortRecord]:
+        """Newest first. If there are too many, others' cohorts are left out before the user's own."""
+        newest = f"SELECT {_RECORD} FROM cohorts WHERE state = 'ready' AND {{}} ORDER BY touched_at DESC"
+        given = f"NOT shared AND user_name <> %(user)s AND id = ANY ({newest_shared('cohort', str(LISTED))})"
+        sql = f"""WITH own AS ({newest.format(f"user_name = %(user)s AND {_NOT_WITHDRAWN}")} LIMIT {LISTED}),
+            given AS ({newest.format(given)} LIMIT {LISTED} - (SELECT count(*) FROM own))
+            TABLE own UNION ALL TABLE given UNION ALL (
+                {newest.format("shared AND user_name <> %(user)s")}
+                LIMIT {LISTED} - (SELECT count(*) FROM own) - (SELECT count(*) FROM given))
+            ORDER BY created_at DESC"""
+        return await self._database.read(CohortRecord, sql, {"user": user})
+
+    async def labels(self, user: str, cohort_id: str) -> PackedLabels | None:
+        """The audit log records the read."""
+        readable = f"id = %(id)s AND {VISIBLE}"
+        sql = f"""WITH logged AS ({log_read("cohorts", readable)})
+            SELECT label_digests, sample_labels, marker_labels FROM cohorts WHERE {readable}"""
+        return next(iter(await self._database.read(PackedLabels, sql, {"user": user, "id": cohort_id})), None)
+
+    async def record_read(self, user: str, cohort_id: str) -> bool:
+        """Notes in the audit log that workers read the cohort for this user. False if the user may not."""
+        readable = f"id = %(id)s AND {VISIBLE}"
+        sql = f"WITH logged AS ({log_read('cohorts', readable)}) SELECT 1 FROM cohorts WHERE {readable}"
+        return bool(await self._database.run(sql, {"user": user, "id": cohort_id}))
+
+    async def change(
+        self, user: str, cohort_id: str, name: str | None, shared: bool | None, revision: int | None = None
+    ) -> CohortRecord | None:
+        """None also if a `revision` is given and the cohort is no longer at it."""
+        values = {"user": user, "id": cohort_id, "name": name, "shared": shared, "revision": revision}
+        return next(iter(await self._database.read(CohortRecord, _CHANGE, values)), None)
+
+    async def delete(self, user: str, cohort_id: str, *, only_unfinished: bool = False) -> bool:
+        """Hides a cohort or an upload at once. Its chunks go when no job or unarchived table needs them."""
+        values = {"user": user, "id": cohort_id, "unfinished": only_unfinished}
+        return bool(await self._database.run(_DELETE, values))
+
+    async def next_to_scrub(self, age_s: float) -> CohortFacts | None:
+        """The cohort that has gone unchecked for longest, if for more than `age_s`. Nobody else gets it."""
+        rows = await self._database.run(_DUE, {"age_s": age_s}, confirm=False)
+        return msgspec.convert(rows[0]["facts"], CohortFacts) if rows else None
+
+    async def scrubbed(self, cohort_id: str, damage: str | None) -> bool:
+        """False if the cohort was deleted meanwhile, which explains any damage."""
+        return bool(await self._database.run(_SCRUBBED, {"id": cohort_id, "damage": damage}))
+
+    async def unread(self, cohort_id: str, why: str, age_s: float) -> None:
+        """The scrub has had to give up, which is no verdict. `age_s` is as for `next_to_scrub`."""
+        damage = f"{OUT_OF_REACH} at {datetime.now(UTC):%Y-%m-%d %H:%M} UTC ({why})"
+        values = {"id": cohort_id, "damage": damage, "sooner_s": max(0, age_s - READ_AGAIN_S)}
+        await self._database.run(_UNREAD, values)
+
+    async def damaged(self, limit: int) -> list[tuple[str, str, str]]:
+        """The ID, the owner and the damage of each."""
+        sql = """SELECT id, user_name, damage FROM cohorts WHERE damage IS NOT NULL AND state = 'ready'
+            ORDER BY id LIMIT %(limit)s"""
+        rows = await self._database.run(sql, {"limit": limit})
+        return [(row["id"], row["user_name"], row["damage"]) for row in rows]

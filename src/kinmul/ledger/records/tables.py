@@ -1,0 +1,171 @@
+"""Finished tables: where their tiles lie, and having a lost tile computed again."""
+
+from collections.abc import Sequence
+from datetime import datetime
+
+import msgspec
+
+from kinmul.ledger.access.audit import log_read
+from kinmul.ledger.access.sharing import is_shared
+from kinmul.ledger.database import Database
+from kinmul.ledger.records.archive import UnarchivedTile
+from kinmul.ledger.records.ownership import LOCK_JOB
+from kinmul.ledger.schema import LEDGER_NAME
+from kinmul.planning.plan import Plan
+
+
+class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
+    table_id: str
+    plan: Plan
+    transposed: bool
+    version: str
+    computed_at: datetime
+    tiles: dict[int, str]
+    a: str
+    b: str
+    a_digest: str | None  # of its genotypes, from the cohort's own row
+    b_digest: str | None
+    row_labels: bytes
+    column_labels: bytes
+    row_digest: str | None = None
+    column_digest: str | None = None
+
+
+class StoredTile(msgspec.Struct, frozen=True):
+    table_id: str
+    tile: int
+    digest: str
+    size_bytes: int
+    good: bool
+    unarchived: UnarchivedTile | None = None  # while it lies only on workers
+    repairing: bool = False  # its table is
+    no_room: str | None = None  # why the store refuses its table's tiles
+    tiles_unarchived: int = 0  # of its table
+
+
+_READABLE = f"""j.id = %(id)s AND j.state = 'done' AND NOT j.deleted
+    AND (j.user_name = %(user)s OR {is_shared("j.id")})"""
+_LOGGED = f"WITH logged AS ({log_read('jobs j', _READABLE)})"
+_STORED = "job_id AS table_id, tile, digest, size_bytes, good"
+
+_TABLE = f"""
+{_LOGGED}
+SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j.a, j.b,
+    a.facts ->> 'digest' AS a_digest, b.facts ->> 'digest' AS b_digest,
+    a.sample_labels AS row_labels, b.sample_labels AS column_labels,
+    a.label_digests ->> 'samples' AS row_digest, b.label_digests ->> 'samples' AS column_digest,
+    (SELECT json_object_agg(tile, digest ORDER BY tile) FROM tiles WHERE job_id = j.table_id) AS tiles
+FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN cohorts a ON a.id = j.a JOIN cohorts b ON b.id = j.b
+WHERE {_READABLE}
+"""
+
+
+def _repair_input(side: str) -> str:
+    """A query for the newest cohort that has the contents of one side of the table `t`.
+
+    It must be one that the table's user can see, or that a job of this table was given. A stranger's
+    private cohort will not do, since the repair would reveal that it exists. If there is none, the table
+    keeps the one that it has pinned.
+    """
+    return f"""coalesce(
+        (SELECT id FROM cohorts c
+         WHERE state = 'ready' AND facts ->> 'digest' = t.plan -> '{side}' ->> 'digest'
+            AND (user_name = t.user_name OR shared OR {is_shared("c.id", "t.user_name")}
+                OR EXISTS (SELECT FROM jobs WHERE table_id = t.id AND c.id IN (a, b)))
+         ORDER BY damage IS NOT NULL, touched_at DESC, id LIMIT 1 FOR SHARE),
+        (SELECT id FROM cohorts
+         WHERE (t.active OR t.tiles_unarchived > 0) AND id = coalesce(t.repair_{side}, t.{side})
+            AND state <> 'collected' FOR SHARE))"""
+
+
+# Of the tiles that are reported, those that still lie where the reporter looked for them.
+_LOST = """(
+    SELECT tile FROM unnest(%(tiles)s::int[], %(epochs)s::int[]) AS reported (tile, epoch)
+    WHERE epoch IS NOT DISTINCT FROM (
+        SELECT epoch FROM unarchived_tiles WHERE job_id = %(id)s AND tile = reported.tile))"""
+_OPEN_TO_REPAIR = "id = %(id)s AND state IN ('running', 'done')"
+
+# Raising the epoch ends a run that is under way, whose owner does not know of these tiles. The cohorts are
+# held as when a job is accepted.
+_REOPEN = f"""
+{LOCK_JOB}
+WITH found AS MATERIALIZED (
+    SELECT {_repair_input("a")} AS new_a, {_repair_input("b")} AS new_b FROM jobs t WHERE id = %(id)s
+), inputs AS (SELECT *, new_a IS NOT NULL AND new_b IS NOT NULL AS there FROM found)
+UPDATE jobs SET repairing = there AND state = 'done', error = CASE WHEN NOT there THEN %(lost)s END,
+    epoch = epoch + 1, lease_until = NULL, computed = false, repair_a = new_a, repair_b = new_b
+FROM inputs WHERE {_OPEN_TO_REPAIR}
+    AND EXISTS (SELECT FROM tiles WHERE job_id = id AND tile = ANY (ARRAY{_LOST}) AND (good OR NOT active));
+UPDATE tiles SET good = false WHERE job_id = %(id)s AND tile = ANY (ARRAY{_LOST})
+    AND EXISTS (SELECT FROM jobs WHERE {_OPEN_TO_REPAIR});
+SELECT error FROM jobs WHERE id = %(id)s
+"""
+
+_DUE = f"""
+UPDATE tiles SET checked_at = now() WHERE (job_id, tile) IN (
+    SELECT job_id, tile FROM tiles JOIN jobs ON id = job_id
+    WHERE good AND checked_at < now() - make_interval(secs => %(age_s)s) AND state = 'done'
+        AND NOT EXISTS (SELECT FROM unarchived_tiles u WHERE u.job_id = id AND u.tile = tiles.tile OFFSET 0)
+    ORDER BY checked_at LIMIT 1 FOR NO KEY UPDATE OF tiles SKIP LOCKED)
+RETURNING {_STORED}
+"""
+
+
+class Tables:
+    """The audit log records each call of `get` and `locate` as a read."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def get(self, user: str, job_id: str) -> TableRecord | None:
+        rows = await self._database.run(_TABLE, {"user": user, "id": job_id})
+        return msgspec.convert(rows[0], TableRecord, str_keys=True) if rows else None
+
+    async def locate(self, user: str, job_id: str, tiles: list[int]) -> dict[int, StoredTile]:
+        """Those of the tiles that the table has, if it is done and the user may read it."""
+        sql = f"""{_LOGGED} SELECT {_STORED}, t.repairing, t.no_room, t.tiles_unarchived, (
+                SELECT to_jsonb(u) || jsonb_build_object('table_id', u.job_id, 'ledger', {LEDGER_NAME})
+                FROM unarchived_tiles u WHERE u.job_id = t.id AND u.tile = tiles.tile) AS unarchived
+            FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN tiles ON job_id = t.id
+            WHERE {_READABLE} AND tile = ANY (%(tiles)s::int[])"""
+        found = await self._database.read(StoredTile, sql, {"user": user, "id": job_id, "tiles": tiles})
+        return {stored.tile: stored for stored in found}
+
+    async def can_be_repaired(self, table_id: str) -> bool:
+        """Whether both of its cohorts are there."""
+        inputs = " AND ".join(f"{_repair_input(side)} IS NOT NULL" for side in "ab")
+        sql = f"SELECT 1 FROM jobs t WHERE id = %(id)s AND {inputs}"
+        return bool(await self._database.run(sql, {"id": table_id}))
+
+    async def reopen(self, stored: StoredTile) -> str | None:
+        """Queues the tile to be computed again, while the job stays done. Or says why that cannot be."""
+        epoch = stored.unarchived.epoch if stored.unarchived else None
+        return await self._reopen(stored.table_id, [stored.tile], [epoch])
+
+    async def archived(self, table_id: str) -> list[StoredTile]:
+        """The tiles that the store is believed to hold."""
+        sql = f"""SELECT {_STORED} FROM tiles WHERE job_id = %(id)s AND good AND digest IS NOT NULL
+            AND tile NOT IN (SELECT tile FROM unarchived_tiles WHERE job_id = %(id)s)"""
+        return await self._database.read(StoredTile, sql, {"id": table_id})
+
+    async def reopen_archived(self, table_id: str, tiles: list[int]) -> None:
+        await self._reopen(table_id, tiles, [None] * len(tiles))
+
+    async def reopen_unarchived(self, table_id: str, tiles: Sequence[UnarchivedTile]) -> None:
+        """Queues tiles that have no holder left to be computed again. Their job may still be running."""
+        await self._reopen(table_id, [each.tile for each in tiles], [each.epoch for each in tiles])
+
+    async def _reopen(self, table_id: str, tiles: list[int], epochs: list[int | None]) -> str | None:
+        lost = (
+            f"tile {tiles[0]} of the table is lost, and cannot be recomputed because a cohort that it "
+            "came from was deleted; upload the same genotypes again, and then read the table again"
+        )
+        rows = await self._database.run(
+            _REOPEN, {"id": table_id, "tiles": tiles, "epochs": epochs, "lost": lost}
+        )
+        return rows[0]["error"] if rows else "the table was deleted"
+
+    async def next_to_scrub(self, age_s: float) -> StoredTile | None:
+        """The tile that has gone unchecked for longest, if for more than `age_s`. Nobody else gets it."""
+        rows = await self._database.run(_DUE, {"age_s": age_s}, confirm=False)
+        return StoredTile(**rows[0]) if rows else None

@@ -1,0 +1,1 @@
+"""Asking the ledger's servers how durable and how current they are."""

@@ -1,0 +1,1 @@
+"""One supervisor for each role of `kinmul node`."""

@@ -1,0 +1,36 @@
+"""A ledger node: PostgreSQL alone, or one of several replicas."""
+
+import os
+from pathlib import Path
+
+from kinmul.bundled.postgres.server import Server
+from kinmul.config import Config, Node
+from kinmul.ledger.connect import AUTHENTICATION
+from kinmul.supervision import history
+from kinmul.supervision.children import Children
+
+
+def run(config: Config, node: Node, directory: Path) -> None:
+    os.environ["PGREQUIREAUTH"] = AUTHENTICATION  # for Patroni, the standbys and PostgreSQL's tools
+    server = Server(config, node, directory.resolve())
+    server.ready.unlink(missing_ok=True)
+    server.finish_replacing()
+    with Children(directory / "logs") as children:
+        if len(config.nodes_of("ledger")) == 1:
+            _run_alone(server, children)
+        else:
+            from kinmul.bundled.postgres.replica import Replica
+
+            Replica(server, children).run()
+
+
+def _run_alone(server: Server, children: Children) -> None:
+    if not server.has_data:
+        history.refuse_if_emptied(server.config, server.node, server.directory)
+        server.create()
+    history.record(server.config, server.node, server.directory)
+    server.clear_stale_lock(children)
+    postgres = server.start(children, "postgres")
+    children.wait_for("PostgreSQL to recover", lambda: server.says("ready"), postgres, timeout_s=3600)
+    server.ready.touch()
+    children.watch(postgres)

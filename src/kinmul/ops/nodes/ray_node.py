@@ -1,0 +1,144 @@
+"""What the supervisors of heads, workers and coordinators share."""
+
+import contextlib
+import itertools
+import logging
+import shutil
+import signal
+import socket
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import httpx
+import msgspec
+from msgspec.structs import replace
+
+from kinmul.config import Config, Node, Tls
+from kinmul.engine import messages, stock
+from kinmul.engine.messages import Status
+from kinmul.net import tls
+from kinmul.ops import layout
+from kinmul.ops.admin import admin_client
+from kinmul.supervision import logs
+from kinmul.supervision.children import Child, Children, NodeFailed
+
+log = logging.getLogger(__name__)
+
+START_S = 300  # generous, since hundreds of processes may be starting on this machine
+SETUP_VARIABLE = "KINMUL_NODE_SETUP"  # names the file from which a node's processes read their configuration
+PRIVATE = Path("run")  # in the node's folder
+_BLAS = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+
+
+class Setup(msgspec.Struct, frozen=True):
+    config: Config  # with the command line's settings
+    node: Node
+    directory: str
+    node_start: str = ""
+    driver: int = 0  # which of a head's drivers this is for
+
+    @property
+    def driver_name(self) -> str:
+        return f"driver-{self.driver}" if self.driver else "driver"
+
+
+class Drivers:
+    """A node's requests to the drivers."""
+
+    def __init__(self, config: Config) -> None:
+        trust, headers = tls.driver_context(config), messages.authorization(config)
+        self._http = httpx.Client(verify=trust, headers=headers, trust_env=False, timeout=3)
+
+    def status(self, head: Node, start: str = "none") -> Status | None:
+        return self._ask(self._url(head, start))
+
+    def all_answer(self, head: Node) -> bool:
+        return all(self._ask(f"{url}/nodes/none") for url in messages.driver_urls(head))
+
+    def drain(self, head: Node, start: str, node_start: str) -> None:
+        url = self._url(head, start)
+        if self._ask(url):  # a frozen head would use up all the time
+            with contextlib.suppress(httpx.HTTPError):
+                self._http.delete(url, params={"node_start": node_start}, timeout=messages.LEAVE_S + 1)
+
+    def _url(self, head: Node, start: str) -> str:
+        driver = messages.driver_urls(head)[messages.driver_for(start, head.drivers)]
+        return f"{driver}/nodes/{start}"
+
+    def _ask(self, url: str) -> Status | None:
+        try:
+            return msgspec.json.decode(self._http.get(url).raise_for_status().content, type=Status)
+        except httpx.HTTPError:
+            return None
+
+
+@contextlib.contextmanager
+def supervising() -> Iterator[Children]:
+    shutil.rmtree(PRIVATE, ignore_errors=True)
+    PRIVATE.mkdir(mode=0o700)
+    try:
+        with Children(logs.FOLDER.absolute()) as children:
+            yield children
+    finally:
+        shutil.rmtree(PRIVATE, ignore_errors=True)  # it holds secrets
+
+
+def start_program(children: Children, program: str, setup: Setup) -> Child:
+    """One of `kinmul.ops.nodes.programs`."""
+    argv = [sys.executable, "-Pm", "kinmul.ops.nodes.programs", program]
+    grace_s = 10 + (leaving_s(setup.config) if program == "driver" else 0)
+    name = setup.driver_name if program == "driver" else program
+    return children.start(name, argv, env=_environment(name, setup), grace_s=grace_s)
+
+
+def leaving_s(config: Config) -> float:
+    """How long a driver may take to remove its workers from an operator's Ray, where they would stay."""
+    return messages.LEAVE_S if config.external.ray_address else 0
+
+
+def start_ray(children: Children, argv: list[str], setup: Setup) -> Child:
+    """Keeps the previous session's logs. Ray is stopped by SIGKILL: a clean stop would wait for the head."""
+    former = stock.SESSION.with_suffix(".before")
+    if stock.SESSION.exists():
+        shutil.rmtree(former, ignore_errors=True)
+        stock.SESSION.rename(former)
+    return children.start("ray", argv, env=_environment("ray", setup), stop_signal=signal.SIGKILL)
+
+
+def _environment(program: str, setup: Setup) -> dict[str, str]:
+    (file := PRIVATE / f"{program}.json").write_bytes(msgspec.json.encode(setup))
+    for_ray = {} if program == "coordinator" else stock.environment(setup.config, setup.node, PRIVATE)
+    return {**_BLAS, **for_ray, SETUP_VARIABLE: str(file.absolute()), "KINMUL_TOKEN": ""}
+
+
+def self_certified(config: Config, node: Node) -> Config:
+    """The configuration with a certificate for the pool, issued here from the authority's key."""
+    from kinmul.net.certificates import for_pool  # 10 MB that a worker's supervisor does not need
+
+    return replace(config, pool_tls=config.tls and for_pool(config.tls, socket.gethostbyname(node.host)))
+
+
+def least_privileged(config: Config, node: Node, children: Children) -> Config:
+    """The pool's part of the configuration, with a certificate from the first coordinator to answer."""
+    if config.secrets.admin_token:
+        log.warning("Anyone with Ray's token can read this machine's files. Give it only cluster.pool.toml.")
+    config = config.for_pool()
+    if config.tls is None:
+        return config
+    asked = {"host": socket.gethostbyname(node.host)}
+    with admin_client(config, timeout_s=5) as http:
+        http.headers.update(messages.authorization(config))
+        for attempt, url in enumerate(itertools.cycle(layout.urls(config))):
+            try:
+                answer = http.post(f"{url}/pool/certificate", params=asked)
+                if answer.is_client_error:
+                    raise NodeFailed(f"{url} will not issue a certificate: {answer.text}")
+                return replace(
+                    config, pool_tls=msgspec.json.decode(answer.raise_for_status().content, type=Tls)
+                )
+            except httpx.HTTPError as error:
+                if attempt % 60 == 0:
+                    log.info("Waiting for a certificate from a coordinator; %s says %r.", url, error)
+            children.pause(0.5)
+    raise NodeFailed("the configuration lists no coordinator, so nobody can issue a certificate")

@@ -1,0 +1,123 @@
+"""A machine of the pool. It keeps a stock Ray node joined to a head, whose driver puts workers on it."""
+
+import contextlib
+import logging
+import random
+import secrets
+from pathlib import Path
+
+import psutil
+
+from kinmul.config import Config, Node
+from kinmul.engine import stock
+from kinmul.engine.messages import Status
+from kinmul.ops.nodes import ray_node
+from kinmul.ops.nodes.ray_node import START_S, Drivers, Setup
+from kinmul.supervision.children import Child, Children, NodeFailed, Stopping, alive, tree
+from kinmul.worker.segments.leftovers import empty_cache
+
+log = logging.getLogger(__name__)
+
+_PROBE_S = 2
+_PROBES_A_SECOND = 100  # from the whole pool, so the nodes of a large one ask less often
+# Probes are counted, and not seconds, so that the time for which this machine was paused does not count.
+_PROBES_BEFORE_MOVING = 3
+_FAILED_STARTS = 5
+
+
+def run(config: Config, node: Node, directory: Path) -> None:
+    for folder in former_workers(node, directory):
+        empty_cache(folder)  # nobody would expire it
+    for name in node.worker_names:
+        (directory / name / "cache").mkdir(parents=True, exist_ok=True)  # so that neighbours find it
+    with ray_node.supervising() as children:
+        config = ray_node.least_privileged(config, node, children)
+        _Supervisor(children, Setup(config, node, str(directory), secrets.token_hex(6))).run()
+
+
+def former_workers(node: Node, directory: Path) -> tuple[Path, ...]:
+    """Their folders in the node's. A worker's name depends on how many its node hosts."""
+    folders = (tiles.parent for tiles in directory.glob("*/tiles"))
+    return tuple(folder for folder in folders if folder.name not in node.worker_names)
+
+
+def _raylet_has_ended(ray: Child) -> bool:
+    """`ray start` outlives a raylet that ends cleanly. One that has written to its log has been started."""
+    if not any(file.stat().st_size for file in stock.SESSION.glob("session_[0-9]*/logs/raylet.out")):
+        return False
+    for process in tree(ray.process.pid):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name() == "raylet" and alive(process):
+                return False
+    return True
+
+
+class _Supervisor:
+    def __init__(self, children: Children, setup: Setup) -> None:
+        self._children = children
+        self._setup = setup
+        self._heads = setup.config.nodes_of("head")
+        self._drivers = Drivers(setup.config)
+        self._failed_starts = 0
+
+    def run(self) -> None:
+        while True:
+            while (found := self._choose_head()) is None:
+                self._children.pause(random.uniform(0.2, 1))
+            (head, status), start = found, secrets.token_hex(6)
+            log.info("Joining %s.", head.name)
+            try:
+                log.warning("Joining again: %s", self._run_under(head, status.incarnation, start))
+            except Stopping:
+                self._drivers.drain(head, start, self._setup.node_start)
+                raise
+            self._children.stop_all()
+
+    def _choose_head(self) -> tuple[Node, Status] | None:
+        """The first head that coordinators can reach, or else the first that answers at all."""
+        second_best = None
+        for head in self._heads:
+            if status := self._drivers.status(head):
+                if status.coordinators:
+                    return head, status
+                second_best = second_best or (head, status)
+        return second_best
+
+    def _run_under(self, head: Node, incarnation: str, start: str) -> str:
+        """Runs a Ray node under `head`, and returns the reason why it is of no more use."""
+        command = stock.worker_command(self._setup.node, head, start)
+        ray = ray_node.start_ray(self._children, command, self._setup)
+        joined, probes, useless, pause_s = False, 0, 0, float(_PROBE_S)
+        while True:
+            self._children.pause(pause_s)
+            status = self._drivers.status(head, start)
+            if status and status.incarnation != incarnation:
+                return f"{head.name} has restarted"
+            if status and status.failure:
+                raise NodeFailed(f"a worker cannot start: {status.failure}")
+            if not ray.alive:
+                return self._failed(ray.last_words()) if status and not joined else ray.last_words()
+            if status and status.has_node:
+                joined, self._failed_starts = True, 0
+            elif status and (joined or (probes := probes + 1) * pause_s > START_S):
+                return "Ray has dropped this node"
+            if not joined and _raylet_has_ended(ray):
+                # Not a failed start: a fault of this machine would end `ray start` too.
+                return "the raylet has ended before it was seen to join"
+            # Coordinators that return from an outage reach one head a moment before the other.
+            served = status is not None and status.coordinators > 0
+            useless = useless + 1 if not served and self._another_serves(head) else 0
+            if useless >= _PROBES_BEFORE_MOVING:
+                return f"no coordinator reaches this node through {head.name}"
+            pause_s = max(_PROBE_S, status.nodes / _PROBES_A_SECOND) if status else _PROBE_S
+
+    def _another_serves(self, head: Node) -> bool:
+        others = (self._drivers.status(other) for other in self._heads if other != head)
+        return any(status and status.coordinators for status in others)
+
+    def _failed(self, reason: str) -> str:
+        """Counts a failed start of Ray. Several in a row mean a fault of this machine, like a port in use."""
+        self._failed_starts += 1
+        if self._failed_starts >= _FAILED_STARTS:
+            raise NodeFailed(reason)
+        return reason

@@ -1,0 +1,391 @@
+"""This coordinator's session with each worker, which sends assignments, takes reports and tracks liveness.
+
+Each call is a long poll: an idle worker holds its report back, and answers early only if something has
+changed. It may report that another worker has stopped answering (`worker/watching`). This coordinator then
+calls that worker to see for itself.
+"""
+
+import asyncio
+import logging
+import math
+import random
+import secrets
+import statistics
+import time
+from collections import Counter, deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import Protocol
+
+import msgspec
+
+from kinmul.engine.client import Engine
+from kinmul.errors import Unavailable
+from kinmul.planning.census import Census
+from kinmul.planning.pool import WorkerView
+from kinmul.pool import ring
+from kinmul.pool.spreading import Homes
+from kinmul.pool.timeouts import AdaptiveTimeout
+from kinmul.protocol.members import Member
+from kinmul.protocol.tasks import PROTOCOL, Address, Assignment, JobAssignment, Load, Outcome, Report
+from kinmul.protocol.tiles import Holding, Release
+
+log = logging.getLogger(__name__)
+
+MOST_CALLS = 2  # unanswered, to one worker; more would pile up for a frozen one and swamp it on thawing
+GRACE_S = 0.8  # beyond when an answer is due, on a pool that is answering promptly
+TICK_S = 0.1
+LAG_MEMORY = 0.7  # from one tick to the next
+LOOP_TURNS = 3  # for a task: to send its assignment, to read its report, and to act on that
+CALLS = 2  # for a task: one may have to end before its own can go out
+STALLED = 0.2  # the least share of its time that a worker must have waited for a core to count as slow
+SLOW_FACTOR = 2.5  # times as long as most workers take to get a second of CPU
+FEW_CUT_OFF = 1 / 3  # of the pool. New jobs avoid so few, and otherwise check each tile on its maker's side
+MOST_ABSENT = 100  # named in an assignment; a worker finds out about the rest by itself
+IDLE_CALLS_S = 40  # a second, to a whole idle pool. This sets how long a large pool's reports are held
+SHORTEST_HOLD_S, LONGEST_HOLD_S = 1.5, 20.0  # a worker drops the jobs of a coordinator after 30 s of silence
+SHORTLIST = 128  # workers that a job chooses among, unless it is large
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_report = msgspec.msgpack.Decoder(Report).decode
+
+
+class Tenant(Protocol):
+    """A job that has slots on some workers. Its methods never raise, and a broken job has no assignment."""
+
+    def load_on(self, name: str) -> Load | None:
+        """None if that worker has finished all its tasks."""
+
+    def assignment_for(self, name: str) -> tuple[JobAssignment, int | None] | None:
+        """With the version of the job spec, if it includes one. It does until that is acknowledged."""
+
+    def spec_acknowledged(self, name: str, version: int) -> None: ...
+
+    def spec_lost(self, name: str) -> None: ...
+    def reported(self, name: str, outcome: Outcome) -> None: ...
+    def worker_changed(self, name: str, *, up: bool, for_good: bool) -> None: ...
+
+
+@dataclass(eq=False)
+class WorkerSession:
+    member: Member
+    tenants: dict[str, Tenant] = field(default_factory=dict)
+    answering: bool = False
+    live: bool = False  # it answers, and is neither quarantined nor draining
+    tried: bool = False  # a first call has ended or is overdue
+    connected: bool = False  # a first call is slow, as it has to find the actor
+    leaving: bool = False
+    stale: bool = False  # the worker does not have its latest assignment
+    calls: set[asyncio.Task[None]] = field(default_factory=set)
+    sequence: int = 0
+    due_at: float = 0
+    failures: int = 0
+    retry_at: float = 0
+    slow_until: float = 0
+    loads: tuple[Load, ...] = ()  # of other coordinators' jobs
+    silent: tuple[tuple[str, float], ...] = ()  # the workers that did not answer its probes
+    pool: bytes = b""  # the list of addresses that it has acknowledged
+    holdings: tuple[Holding, ...] = ()
+    releases: list[Release] = field(default_factory=list)  # to go with its next assignment
+
+    def backlog_s(self, rank: float = math.inf) -> float:
+        """The work on this worker that a job of this rank has to wait for."""
+        own = (tenant.load_on(self.member.name) for tenant in self.tenants.values())
+        return sum(load.remaining_s for load in (*self.loads, *own) if load and load.rank < rank)
+
+
+class Pool:
+    def __init__(self, name: str, engine: Engine, link_bytes_s: float) -> None:
+        self.sessions: dict[str, WorkerSession] = {}
+        # All that the pool has had and that were not forgotten. Only if there is one may it check itself.
+        self.machines: frozenset[str] = frozenset()
+        self.misheard: dict[str, list[str]] = {}  # which the jobs' schedulers keep between them
+        self.homes = Homes(())
+        self.lag_s = 0.0  # how far behind this coordinator's event loop has lately been
+        self._addresses = b""  # those of `homes`, encoded
+        self._absent: tuple[Address, ...] = ()
+        self._sides: dict[str, str] = {}  # of the workers that seem cut off from most others
+        self._sides_changed = False
+        self._run_id = f"{name}/{secrets.token_hex(4)}"
+        self._engine = engine
+        self._link_bytes_s = link_bytes_s
+        self._banned: dict[str, float] = {}  # quarantines that the ledger does not show yet
+        self._ticked_at = self._heard_at = time.monotonic()
+        self._live: set[str] = set()
+        self._census: Census | None = None  # until a worker comes or goes
+        self._machines_apart: list[str] = []  # workers on two machines, if the pool has two
+        self._timeout = AdaptiveTimeout()
+        self._stalls: deque[float] = deque([0.0] * 5, maxlen=31)
+        self._stretches: deque[float] = deque([1.0] * 5, maxlen=31)
+
+    @property
+    def live_count(self) -> int:
+        return len(self._live)
+
+    @property
+    def lacks_second_machine(self) -> bool:
+        """Whether the live workers may not check each other's tiles, since the pool has other machines."""
+        live = {each.member.machine for each in self.sessions.values() if each.live}
+        return len(live) < min(2, len(self.machines))
+
+    @property
+    def bearable_losses(self) -> int:
+        """How many workers may be lost, whichever they are, and leave two that may check each other."""
+        members = (each.member for each in self.sessions.values() if each.member.protocol == PROTOCOL)
+        sizes = Counter(each.machine for each in members if each.quarantined is None and not each.draining)
+        alike = max(sizes.values(), default=0) if len(self.machines) > 1 else 1
+        return max(0, sizes.total() - alike - 1)
+
+    @property
+    def round_trip_s(self) -> float:
+        """What the way to a worker and back adds to any task just now, in this process and in the driver."""
+        return LOOP_TURNS * self.lag_s + CALLS * self._timeout.extra_s / AdaptiveTimeout.FACTOR
+
+    @property
+    def _hold_s(self) -> float:
+        return min(LONGEST_HOLD_S, max(SHORTEST_HOLD_S, len(self.sessions) / IDLE_CALLS_S))
+
+    @property
+    def census(self) -> Census:
+        """The pool as the planner sees it, which does not depend on how busy the workers are."""
+        self._census = self._census or Census(self.views())
+        return self._census
+
+    def shortlist(self, cohort_digest: str, wanted: int) -> list[str]:
+        """Workers among which to place a job of `wanted` slots. A small pool's are all on it.
+
+        A cohort always has the same ones, so their caches stay warm. Others are added only as far as too few
+        of those are free.
+        """
+        usual = [each.name for each in self.homes.of(cohort_digest, max(SHORTLIST, 3 * wanted))]
+        lacking = wanted - sum(name in self._live and not self._backlog_s(name) for name in usual)
+        others = _at_random(SHORTLIST + wanted, self._live - {*usual}) if lacking > 0 else ()
+        return sorted({*usual, *sorted(others, key=self._backlog_s)[:lacking], *self._machines_apart})
+
+    def sample(self) -> list[str]:
+        """Live workers at random, or all of a small pool's. It shows whether there are several machines."""
+        return sorted({*_at_random(SHORTLIST, self._live), *self._machines_apart})
+
+    def _backlog_s(self, name: str) -> float:
+        return self.sessions[name].backlog_s()
+
+    def views(self, names: Iterable[str] | None = None, rank: float = math.inf) -> list[WorkerView]:
+        """Every worker that could take work, whether or not it answers just now."""
+        now = time.monotonic()
+        avoided = self._sides if len(self._sides) < FEW_CUT_OFF * len(self.sessions) else {}
+        sessions = (
+            self.sessions.values()
+            if names is None
+            else [self.sessions[n] for n in names if n in self.sessions]
+        )
+        return [
+            WorkerView(
+                name=session.member.name,
+                machine=session.member.machine,
+                rate=session.member.rate,
+                memory_bytes=session.member.memory_bytes,
+                cores=session.member.cores,
+                kernel=session.member.kernel,
+                link_bytes_s=self._link_bytes_s,
+                live=session.live,
+                slow=session.slow_until > now or session.member.name in avoided,
+                side=self._sides.get(session.member.name, ""),
+                backlog_s=session.backlog_s(rank),
+                idle=not session.backlog_s(),
+            )
+            for session in sessions
+            if session.member.protocol == PROTOCOL
+        ]
+
+    def set_members(self, members: Iterable[Member], remembered: Iterable[str] = ()) -> None:
+        """`remembered` are machines that count though none of these workers may be on them."""
+        listed = {member.name: member for member in members}
+        self.machines = frozenset({*remembered, *(member.machine for member in listed.values())})
+        now, recorded = time.monotonic(), {name for name in listed if listed[name].quarantined is not None}
+        self._banned = {name: at for name, at in self._banned.items() if at > now and name not in recorded}
+        for name in self.sessions.keys() - listed.keys():
+            self._end_session(self.sessions.pop(name))
+        for name, member in listed.items():
+            session = self.sessions.get(name)
+            if session is None or session.member.actor != member.actor:
+                self.sessions[name] = WorkerSession(member, tenants=session.tenants if session else {})
+                if session:
+                    self._end_session(session)
+            else:
+                session.member = member
+                self._update_liveness(session)
+        self._census = None
+        current = (each for each in listed.values() if each.protocol == PROTOCOL)
+        self._machines_apart = list({each.machine: each.name for each in current}.values())[:2]
+        addresses = [_address(listed[name]) for name in sorted(listed) if listed[name].protocol == PROTOCOL]
+        if addresses != self.homes.pool:
+            self.homes, self._addresses = Homes(addresses), _encode(addresses)
+            self._sides_changed = True
+
+    def ban(self, name: str) -> None:
+        self._banned[name] = time.monotonic() + 10
+        if session := self.sessions.get(name):
+            self._update_liveness(session)
+
+    def send(self, name: str) -> None:
+        """Sends this worker's assignment soon. A live worker then answers the previous call at once."""
+        if session := self.sessions.get(name):
+            session.stale = True
+            self._call_if_due(session)
+
+    def tick(self) -> None:
+        now = time.monotonic()
+        stalled_s = max(0.0, now - self._ticked_at - 0.3)  # for so long this process did not run
+        self.lag_s, self._ticked_at = max(now - self._ticked_at - TICK_S, LAG_MEMORY * self.lag_s), now
+        silent = (each for each in self.sessions.values() if each.tried and not each.answering)
+        self._absent = tuple(_address(each.member) for each in islice(silent, MOST_ABSENT))
+        if self._sides_changed:
+            on_ring = (self.sessions[each.name] for each in self.homes.pool)
+            missed = {each.member.name: dict(each.silent) for each in on_ring}
+            self._sides, self._sides_changed = ring.sides(missed), False
+        grace_s = GRACE_S + self._timeout.extra_s
+        # If no worker has reported for so long, this coordinator may be the one that is cut off.
+        if now > self._heard_at + SHORTEST_HOLD_S + grace_s:
+            self._heard_at = now
+            for name in list(self._live):
+                self.send(name)
+        for session in self.sessions.values():
+            if not session.calls:
+                self._call_if_due(session)
+            elif stalled_s:
+                session.due_at += stalled_s + 0.2
+            elif now > session.due_at + grace_s and (session.answering or not session.tried):
+                session.answering, session.tried = False, True
+                self._update_liveness(session)
+
+    def _call_if_due(self, session: WorkerSession) -> None:
+        now = time.monotonic()
+        if (
+            len(session.calls) >= MOST_CALLS
+            or (session.calls and not session.stale)
+            or now < session.retry_at
+        ):
+            return
+        if session.member.protocol != PROTOCOL:
+            session.tried = True
+            return
+        # Drawn at random, so that a large pool's answers come evenly.
+        hold_s = random.uniform(SHORTEST_HOLD_S, self._hold_s) * session.answering
+        if session.slow_until > now:  # so that it is soon seen to have recovered
+            hold_s = min(hold_s / 4, SHORTEST_HOLD_S)
+        session.due_at = min(session.due_at, now) if session.calls else now + hold_s
+        session.stale = False
+        session.sequence += 1
+        name = session.member.name
+        specs = {tenant: own for tenant in session.tenants.values() if (own := tenant.assignment_for(name))}
+        jobs, releases = tuple(each for each, _ in specs.values()), tuple(session.releases)
+        session.releases.clear()
+        pool = b"" if session.pool is self._addresses else self._addresses
+        absent = self._absent if jobs else ()
+        assignment = Assignment(
+            self._run_id, session.sequence, hold_s, jobs, releases, pool=pool, absent=absent
+        )
+        versions = {tenant: version for tenant, (_, version) in specs.items() if version is not None}
+        session.calls.add(asyncio.create_task(self._exchange(session, assignment, versions)))
+
+    async def _exchange(
+        self, session: WorkerSession, assignment: Assignment, specs: dict[Tenant, int]
+    ) -> None:
+        try:
+            actor, payload = session.member.actor, _encode(assignment)
+            report = _decode_report(await self._engine.call(actor, "sync", payload, assignment.hold_s))
+        except (Unavailable, msgspec.DecodeError) as error:
+            log.debug("%s did not answer: %r", session.member.name, error)
+            session.failures += 1
+            # Releases of tasks and of archived tiles are sent again. They are safe however late they arrive.
+            session.releases += (each for each in assignment.releases if each.tasks or each.digests)
+            session.answering = False
+            session.retry_at = time.monotonic() + min(2.0, 0.1 * 2 ** min(session.failures, 5))
+            self._update_liveness(session)
+        else:
+            delay_s = time.monotonic() - session.due_at
+            if delay_s > 0 and session.connected:  # a report that came early says nothing about delays
+                self._timeout.observe(delay_s)
+            session.due_at = time.monotonic() + self._hold_s
+            session.pool = assignment.pool or session.pool
+            self._take_report(session, report, specs)
+        finally:
+            session.tried = True
+            session.calls.discard(asyncio.current_task())
+        # After the jobs have handled the report, so that one call carries all that follows from it.
+        asyncio.get_running_loop().call_soon(self._call_again, session)
+
+    def _call_again(self, session: WorkerSession) -> None:
+        if self.sessions.get(session.member.name) is session:
+            self._call_if_due(session)
+
+    def _take_report(self, session: WorkerSession, report: Report, specs: dict[Tenant, int]) -> None:
+        name = session.member.name
+        session.answering, session.failures, session.leaving = True, 0, report.draining
+        session.loads, session.connected = report.loads, True
+        session.holdings = report.holdings
+        for tenant, version in specs.items():
+            tenant.spec_acknowledged(name, version)
+        for job in report.needs_spec:
+            if job in session.tenants:
+                session.tenants[job].spec_lost(name)
+                session.stale = True
+        self._update_liveness(session)
+        self._update_slowness(session, report)
+        self._heard_at = time.monotonic()
+        for missed, _ in set(report.silent).difference(session.silent):
+            self._suspect(missed)
+        self._sides_changed |= session.silent != report.silent
+        session.silent = report.silent
+        for outcome in report.outcomes:
+            if outcome.job in session.tenants:
+                session.tenants[outcome.job].reported(name, outcome)
+
+    def _suspect(self, name: str) -> None:
+        """New jobs avoid it until it answers. If it does not, it is soon taken to be down."""
+        if (session := self.sessions.get(name)) and session.answering:
+            session.slow_until = time.monotonic() + SHORTEST_HOLD_S + GRACE_S
+            self.send(name)
+
+    def _update_slowness(self, session: WorkerSession, report: Report) -> None:
+        """Slow means short of CPU. A late task says less: it may only have waited for its inputs."""
+        slow = _stands_out(self._stalls, report.stalled, least=STALLED)
+        if (cpu_s := sum(each.cpu_s for each in report.outcomes)) > 0.02:
+            slow |= _stands_out(self._stretches, sum(each.wall_s for each in report.outcomes) / cpu_s)
+        # Only until its next report: passing a worker over costs a job that worker's cache.
+        session.slow_until = time.monotonic() + SHORTEST_HOLD_S + GRACE_S if slow else 0
+
+    def _update_liveness(self, session: WorkerSession) -> None:
+        member = session.member
+        banned = member.quarantined is not None or member.name in self._banned
+        live = session.answering and not (banned or member.draining or session.leaving)
+        if live != session.live:
+            session.live, self._census = live, None
+            (self._live.add if live else self._live.discard)(member.name)
+            if live and session.tried:  # back from a silence, which may well come again
+                session.slow_until = time.monotonic() + SHORTEST_HOLD_S
+            log.info("%s is %s", member.name, "live" if live else "not live")
+            for tenant in list(session.tenants.values()):
+                tenant.worker_changed(member.name, up=live, for_good=banned)
+
+    def _end_session(self, session: WorkerSession) -> None:
+        """This run of the worker is over, and all that it held has gone with it."""
+        self._live.discard(session.member.name)
+        for call in session.calls:
+            call.cancel()
+        for tenant in list(session.tenants.values()):
+            tenant.worker_changed(session.member.name, up=False, for_good=True)
+
+
+def _at_random(count: int, names: set[str]) -> list[str]:
+    return random.sample(list(names), min(count, len(names)))
+
+
+def _address(member: Member) -> Address:
+    return Address(member.name, member.host, member.port)
+
+
+def _stands_out(recent: deque[float], value: float, least: float = 0) -> bool:
+    recent.append(value)
+    return value > least and value > SLOW_FACTOR * statistics.median(recent)

@@ -1,0 +1,1 @@
+"""The decisions of a job's scheduler, one file for each kind."""

@@ -1,0 +1,115 @@
+"""A job's coding groups: how they are formed, and how they join and leave while it runs.
+
+Stripes change hands only when a group has run out of its own, because the taker has to fetch their rows. So a
+group leaves a job by giving its workers to a more urgent one, and has lost no stripe if it is back soon. It
+joins, or joins again, with nothing to do, and takes over the end of the region that would be finished last.
+"""
+
+import itertools
+from collections import deque
+from collections.abc import Iterable
+
+from kinmul.planning.pool import WorkerView
+from kinmul.scheduling import placement, regions
+from kinmul.scheduling.fairness import NOTICEABLE_S
+from kinmul.scheduling.policies.products import Products
+from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Stripe
+
+
+class Groups:
+    def __init__(self, state: JobState, products: Products, stripe_s: float, fetch_s: float) -> None:
+        """A group takes `stripe_s` for a stripe, and `fetch_s` before it can begin with another's region."""
+        self._state = state
+        self._plan = state.plan
+        self._products = products
+        self._stripe_s = stripe_s
+        self._fetch_s = fetch_s
+
+    def form(self, pool: list[WorkerView]) -> None:
+        plan, state, live = self._plan, self._state, sum(worker.live for worker in pool)
+        count = max(1, min(plan.groups, round(live / plan.workers), len(state.stripes)))
+        height, width = plan.tile_shape
+        corners = [
+            (plan.stripes[i].rows.start * height, plan.stripes[i].columns.start * width, i)
+            for i in state.stripes
+        ]
+        for members, region in zip(
+            placement.choose(plan, pool, count), regions.divide(corners, count), strict=True
+        ):
+            self._products.give(self._add(members), [state.stripes[index] for index in region])
+
+    def fill_vacancies(self) -> None:
+        """A point moves from a worker that is down to one that has none, as long as its group has work."""
+        state = self._state
+        working = {stripe.group for stripe in state.stripes.values()}
+        unplaced = [slot for slot in state.slots if slot.up and slot.group is None]
+        for group in state.groups:
+            for point, member in enumerate(group.members):
+                if group in working and not (member and member.up) and (unplaced or state.reserve):
+                    group.assign(
+                        slot := unplaced.pop() if unplaced else state.recruit(state.reserve[0]), point
+                    )
+                    state.underfilled[slot] = None
+
+    def grow(self, pool: Iterable[WorkerView]) -> None:
+        """Idle workers form further groups, for as long as there is a region worth dividing.
+
+        A job whose code and workers were named keeps to that number.
+        """
+        plan, state = self._plan, self._state
+        idle = [
+            each for each in pool if each.live and each.idle and not each.slow and self._has_no_point(each)
+        ]
+        while len(idle) >= plan.workers and not plan.pinned:
+            if len(self._to_give_away(slowest := self._slowest())) <= LAST_WAVE * idle[0].threads:
+                return
+            [members] = placement.choose(plan, idle, 1)
+            idle = [worker for worker in idle if worker not in members]
+            state.reserve = [worker for worker in state.reserve if worker not in members]
+            self._hand_over(slowest, self._add(members))
+
+    def share(self) -> None:
+        """A group that has dealt all its stripes takes over some of the slowest one's, if that saves time."""
+        for group in self._state.groups:
+            free = not group.backlog(self._plan.needed) and group.present() and group.ahead_s <= NOTICEABLE_S
+            if free and not self._hand_over(self._slowest(), group):
+                return
+
+    def _add(self, members: Iterable[WorkerView | None]) -> Group:
+        size = self._plan.workers
+        self._state.groups.append(group := Group([None] * size, [deque() for _ in range(size)]))
+        for point, worker in enumerate(members):
+            if worker:
+                group.assign(self._state.by_name.get(worker.name) or self._state.enlist(worker), point)
+        return group
+
+    def _has_no_point(self, worker: WorkerView) -> bool:
+        """Whether a worker is in no coding group.
+
+        It may have a slot all the same, if it has checked a tile or lost its point while it was away.
+        """
+        slot = self._state.by_name.get(worker.name)
+        return slot is None or (slot.up and slot.group is None)
+
+    def _slowest(self) -> Group:
+        def lateness(group: Group) -> tuple[bool, bool, float]:
+            stripes = group.backlog(self._plan.needed) / self._plan.needed
+            return bool(stripes), not group.present(), group.ahead_s + stripes * self._stripe_s
+
+        return max(self._state.groups, key=lateness)
+
+    def _hand_over(self, giver: Group, taker: Group) -> bool:
+        if stripes := self._to_give_away(giver):
+            moved = set(stripes)
+            giver.queues = [deque(each for each in queue if each not in moved) for queue in giver.queues]
+            self._products.give(taker, stripes)
+        return bool(stripes)
+
+    def _to_give_away(self, group: Group) -> list[Stripe]:
+        """So many of its last stripes that giver and taker would end together. All, if nobody is left."""
+        waiting = list(dict.fromkeys(itertools.chain(*group.queues[: self._plan.needed])))
+        head_start = (group.ahead_s - self._fetch_s) / self._stripe_s  # of the taker, in stripes
+        if not group.present() or head_start >= len(waiting):
+            return waiting
+        waiting = [stripe for stripe in waiting if not (stripe.last_wave or stripe.replies)]
+        return waiting[len(waiting) - min(len(waiting), max(0, int(len(waiting) + head_start) // 2)) :]

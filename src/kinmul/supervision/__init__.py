@@ -1,0 +1,1 @@
+"""What every supervisor of a node needs: child processes, ports, credentials and logs."""

@@ -1,0 +1,1 @@
+"""Fetching and caching the chunks of cohorts."""

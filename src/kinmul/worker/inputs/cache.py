@@ -1,0 +1,161 @@
+"""Chunks kept under their digests, in memory and on disk, each within a bound."""
+
+import contextlib
+import os
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Hashable, Iterable
+from pathlib import Path
+from typing import Generic, TypeVar
+
+from kinmul.data.chunks import Bytes, expand
+from kinmul.data.chunks import digest as digest_of
+
+K = TypeVar("K", bound=Hashable)
+V = TypeVar("V")
+
+
+class Recent(Generic[K, V]):
+    """The most recently used values that fit in so many bytes. Safe to share between threads."""
+
+    def __init__(self, limit: int, evicted: Callable[[K], object] = lambda key: None) -> None:
+        self._limit = limit
+        self._evicted = evicted
+        self._entries: OrderedDict[K, tuple[V, int, float]] = OrderedDict()  # with size and last use
+        self._size = 0
+        self._lock = threading.RLock()
+
+    def get(self, key: K) -> V | None:
+        with self._lock:
+            if key not in self._entries:
+                return None
+            value, size, _ = self._entries.pop(key)
+            self._entries[key] = value, size, time.time()
+            return value
+
+    def put(self, key: K, value: V, size: int, used_at: float | None = None) -> None:
+        with self._lock:
+            self.discard(key)
+            self._entries[key] = value, size, used_at or time.time()
+            self._size += size
+            self.resize(self._limit)
+
+    def resize(self, limit: int) -> None:
+        with self._lock:
+            self._limit = limit
+            while self._size > limit:
+                self._evict_oldest()
+
+    def expire(self, age_s: float) -> None:
+        """Evicts what has not been used for so long."""
+        with self._lock:
+            while self._entries and next(iter(self._entries.values()))[2] < time.time() - age_s:
+                self._evict_oldest()
+
+    def shrink(self, size: int) -> bool:
+        """Evicts at least so many bytes, or all. False if there was nothing to evict."""
+        with self._lock:
+            before = self._size
+            while self._entries and self._size > before - size:
+                self._evict_oldest()
+            return self._size < before
+
+    def discard(self, key: K) -> None:
+        with self._lock:
+            if key in self._entries:
+                self._size -= self._entries.pop(key)[1]
+
+    def keys(self) -> list[K]:
+        with self._lock:
+            return list(self._entries)
+
+    def _evict_oldest(self) -> None:
+        oldest = next(iter(self._entries))
+        self.discard(oldest)
+        self._evicted(oldest)
+
+
+def stored_name(digest: str) -> str:
+    return f"{digest}.stored"
+
+
+class DiskCache:
+    """Nothing here is synced or trusted: a file is hashed whenever it is read, and a bad one is a miss.
+
+    A chunk that this worker uses is kept packed, since a warm job would otherwise expand it again and again.
+    One that it serves is kept as it travels, under `stored_name`.
+
+    `neighbours` names the other caches of this machine. A file of theirs is taken over as a hard link, so
+    each worker keeps its own bound and its own expiry, and the disk and the page cache hold the bytes once.
+    """
+
+    def __init__(self, directory: Path, limit: int, neighbours: Callable[[], Iterable[Path]] = tuple) -> None:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._directory = directory
+        self._find_neighbours = neighbours
+        self._neighbours = list(neighbours())
+        self._files: Recent[str, bool] = Recent(limit, self._remove)
+        for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
+            self._files.put(entry.name, True, entry.stat().st_size, entry.stat().st_mtime)
+
+    def expire(self, age_s: float) -> None:
+        self._files.expire(age_s)
+        self._neighbours = list(self._find_neighbours())
+
+    @property
+    def is_shared(self) -> bool:
+        return bool(self._neighbours)
+
+    def shrink(self, size: int) -> bool:
+        return self._files.shrink(size)
+
+    def has(self, digest: str) -> bool:
+        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self._neighbours)
+
+    def read(self, digest: str) -> Bytes | None:
+        """The packed bytes, from whichever form is here."""
+        if (data := self.read_unchecked(digest)) and digest_of(data) == digest:
+            return data
+        self._discard(digest)
+        if chunk := (data := self.read_unchecked(stored_name(digest))) and expand(data, digest):
+            self.write(digest, chunk.packed)
+            return chunk.packed
+        self._discard(stored_name(digest))
+        return None
+
+    def read_unchecked(self, name: str) -> bytes | None:
+        """For a peer, which checks what it gets."""
+        try:
+            return (self._directory / name).read_bytes() if self.has(name) else None
+        except OSError:
+            self._discard(name)
+            return None
+
+    def write(self, digest: str, data: bytes | bytearray | memoryview) -> None:
+        """A full disk only means that the chunk will be fetched again."""
+        draft = f"{digest}.{threading.get_ident()}"  # a neighbour must not find half a file
+        try:
+            (self._directory / draft).write_bytes(data)
+            (self._directory / draft).replace(self._directory / digest)
+        except OSError:
+            self._remove(draft)
+        else:
+            self._files.put(digest, True, len(data))
+
+    def _link(self, neighbour: Path, digest: str) -> bool:
+        try:
+            # Most calls miss, and building two Paths would take longer than that.
+            os.link(f"{neighbour}/{digest}", f"{self._directory}/{digest}")
+            self._files.put(digest, True, (self._directory / digest).stat().st_size)
+        except OSError:
+            return False
+        return True
+
+    def _discard(self, name: str) -> None:
+        self._files.discard(name)
+        self._remove(name)
+
+    def _remove(self, digest: str) -> None:
+        with contextlib.suppress(OSError):
+            (self._directory / digest).unlink()

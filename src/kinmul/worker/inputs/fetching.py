@@ -1,0 +1,50 @@
+"""Fetching one input chunk along its route, past peers that are frozen or merely slow."""
+
+import asyncio
+import time
+
+from kinmul.data import chunks
+from kinmul.errors import Corrupt
+from kinmul.net.policy import Attempt, Declined
+from kinmul.pool.spreading import Route
+from kinmul.store import keys
+from kinmul.store.client import Store
+from kinmul.worker.peers import COMING_S, Peers, endpoint
+
+COMING_FOR_S = 5.0  # a peer that has said for this long that the chunk is coming counts as late
+SILENCE_S = 3.0  # a silent peer is passed after this long, even if the budget allows no backup
+TIMEOUT_S = 3600.0  # every source gives up by itself long before
+
+
+class Fetcher:
+    def __init__(self, peers: Peers, store: Store) -> None:
+        self._peers = peers
+        self._store = store
+
+    async def fetch(self, cohort: str, digest: str, route: Route) -> chunks.Chunk:
+        """Asks the next on the route, and last the store, whenever the one before fails or is late."""
+
+        async def send(attempt: Attempt) -> chunks.Chunk:
+            if attempt.slot == len(route):
+                return await self._from_store(cohort, digest)
+            return await self._from_peer(attempt, cohort, digest)
+
+        return await self._peers.chunks.call([*map(endpoint, route), "the store"], send, timeout_s=TIMEOUT_S)
+
+    async def _from_peer(self, attempt: Attempt, cohort: str, digest: str) -> chunks.Chunk:
+        slack_s, again = 2 * self._peers.chunks.hedge_delay_s, False  # for when the whole pool is slow
+        while (data := await self._peers.chunk(attempt, cohort, digest, SILENCE_S + slack_s, again)) is None:
+            again = True
+            if time.monotonic() < attempt.began + COMING_FOR_S + slack_s:
+                attempt.expect_silence(COMING_S)
+        if chunk := await asyncio.to_thread(chunks.expand, data, digest):
+            return chunk
+        raise Declined("sent a chunk that fails its hash")
+
+    async def _from_store(self, cohort: str, digest: str) -> chunks.Chunk:
+        try:
+            return await self._store.get_chunk(keys.cohort_chunk(cohort, digest), digest)
+        except Corrupt as error:
+            raise Corrupt(
+                f"the store has lost a part of cohort {cohort}; upload it again ({error})"
+            ) from error

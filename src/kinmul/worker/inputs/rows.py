@@ -1,0 +1,247 @@
+"""Getting packed rows: from memory, the disk, the chunks' homes, and last the store."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import time
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from kinmul.arithmetic.kernel import Packed, Rows
+from kinmul.data import chunks
+from kinmul.data.chunks import Bytes, Chunk
+from kinmul.errors import KinmulError, Unavailable
+from kinmul.planning.plan import CohortFacts
+from kinmul.pool.spreading import Homes, Route, Routes
+from kinmul.protocol.tasks import Address
+from kinmul.store.client import Store
+from kinmul.worker.drills import Drill
+from kinmul.worker.inputs.cache import DiskCache, stored_name
+from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered
+from kinmul.worker.inputs.fetching import Fetcher
+from kinmul.worker.peers import Peers
+from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
+
+GIVE_WAY_S = 5.0  # for so long at most, a task puts off its fetching for more urgent jobs
+TRANSFERS = 6  # at once: enough to fill the link while one of them waits for a frozen peer
+OFFER_PAUSES_S = (0, 1, 2, 4, 8, 16, 32)  # a home that misses all offers fetches the chunk when it is asked
+
+
+@dataclass(frozen=True)
+class Input:
+    """A cohort as one job reads it."""
+
+    cohort: CohortFacts
+    digests: Sequence[str]
+    routes: Routes
+
+    def chunks_of(self, spans: Iterable[range]) -> list[int]:
+        step, samples = chunks.chunk_rows(self.cohort.markers), self.cohort.samples
+        real = (span for span in spans if span.start < samples)
+        found = {i for span in real for i in range(span.start // step, -(-min(span.stop, samples) // step))}
+        return sorted(found)
+
+    def rows(self, spans: Iterable[range], loaded: dict[int, Packed]) -> Rows:
+        """These spans of rows one below the other, with zeros for those past the cohort's end."""
+        step = chunks.chunk_rows(self.cohort.markers)
+        parts: list[Packed | int] = []
+        for span in spans:
+            for index in self.chunks_of([span]):
+                parts.append(loaded[index][max(0, span.start - index * step) : span.stop - index * step])
+            if span.stop > self.cohort.samples:
+                parts.append(span.stop - max(span.start, self.cohort.samples))
+        return parts
+
+
+class Inputs:
+    def __init__(
+        self,
+        name: str,
+        disk: DiskCache,
+        memory_bytes: int,
+        peers: Peers,
+        store: Store,
+        borrowed_bytes: int = 0,
+        demand: Demand | None = None,
+    ) -> None:
+        self.homes = Homes(())  # until a coordinator has listed the pool
+        self._name = name
+        self._demand = demand or Demand(1)
+        self._disk = disk
+        self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
+        self._peers = peers
+        self._fetcher = Fetcher(peers, store)
+        self._drill = Drill()
+        self._threads = Threads(3, niceness=0)
+        self._transfers = Gate(TRANSFERS)
+        self._arriving: dict[str, asyncio.Task[Chunk]] = {}
+        self._offers: set[asyncio.Task[None]] = set()
+
+    async def open(self, cohort: CohortFacts) -> Input:
+        count = chunks.chunk_count(cohort.samples, cohort.markers)
+        index = await self._get(cohort.id, cohort.digest, Routes(self.homes, self._name, count))
+        digests = chunks.read_index(index)
+        return Input(cohort, digests, Routes(self.homes, self._name, count, digests))
+
+    async def prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
+        """Brings chunks to this machine. Those of a more urgent task go first, and then of an earlier one."""
+        absent = [digest for index in indices if not self._has(digest := source.digests[index])]
+        random.shuffle(absent)  # or everybody would be at the same few homes at once
+
+        latest = time.monotonic() + GIVE_WAY_S
+
+        async def bring(digest: str) -> None:
+            while not (digest in self._arriving or self._has(digest)):
+                await self._demand.give_way(effort.rank, latest - time.monotonic())
+                async with self._transfers.turn(effort.rank, size=1 / 2):  # so an urgent job need not wait
+                    if digest in self._arriving or self._has(digest):
+                        break
+                    if time.monotonic() >= latest or not self._demand.holds_back(effort.rank):
+                        await self._get(source.cohort.id, digest, source.routes)
+                        break
+            if digest in self._arriving:  # for another task, so waiting for it takes no turn
+                await self._get(source.cohort.id, digest, source.routes)
+
+        tasks = [asyncio.create_task(bring(digest)) for digest in absent]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def load(self, source: Input, indices: Sequence[int], effort: Effort) -> dict[int, Packed]:
+        digests = [source.digests[index] for index in indices]
+        found = [self._recall(digest) for digest in digests]
+        if any(data is None for data in found):
+            found = await self._threads.run(effort, lambda: [self._read(digest) for digest in digests])
+        width = chunks.row_bytes(source.cohort.markers)
+        loaded = {}
+        for index, digest, data in zip(indices, digests, found, strict=True):
+            data = data or await self._get(source.cohort.id, digest, source.routes)
+            loaded[index] = self._drill.read(np.frombuffer(data, np.uint8).reshape(-1, width))
+        return loaded
+
+    async def whole(self, source: Input, digest: str) -> Bytes:
+        """An object that is stored with a cohort and is not one of its chunks. Every worker will want it."""
+        return await self._get(source.cohort.id, digest, Routes(self.homes, self._name, 1))
+
+    def verify(self, source: Input, loaded: dict[int, Packed]) -> None:
+        """Raises unless these chunks still match their hashes and the cohort's count of missing calls.
+
+        A check must trust neither this worker's memory nor whoever confirmed the cohort. This worker may have
+        made a reply from these very bytes, and had they rotted, the reply and the check would agree.
+        """
+        if self._drill.misreads:  # it stands for a fault that no hash of the input can show
+            return
+        cohort = source.cohort
+        for index, packed in loaded.items():
+            digest, data = source.digests[index], packed.ravel().data
+            known = self.memory.get(digest)
+            if not (known and xxh3_64_intdigest(data) == known.checksum):
+                if chunks.digest(data) != digest:
+                    self.memory.discard(digest)
+                    raise Unavailable(f"a chunk of cohort {cohort.id} has rotted in a worker's memory")
+                known = Remembered.of(data)
+            if not cohort.missing and known.uncalled > len(packed) * (-cohort.markers % 4):
+                raise KinmulError(
+                    f"cohort {cohort.id} has missing calls that went uncounted; upload it again"
+                )
+
+    def expire(self, age_s: float) -> None:
+        """Nobody tells a worker that a cohort was deleted, so it keeps none that is not in use."""
+        self.memory.expire(age_s)
+        self._disk.expire(age_s)
+
+    async def keep(self, digest: str, packed: Bytes) -> None:
+        """For this worker's own use."""
+        await self.memory.keep(digest, packed)
+
+    async def adopt(self, cohort: str, digest: str, stored: Bytes, chunk_count: int) -> None:
+        """Keeps a new chunk for the pool. Its other homes fetch it from here, and nobody waits for them."""
+        await asyncio.to_thread(self._disk.write, stored_name(digest), stored)
+        self._offers.add(offers := asyncio.create_task(self._offer(cohort, digest, chunk_count)))
+        offers.add_done_callback(self._offers.discard)
+
+    async def _offer(self, cohort: str, digest: str, chunk_count: int) -> None:
+        """Tells a new chunk's other homes to fetch it.
+
+        It tries several times, since a home may be stalled, or so new that this worker has not heard of it.
+        """
+        told: set[Address] = set()
+        for pause_s in OFFER_PAUSES_S:
+            await asyncio.sleep(pause_s)
+            homes = self.homes.of(digest, self.homes.count(chunk_count))
+            untold = [home for home in homes if home.name != self._name and home not in told]
+            heard = await asyncio.gather(*(self._peers.offer(home, cohort, digest) for home in untold))
+            told.update(itertools.compress(untold, heard))
+
+    async def answer(self, cohort: str, digest: str, wait_s: float) -> Bytes | None:
+        """A chunk for another worker, as it is stored, or None while it is on its way here."""
+        if self._has(digest) and (stored := await asyncio.to_thread(self._read_stored, digest)):
+            return stored
+        self._fetch(cohort, digest, self.homes.above(self._name, digest), use=False, serve=True)
+        arrival = self._arriving[digest]
+        await asyncio.wait([arrival], timeout=wait_s)
+        return arrival.result().stored if arrival.done() else None
+
+    async def peek(self, cohort: str, digest: str, chunk_count: int) -> Bytes:
+        """A new chunk's genotypes. They are kept only if this worker is one of its homes."""
+        stored = await asyncio.to_thread(self._disk.read_unchecked, stored_name(digest))
+        if stored and (chunk := await asyncio.to_thread(chunks.expand, stored, digest)):
+            return chunk.packed
+        routes = Routes(self.homes, self._name, chunk_count)
+        if not (routes.is_home(digest) or digest in self._arriving):
+            return (await self._fetcher.fetch(cohort, digest, routes.to(digest))).packed
+        self._fetch(cohort, digest, routes.to(digest), use=False, serve=True)
+        return (await asyncio.shield(self._arriving[digest])).packed
+
+    def _has(self, digest: str) -> bool:
+        return self._disk.has(digest) or bool(self.memory.get(digest)) or self._disk.has(stored_name(digest))
+
+    def _read(self, digest: str) -> Bytes | None:
+        data = self._recall(digest)
+        if data is None and (data := self._disk.read(digest)):
+            self.memory.remember(digest, data)
+        return data
+
+    def _read_stored(self, digest: str) -> Bytes | None:
+        stored: Bytes | None = self._disk.read_unchecked(stored_name(digest))
+        if not stored and (packed := self._disk.read(digest) or self._recall(digest)):
+            self._disk.write(stored_name(digest), stored := chunks.compress(packed))
+        return stored
+
+    def _recall(self, digest: str) -> Bytes | None:
+        known = self.memory.get(digest)
+        return known.data if known else None
+
+    async def _get(self, cohort: str, digest: str, routes: Routes) -> Bytes:
+        if data := self._recall(digest) or (
+            self._has(digest) and await asyncio.to_thread(self._read, digest)
+        ):
+            return data
+        self._fetch(cohort, digest, routes.to(digest), use=True, serve=routes.is_home(digest))
+        # Shielded, since other tasks and other workers may be waiting for the same chunk.
+        return (await asyncio.shield(self._arriving[digest])).packed
+
+    def _fetch(self, cohort: str, digest: str, route: Route, *, use: bool, serve: bool) -> None:
+        """Starts to fetch a chunk unless it is on its way, and keeps it in the forms that are wanted."""
+
+        async def obtain() -> Chunk:
+            chunk = await self._fetcher.fetch(cohort, digest, route)
+            if use:
+                await self.keep(digest, chunk.packed)
+            if serve:
+                await asyncio.to_thread(self._disk.write, stored_name(digest), chunk.stored)
+            return chunk
+
+        if digest not in self._arriving:
+            self._arriving[digest] = asyncio.create_task(obtain())
+            self._arriving[digest].add_done_callback(lambda _: self._arrived(digest))
+
+    def _arrived(self, digest: str) -> None:
+        with contextlib.suppress(KinmulError, asyncio.CancelledError):  # whoever still waits hears of it
+            self._arriving.pop(digest).result()

@@ -1,0 +1,110 @@
+"""Counting the calls of a stored cohort, and making the chunks of a cohort that is derived from it.
+
+No answer from here is believed until another machine has given the same (`coordinator/cohorts/deriving.py`).
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.check import sums
+from kinmul.data import chunks
+from kinmul.data.packing import count_by_marker, take_markers
+from kinmul.errors import KinmulError
+from kinmul.planning.plan import CohortFacts
+from kinmul.protocol import count_sums, numbers, receipts
+from kinmul.protocol.tasks import CountCalls, Derive
+from kinmul.store import keys
+from kinmul.worker.resources.turns import Effort, Threads
+from kinmul.worker.tasks.context import Equipment
+
+AT_ONCE = 2  # requests, each of which holds a few chunks in memory
+# A count has work for each marker however few the rows, so the chunks of very long rows are counted together.
+COUNTED_ROWS, COUNTED_BYTES = 64, 16 << 20
+
+
+class Derivations:
+    def __init__(self, equipment: Equipment) -> None:
+        self._equipment = equipment
+        self._turns = asyncio.Semaphore(AT_ONCE)
+        self._threads = Threads(AT_ONCE, niceness=10)
+
+    async def count_with_checksum(self, request: CountCalls) -> bytes:
+        """The counts, and then their checksum."""
+        counts, cohort = await self.count(request), request.cohort
+        rows, first = numbers.expand(request.rows, cohort.samples), request.span[0] if request.span else 0
+        found = await asyncio.to_thread(
+            count_sums.checksum, cohort.digest, np.frombuffer(counts, "<i4"), rows, first
+        )
+        return counts + found.to_bytes(count_sums.BYTES)
+
+    async def count(self, request: CountCalls) -> bytes:
+        """How often each code occurs at each marker, as little-endian int32."""
+        first, end = request.span or (0, request.cohort.markers)
+        markers, columns, effort = end - first, slice(first // 4, chunks.row_bytes(end)), Effort(time.time())
+        async with self._turns:
+            counts = np.zeros((markers, 4), "<i4")
+            whole = self._rows(request.cohort, request.rows, effort)
+            async for rows in _gathered(np.ascontiguousarray(each[:, columns]) async for each in whole):
+                counts += await self._threads.run(effort, partial(self._count_twice, rows, markers))
+            return counts.tobytes()
+
+    async def derive(self, request: Derive) -> bytes:
+        """The new chunk's digest and its receipt. It is staged only if another machine has said the same."""
+        parent, effort = request.parent, Effort(time.time())
+        async with self._turns:
+            columns = numbers.expand(request.columns, parent.markers)
+            swapped = numbers.expand(request.swapped, parent.markers)
+            parts = []
+            async for rows in self._rows(parent, request.rows, effort):
+                take = partial(take_markers, rows, parent.markers, columns, swapped)
+                parts.append(await self._threads.run(effort, take))
+            packed = np.concatenate(parts).tobytes()
+            digest, chosen = chunks.digest(packed), numbers.expand(request.rows, parent.samples)
+            markers = await asyncio.to_thread(
+                receipts.of_markers, parent.digest, parent.markers, columns, swapped
+            )
+            answer = f"{digest} {receipts.receipt(markers, request.index, chosen, digest)}".encode()
+            if answer in request.stage_if:
+                stored = await asyncio.to_thread(chunks.compress, packed, len(columns))
+                await self._equipment.store.put(keys.staged(request.upload, request.index), stored)
+            return answer
+
+    def _count_twice(self, rows: Packed, markers: int) -> NDArray[np.int64]:
+        """Counts with two separate pieces of code, which must agree.
+
+        A relationship matrix rests on these counts, and two machines would agree on a bug that both have.
+        """
+        counts = count_by_marker(rows, markers)
+        if not np.array_equal(counts, sums.count_by_marker(rows, markers)):
+            raise KinmulError(f"the two counts of each marker's genotypes differ on {self._equipment.name}")
+        return counts
+
+    async def _rows(self, cohort: CohortFacts, chosen: bytes, effort: Effort) -> AsyncIterator[Packed]:
+        """The chosen samples, which are in ascending order, from one of the cohort's chunks at a time."""
+        inputs = self._equipment.inputs
+        homes, places = np.divmod(numbers.expand(chosen, cohort.samples), chunks.chunk_rows(cohort.markers))
+        source, indices = await inputs.open(cohort), np.unique(homes).tolist()
+        await inputs.prefetch(source, indices, effort)
+        for index in indices:
+            loaded = await inputs.load(source, [index], effort)
+            inputs.verify(source, loaded)
+            yield loaded[index][places[homes == index]]
+
+
+async def _gathered(parts: AsyncIterator[Packed]) -> AsyncIterator[Packed]:
+    """The same rows, joined until they are COUNTED_ROWS or take COUNTED_BYTES."""
+    held: list[Packed] = []
+    async for part in parts:
+        held.append(part)
+        rows = sum(map(len, held))
+        if rows >= COUNTED_ROWS or rows * part.shape[1] >= COUNTED_BYTES:
+            yield np.concatenate(held)
+            held = []
+    if held:
+        yield np.concatenate(held)

@@ -1,0 +1,1 @@
+"""Sharing out a worker's cores and memory."""

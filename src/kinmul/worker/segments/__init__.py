@@ -1,0 +1,1 @@
+"""What a worker has made: keeping it in memory and on disk, and archiving it."""

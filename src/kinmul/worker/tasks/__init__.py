@@ -1,0 +1,1 @@
+"""A job's tasks on a worker: multiplying, decoding, checking and auditing."""

@@ -1,0 +1,136 @@
+"""Answering one stripe at one point."""
+
+import asyncio
+from functools import cache
+
+from kinmul.analyses.terms import unpack_counts
+from kinmul.arithmetic import kernel
+from kinmul.arithmetic.coding import encode
+from kinmul.arithmetic.kernel import Packed, Rows, Stop, Terms
+from kinmul.planning import geometry
+from kinmul.planning.memory import product_bytes
+from kinmul.planning.plan import Plan
+from kinmul.protocol.replies import WHOLE, Piece, seal
+from kinmul.protocol.tasks import Multiply
+from kinmul.worker.inputs.rows import Input
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.segments.held import Result
+from kinmul.worker.tasks import gathering, marker_counts, tile_tasks
+from kinmul.worker.tasks.context import JobContext
+
+
+async def multiply(context: JobContext, task: Multiply, effort: Effort) -> None:
+    with context.equipment.demand.working(effort.rank):
+        pieces = await compute(context, task, effort, sync=True)
+    context.equipment.held.add(
+        (context.job, context.epoch, task.id), Result(effort.rank, task.stripe, pieces)
+    )
+
+
+async def compute(context: JobContext, task: Multiply, effort: Effort, *, sync: bool) -> dict[int, Piece]:
+    """This point's reply, by the tiles in its pieces' tags. With `sync`, one that is a tile goes to disk."""
+    plan, equipment = context.plan, context.equipment
+    sides = await context.sides()
+    stripe = plan.stripes[task.stripe]
+    needs = []
+    for side, bands in enumerate((stripe.rows, stripe.columns)):
+        blocks = encode.blocks_read(plan.code, task.point, side)
+        needs.append(
+            sides[side].chunks_of(s for b in blocks for s in geometry.block_rows(plan, side, bands, b))
+        )
+    await asyncio.gather(*(equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1)))
+    counts = await marker_counts.fetch(context, effort)
+    with equipment.unsynced.claim(effort.rank) as claim:
+        async with context.product_turn(effort), equipment.inputs.memory.making_room(product_bytes(plan)):
+            made = await _make(context, task, needs, counts, effort, sync=sync)
+            if not isinstance(made, tile_tasks.Finished):
+                return made
+            await claim.take(made.size)  # within the turn, so that a slow disk holds up the next product
+        tag = context.tag(task.stripe, WHOLE, task.point, task.id)
+        return {WHOLE: await tile_tasks.offer(context, tag, made, effort)}
+
+
+async def _make(
+    context: JobContext, task: Multiply, needs: list[list[int]], counts: bytes, effort: Effort, *, sync: bool
+) -> dict[int, Piece] | tile_tasks.Finished:
+    """Its inputs and its sums are freed when it returns, and so do not outlast the turn that covers them."""
+    plan, equipment, sides = context.plan, context.equipment, await context.sides()
+    loaded = [await equipment.inputs.load(sides[side], needs[side], effort) for side in (0, 1)]
+    work = context, task, sides, loaded, counts, effort.stop
+    threads = (
+        equipment.passing_threads
+        if equipment.demand.passes_others(effort.rank)
+        else equipment.product_threads
+    )
+    if not gathering.is_tile(plan, task.point):
+        return await threads.run(effort, lambda: _pieces(*work))
+    products = await threads.run(effort, lambda: _raw_products(*work))
+    tile = plan.tile_at(task.stripe, task.point) if sync else None
+    return await tile_tasks.finish(context, tile, products, effort)
+
+
+def _limbs(plan: Plan, counts: bytes) -> list[Terms]:
+    """Of the reducer's terms, if it has any. They take a few milliseconds to make, and are large to keep."""
+    return plan.rounding.limbs(plan.reducer.terms(unpack_counts(counts))) if plan.rounding else []
+
+
+def _raw_products(
+    context: JobContext,
+    task: Multiply,
+    sides: list[Input],
+    loaded: list[dict[int, Packed]],
+    counts: bytes,
+    stop: Stop,
+) -> gathering.Products:
+    plan, stripe = context.plan, context.plan.stripes[task.stripe]
+    left, right = (
+        sides[side].rows(geometry.block_rows(plan, side, bands, block), loaded[side])
+        for side, bands, block in zip(
+            (0, 1), (stripe.rows, stripe.columns), divmod(task.point, plan.q), strict=True
+        )
+    )
+    limbs = _limbs(plan, counts)
+    products = (
+        encode.raw_product(left, right, (each.left, each.right), plan.markers, stop)
+        if each.limb is None
+        else kernel.sum_terms(left, [right], [limbs[each.limb]], stop)
+        for each in plan.products
+    )
+    return [context.equipment.drill.product(entries) for entries in products]
+
+
+def _pieces(
+    context: JobContext,
+    task: Multiply,
+    sides: list[Input],
+    loaded: list[dict[int, Packed]],
+    counts: bytes,
+    stop: Stop,
+) -> dict[int, Piece]:
+    plan, drill = context.plan, context.equipment.drill
+    stripe = plan.stripes[task.stripe]
+    height, width = plan.block_shape
+    pieces, limbs = {}, _limbs(plan, counts)
+    for bands in geometry.rectangles(plan, stripe):
+
+        @cache
+        def blocks(side: int, block: int, bands: tuple[range, range] = bands) -> Rows:
+            return sides[side].rows(geometry.block_rows(plan, side, bands[side], block), loaded[side])
+
+        layers = []
+        for product in plan.products:
+            codings, primes = (product.left, product.right), product.primes_from(plan.primes)
+            if product.limb is None:
+                layers += encode.reply(plan.code, task.point, blocks, codings, primes, plan.markers, stop)
+            else:
+                layers += encode.terms_reply(plan.code, task.point, blocks, limbs[product.limb], primes, stop)
+        for tile in [WHOLE] if plan.systematic else stripe.tiles:
+            row, column = (bands[0].start, bands[1].start) if plan.systematic else plan.bands_of(tile)
+            if row in bands[0] and column in bands[1]:
+                top, left = bands[0].index(row) * height, bands[1].index(column) * width
+                data = b"".join(
+                    drill.residues(layer[top : top + height, left : left + width], prime).tobytes()
+                    for layer, (_, prime) in zip(layers, plan.layers, strict=True)
+                )
+                pieces[tile] = seal(context.tag(task.stripe, tile, task.point, task.id), data)
+    return pieces

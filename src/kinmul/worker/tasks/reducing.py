@@ -1,0 +1,73 @@
+"""Running a job's reducer on one tile's products."""
+
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses import storage
+from kinmul.analyses.centring import Centring
+from kinmul.analyses.interface import ExactTile
+from kinmul.analyses.terms import unpack_counts
+from kinmul.arithmetic import kernel
+from kinmul.check.sums import count_codes
+from kinmul.errors import KinmulError
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.tasks import marker_counts, sketching
+from kinmul.worker.tasks.context import JobContext
+from kinmul.worker.tasks.gathering import Products
+
+
+async def reduce(context: JobContext, tile: int, products: Products, effort: Effort) -> NDArray[np.generic]:
+    """What the tile's stored bytes must expand to."""
+    plan, equipment = context.plan, context.equipment
+    if plan.reducer.stores_product:
+        return np.ascontiguousarray(products[0])
+    rows, columns = plan.samples_of(tile)
+    counts, totals = [], []
+    if plan.centred_by:
+        totals = [await _totals(context, side, span, effort) for side, span in enumerate((rows, columns))]
+    if plan.reducer.needs_counts:
+        counts = [await _counts(context, side, span, effort) for side, span in enumerate((rows, columns))]
+    exact = ExactTile(products, rows, columns, plan.markers, counts, plan.rounding, context.centring, totals)
+    return await equipment.tile_threads.run(
+        effort, lambda: equipment.drill.reduced(storage.lay_out(plan.reducer.reduce(exact)))
+    )
+
+
+async def _counts(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:
+    """How often each code stands in each of these samples' rows. A band is counted once for all its tiles."""
+    if (side, span) not in context.code_counts:
+        context.code_counts[side, span] = np.concatenate(
+            [
+                await context.equipment.tile_threads.run(effort, partial(_count_twice, context, parts))
+                async for _, parts in sketching.read(context, side, span, effort)
+            ]
+        )
+    return context.code_counts[side, span]
+
+
+async def _totals(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:
+    """What centres these samples. It too is worked out once for all of a band's tiles, on either side."""
+    threads, key = context.equipment.tile_threads, ((context.plan.a, context.plan.b)[side].digest, span)
+    async with context.totalling[key]:
+        if context.centring is None:
+            counts = await marker_counts.fetch(context, effort)
+            context.centring = await threads.run(effort, lambda: Centring.of(unpack_counts(counts)))
+        if key not in context.totals:
+            context.totals[key] = np.concatenate(
+                [
+                    await threads.run(effort, partial(context.centring.totals, part))
+                    async for _, parts in sketching.read(context, side, span, effort)
+                    for part in parts
+                ]
+            )
+    return context.totals[key]
+
+
+def _count_twice(context: JobContext, parts: list[NDArray[np.uint8]]) -> NDArray[np.int64]:
+    """Freivalds' test does not cover the counts, so the kernel and the check both count, and must agree."""
+    counts = np.concatenate([count_codes(part) for part in parts])
+    if not np.array_equal(counts, np.concatenate([kernel.count_codes(part) for part in parts])):
+        raise KinmulError(f"the kernel and the check of {context.equipment.name} count genotypes differently")
+    return counts

@@ -1,0 +1,159 @@
+"""Feeding the check with the original inputs, a few chunks at a time.
+
+Whole input chunks, each compared with its hash, are all that this takes from the product's side. Which rows
+belong to a tile, and what their codes stand for, comes from `kinmul.check`.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.grm import GrmReducer
+from kinmul.check import codings, freivalds, rows, terms
+from kinmul.check.codings import Coding
+from kinmul.check.freivalds import Expectation, Sketch
+from kinmul.check.sums import Sums
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.tasks import marker_counts
+from kinmul.worker.tasks.context import JobContext, LimbKey, SketchKey
+
+CHUNKS_AT_ONCE = 8
+
+
+@dataclass(frozen=True)
+class Required:
+    """One of a tile's products, as the check sees it."""
+
+    views: tuple[tuple[Coding, ...], tuple[Coding, ...]]  # the codings under which A and B are sketched
+    expected: Expectation
+
+
+def tile_rows(context: JobContext, tile: int) -> tuple[range, range]:
+    """Its samples of A, and of B."""
+    plan = context.plan
+    down, across = (1, 1) if plan.basis == "grid" else (plan.p, plan.q)
+    return rows.of_tile(tile, (down * plan.block_shape[0], across * plan.block_shape[1]), plan.b.samples)
+
+
+async def required(context: JobContext, effort: Effort) -> list[Required]:
+    """What each of a tile's products must be."""
+    plan, each = context.plan, codings.EACH_GENOTYPE
+    has_missing = plan.a.missing + plan.b.missing > 0
+    pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)
+    ordinary = [Required(((left,), (right,)), freivalds.expected) for left, right in pairs]
+    if not (isinstance(reducer := plan.reducer, GrmReducer) and (rounding := plan.rounding)):
+        return ordinary
+    counts = await marker_counts.fetch(context, effort)
+
+    def expected(limb: int, left: Sketch, right: Sketch) -> list[int]:
+        key, kept = LimbKey(context.job, plan.digest, limb), context.equipment.sketches
+        if not isinstance(digits := kept.get(key), np.ndarray):
+            digit = partial(terms.digit, place=limb, places=len(rounding.bounds), bits=rounding.limb_bits)
+            digits = terms.of_relationship(counts, reducer.method, rounding.fraction_bits, digit)
+            kept.put(key, digits, digits.nbytes)
+        return terms.expected(left, right, digits)
+
+    return [
+        Required((each, each), partial(expected, limb)) for limb in range(len(rounding.bounds))
+    ] + ordinary
+
+
+async def passes(
+    context: JobContext, tile: int, products: list[NDArray[np.signedinteger]], effort: Effort
+) -> bool:
+    """Freivalds' test of each of a tile's products."""
+    for product, entries in zip(await required(context, effort), products, strict=True):
+        left, right = await _tile_sketches(context, tile, product, effort)
+        test = partial(freivalds.passes, entries, left, right, product.expected)
+        if not await context.equipment.tile_threads.run(effort, test):
+            _forget_sketches(context)
+            return False
+        del left, right, test  # or they would still be held while the next are made
+    return True
+
+
+async def prepare(context: JobContext, tile: int, effort: Effort) -> None:
+    """Does all of the check that does not need the tile, so that it is done by the time the tile is."""
+    products = await required(context, effort)
+    async with context.tile_turn(effort):
+        for product in products:
+            await _tile_sketches(context, tile, product, effort)
+
+
+async def prefetch_bands(context: JobContext, tile: int, effort: Effort) -> None:
+    sides, spans = await context.sides(), tile_rows(context, tile)
+    wanted = [(await _chunking(context, side)).holding(spans[side]) for side in (0, 1)]
+    await asyncio.gather(*(context.equipment.inputs.prefetch(sides[s], wanted[s], effort) for s in (0, 1)))
+
+
+async def sketch(
+    context: JobContext,
+    side: int,
+    span: range,
+    views: tuple[Coding, ...],
+    weights: NDArray[np.uint8],
+    effort: Effort,
+) -> Sketch:
+    """The sums of these rows under each of the codings in `views`, end to end."""
+    each = [Sums(weights, coding, context.plan.a.markers) for coding in views]
+    async for samples, parts in read(context, side, span, effort):
+        for sums in each:
+            add = partial(sums.add, samples.start - span.start, parts)
+            await context.equipment.tile_threads.run(effort, add)
+    first, *others = (sums.sketch() for sums in each)
+    return Sketch(weights, np.hstack([one.sums for one in (first, *others)])) if others else first
+
+
+async def read(
+    context: JobContext, side: int, span: range, effort: Effort
+) -> AsyncIterator[tuple[range, list[NDArray[np.uint8]]]]:
+    """Consecutive samples of `span` with their packed rows, up to the cohort's end."""
+    source, equipment = (await context.sides())[side], context.equipment
+    chunking = await _chunking(context, side)
+    indices = chunking.holding(span)
+    for start in range(0, len(indices), CHUNKS_AT_ONCE):
+        loaded = await equipment.inputs.load(source, indices[start : start + CHUNKS_AT_ONCE], effort)
+        await equipment.tile_threads.run(effort, partial(equipment.inputs.verify, source, loaded))
+        yield chunking.cut(span, loaded)
+
+
+async def _chunking(context: JobContext, side: int) -> rows.Chunking:
+    cohort, source = (context.plan.a, context.plan.b)[side], (await context.sides())[side]
+    if source.cohort != cohort:
+        raise ValueError(f"side {side} of the job is cohort {cohort.id}, but {source.cohort.id} was opened")
+    return rows.Chunking(cohort.samples, cohort.markers, len(source.digests))
+
+
+async def _tile_sketches(context: JobContext, tile: int, product: Required, effort: Effort) -> list[Sketch]:
+    """Of its band of A, and of B. In A·Aᵀ one sketch of a band serves on either side, but never on both.
+
+    Equal weights on both sides would pass any error that is the negative of its transpose.
+    """
+    cohorts = context.plan.a, context.plan.b
+    left, right = (
+        SketchKey(context.job, context.epoch, cohort.digest, span, views)
+        for cohort, span, views in zip(cohorts, tile_rows(context, tile), product.views, strict=True)
+    )
+    keys = left, right._replace(second=left == right)
+    return [await _band_sketch(context, side, key, effort) for side, key in enumerate(keys)]
+
+
+async def _band_sketch(context: JobContext, side: int, key: SketchKey, effort: Effort) -> Sketch:
+    """A band's sketch, made once and used for all its tiles. That is safe because its weights stay secret."""
+    async with context.sketching[key]:
+        if not isinstance(known := context.equipment.sketches.get(key), Sketch):
+            weights = freivalds.fresh_weights(len(key.rows))
+            known = await sketch(context, side, key.rows, key.codings, weights, effort)
+            context.equipment.sketches.put(key, known, known.sums.nbytes)
+    return known
+
+
+def _forget_sketches(context: JobContext) -> None:
+    """A failed check says something about the weights, and may have been their fault."""
+    for key in context.equipment.sketches.keys():  # noqa: SIM118 (not a dict)
+        if key.job == context.job:
+            context.equipment.sketches.discard(key)

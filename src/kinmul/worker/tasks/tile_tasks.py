@@ -1,0 +1,201 @@
+"""What happens to a tile after the multiplying.
+
+The worker that made it reduces it and syncs the result. Another worker checks the products, reduces them too,
+and syncs the same bytes.
+"""
+
+import asyncio
+import contextlib
+from typing import NamedTuple, TypedDict
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses import storage
+from kinmul.data.chunks import digest
+from kinmul.planning import costs
+from kinmul.planning.plan import Plan
+from kinmul.protocol.replies import Piece, Tag, seal
+from kinmul.protocol.tasks import DECODED, Check, Decode, Fault, Status
+from kinmul.protocol.vouchers import voucher
+from kinmul.worker.resources.room import Claim
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.segments.held import Result
+from kinmul.worker.tasks import reducing, sketching
+from kinmul.worker.tasks.context import JobContext
+from kinmul.worker.tasks.gathering import Products, Unreadable, fetching, gather, pack, stored_part, unpack
+
+NOT_YET_S = 1.0  # for which a decoder holds back, since the tile's own reply has come after all
+
+
+class Ending(TypedDict, total=False):
+    """Fields of an `Outcome`."""
+
+    status: Status
+    source_cpu_s: float
+    digest: str
+    entries_hash: str
+    size: int
+    used: tuple[int, ...]
+    faults: tuple[Fault, ...]
+    detail: str
+    voucher: str
+
+
+class Finished(NamedTuple):
+    packed: bytes  # for its checkers
+    stored: bytes  # what the reducer makes of them; empty for a reply that the table does not store
+    digest: str
+    voucher: str = ""
+
+    @property
+    def size(self) -> int:
+        return len(self.packed) + (0 if self.stored is self.packed else len(self.stored))
+
+
+async def finish(context: JobContext, tile: int | None, products: Products, effort: Effort) -> Finished:
+    plan, equipment = context.plan, context.equipment
+    if tile is None:
+        return Finished(await equipment.tile_threads.run(effort, lambda: pack(plan, products, b"")), b"", "")
+    products[0] = equipment.drill.decoded(products[0])
+    reduced = await reducing.reduce(context, tile, products, effort)
+
+    def store() -> Finished:
+        name = digest(stored := storage.compress(reduced))
+        vouched = voucher(context.key, tile, name, len(stored), digest(reduced.data.cast("B")))
+        stored = equipment.drill.stored(stored)
+        return Finished(pack(plan, products, stored), stored, name, vouched)
+
+    return await equipment.tile_threads.run(effort, store)
+
+
+async def offer(context: JobContext, tag: Tag, finished: Finished, effort: Effort) -> Piece:
+    """A checker takes the piece as proof that its maker has the tile on disk, so that comes first."""
+    if finished.stored:
+        writer = tag.epoch, tag.task
+        await context.equipment.tiles.put(
+            context.job, finished.digest, finished.stored, writer, checked=False
+        )
+    return seal(tag, finished.packed, finished.digest, effort.cpu_s, finished.voucher)
+
+
+async def decode(context: JobContext, task: Decode, effort: Effort) -> Ending:
+    plan, equipment = context.plan, context.equipment
+    if plan.reducer.needs_counts or plan.centred_by:
+        await sketching.prefetch_bands(context, task.tile, effort)
+    with equipment.unsynced.claim(effort.rank) as claim:
+        ending, finished = await _solve(context, task, claim, effort)
+        if finished:
+            tag = context.tag(task.stripe, task.tile, DECODED, task.id)
+            result = Result(
+                effort.rank, task.stripe, {task.tile: await offer(context, tag, finished, effort)}
+            )
+            equipment.held.add((context.job, context.epoch, task.id), result)
+    return ending
+
+
+async def _solve(
+    context: JobContext, task: Decode, unsynced: Claim, effort: Effort
+) -> tuple[Ending, Finished | None]:
+    plan, equipment = context.plan, context.equipment
+    async with contextlib.AsyncExitStack() as stack:
+        if plan.systematic:
+            # A stripe's decoders share its replies. They take room for all at once, or two stripes could
+            # each hold a part and wait for the rest.
+            stripe, size = (context.job, task.stripe), plan.needed * costs.piece_bytes(plan)
+            await stack.enter_async_context(equipment.to_decode.shared(stripe, effort.rank, size))
+        else:  # its replies all exist by now and are large, so they are fetched only in the task's turn
+            await stack.enter_async_context(context.tile_turn(effort))
+        gathered = await gather(context, task, plan.needed)
+        if len(gathered.pieces) < plan.needed:
+            return Ending(status="short", faults=gathered.faults), None
+        if plan.systematic:
+            await asyncio.sleep(NOT_YET_S * (task.tile in context.received))
+            await stack.enter_async_context(context.tile_turn(effort))
+        products = await equipment.tile_threads.run(effort, lambda: gathered.products(task.tile))
+        finished = await finish(context, task.tile, products, effort)
+        await unsynced.take(finished.size)
+    return Ending(status="done", used=gathered.used, faults=gathered.faults), finished
+
+
+async def verify(context: JobContext, task: Check, effort: Effort) -> Ending:
+    """The verdict is on the very bytes that this worker then syncs."""
+    equipment = context.equipment
+    with equipment.demand.working(effort.rank):
+        await sketching.prefetch_bands(context, task.tile, effort)  # first, so that no room is held meanwhile
+    with equipment.to_check.claim(effort.rank) as claim:
+        piece = await _receive(context, task, claim, effort)
+        if isinstance(piece, Fault):
+            context.received.discard(task.tile)
+            if piece.kind == "spoiled":  # perhaps by this machine, so it is for an audit to lay the blame
+                return Ending(status="wrong", faults=(piece,))
+            return Ending(status="short", faults=(piece,))
+        async with context.tile_turn(effort):
+            entries = await _check(context, task.tile, piece, effort)
+        stored = stored_part(context.plan, piece)
+        if entries is None:
+            # The digest travels beside the checksum, and so may have been damaged on the way.
+            named = await equipment.tile_threads.run(effort, lambda: digest(stored) == piece.digest)
+            fault = Fault(task.source.task, "spoiled", "sent a tile that does not match its digest")
+            return Ending(status="wrong", faults=() if named else (fault,))
+        await equipment.tiles.put(context.job, piece.digest, stored, (context.epoch, task.id))
+    return Ending(
+        status="done",
+        source_cpu_s=piece.cpu_s,
+        digest=piece.digest,
+        entries_hash=entries,
+        size=len(stored),
+        voucher=piece.voucher,
+    )
+
+
+async def _receive(context: JobContext, task: Check, claim: Claim, effort: Effort) -> Piece | Fault:
+    with fetching(context, task, task.source, claim) as arrival:
+        if task.source.point != DECODED:
+            arrival.add_done_callback(
+                lambda done: None if done.cancelled() else context.received.add(task.tile)
+            )
+        with context.equipment.demand.working(effort.rank):
+            await sketching.prepare(context, task.tile, effort)
+        return await asyncio.shield(arrival)
+
+
+async def _check(context: JobContext, tile: int, piece: Piece, effort: Effort) -> str | None:
+    """The hash of a sound tile's entries, or None. The expanded tile is freed when this returns."""
+    try:
+        products = await context.equipment.tile_threads.run(effort, lambda: unpack(context.plan, piece))
+    except Unreadable:
+        return None
+    passed = await sketching.passes(context, tile, products, effort)
+    entries = await _entries_hash(context, tile, products, piece, effort) if passed else None
+    return (entries or "") if context.equipment.drill.verdict(entries is not None) else None
+
+
+async def _entries_hash(
+    context: JobContext, tile: int, products: Products, piece: Piece, effort: Effort
+) -> str | None:
+    """None unless its maker has stored what this worker makes of the products.
+
+    Freivalds' test cannot cover a reducer, so this machine must come to the same bits by itself.
+    """
+    reduced = await reducing.reduce(context, tile, products, effort)
+
+    def compare() -> str | None:
+        return digest(reduced.data.cast("B")) if has_stored(context.plan, piece, reduced) else None
+
+    return await context.equipment.tile_threads.run(effort, compare)
+
+
+def has_stored(plan: Plan, piece: Piece, reduced: NDArray[np.generic]) -> bool:
+    """Whether the stored part of a piece has its digest and, if it is not the product itself, these bits.
+
+    It is expanded to be compared, since two versions of the compressor need not give the same bytes.
+    """
+    stored = stored_part(plan, piece)
+    try:
+        return digest(stored) == piece.digest and (
+            plan.reducer.stores_product
+            or (storage.holds(stored, reduced.nbytes) and storage.expand(stored) == reduced.tobytes())
+        )
+    except (RuntimeError, ValueError):
+        return False
