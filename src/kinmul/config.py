@@ -1,8 +1,9 @@
 """A cluster's configuration file: its nodes, secrets and settings."""
 
 import tomllib
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -21,6 +22,34 @@ PORTS: dict[Role, int] = {"worker": 16, "coordinator": 2, "head": 20, "ledger": 
 _PORTS_PER_PROCESS = 4
 
 
+class BadSetting(KinmulError):
+    """A setting is unknown, of the wrong type, or out of its range."""
+
+
+@dataclass(frozen=True)
+class Range:
+    """The values that a number in the configuration may have. Every number is annotated with one."""
+
+    least: float
+    most: float
+    zero: str = ""  # what 0 means, if it is allowed beside the range
+
+    def __contains__(self, value: float) -> bool:
+        return self.least <= value <= self.most or (value == 0 and bool(self.zero))
+
+    def __str__(self) -> str:
+        return f"from {self.least:,} to {self.most:,}" + (f", or 0 ({self.zero})" if self.zero else "")
+
+
+_CENTURY_S = 36525 * 86400  # PostgreSQL, Python and Go can all add it to today's date, or take it away
+_TO_USE_S = 60  # a table, token or upload that lasted less would be gone while its owner was using it
+_MOST_BYTES = 1 << 60  # a few such sizes still add up within the ledger's 64 bits
+_MOST_WORKER_BYTES = 1 << 48  # and so do these, of as many as `_MOST_WORKERS`
+_MOST_WORKERS = 10_000
+_MOST_CORES = 4096
+_MOST_AT_ONCE = 1_000_000_000  # jobs or streams; it fits the ledger's 32 bits
+
+
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """A table of the file. A misspelt key is an error, not a silent default."""
 
@@ -31,9 +60,9 @@ class Node(Section, frozen=True, kw_only=True):
     name: str
     role: Role
     host: str
-    port: int
-    workers: int = 1  # that a node of the role "worker" hosts
-    drivers: int = 1  # that a head runs; each calls its own share of the workers
+    port: Annotated[int, Range(1, 65535)]
+    workers: Annotated[int, Range(1, _MOST_WORKERS)] = 1  # that a node of the role "worker" hosts
+    drivers: Annotated[int, Range(1, 100)] = 1  # that a head runs; each calls its own share of the workers
 
     @property
     def ports(self) -> range:
@@ -81,21 +110,25 @@ class Tls(Section, frozen=True, kw_only=True):
 
 
 class WorkerSettings(Section, frozen=True, kw_only=True):
-    cores: float = 0  # 0 divides the machine's among its workers; a fraction says that they share a core
-    memory_bytes: int = 2 * GIB  # for inputs, replies and decoding, beyond the interpreter itself
-    cache_bytes: int = 20 * GIB  # on disk
-    tile_bytes: int = 20 * GIB  # on disk, for tiles that are not archived yet
+    # A fraction says that workers share a core.
+    cores: Annotated[float, Range(1 / _MOST_WORKERS, _MOST_CORES, "a share of the machine's")] = 0
+    # For inputs, replies and decoding, beyond the interpreter itself.
+    memory_bytes: Annotated[int, Range(32 * MIB, _MOST_WORKER_BYTES)] = 2 * GIB
+    cache_bytes: Annotated[int, Range(0, _MOST_BYTES)] = 20 * GIB  # on disk
+    tile_bytes: Annotated[int, Range(MIB, _MOST_WORKER_BYTES)] = 20 * GIB  # on disk, until they are archived
     # Shares input chunks, as hard links, with the workers whose folders lie beside its own. With 16 workers
     # on a machine, it cut the unwritten data from 10 GB to at most 3. It is off since a worker usually has
     # its machine to itself. Turn it on for several on one disk, as `kinmul up` does. See
     # journal/slow-runs.md.
     share_cache: bool = False
-    link_bytes_s: float = 500e6  # between two workers; over slower links, a job gets fewer workers
+    # Between two workers. Over slower links, a job gets fewer workers.
+    link_bytes_s: Annotated[float, Range(100_000, 10**13)] = 500e6
 
 
 class StoreSettings(Section, frozen=True, kw_only=True):
-    capacity_bytes: int = 0  # of each bundled store node; 0 is as much as its disk holds
-    repair_after_s: float = 600  # how long one of four or more nodes may be away before its copies are remade
+    capacity_bytes: Annotated[int, Range(MIB, _MOST_BYTES, "the whole disk")] = 0  # of each bundled node
+    # How long one of four or more nodes may be away before its copies are remade.
+    repair_after_s: Annotated[float, Range(1, _CENTURY_S)] = 600
 
 
 class PolicySettings(Section, frozen=True, kw_only=True):
@@ -103,50 +136,49 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     # it took 3.93 s against 2.26, and 1.89 times the CPU of not coding, at 616449f. Turn it on if every job
     # must use such a code. See journal/race-of-the-codes.md.
     split_both: bool = False
-    running_jobs: int = 64  # for each coordinator
-    running_jobs_per_user: int = 12
-    queued_jobs_per_user: int = 2000
+    running_jobs: Annotated[int, Range(1, _MOST_AT_ONCE)] = 64  # for each coordinator
+    running_jobs_per_user: Annotated[int, Range(1, _MOST_AT_ONCE)] = 12
+    queued_jobs_per_user: Annotated[int, Range(1, _MOST_AT_ONCE)] = 2000
     # Stored for each user; 0 is no limit. It keeps one user from filling the store, a gain that was not
     # measured. It is off since no figure suits every site. Set it when users compete for room. See
     # journal/capacity-of-the-first-design.md.
-    quota_bytes: int = 0
+    quota_bytes: Annotated[int, Range(1, _MOST_BYTES, "no limit")] = 0
     # The room for all users, at most. With it, jobs wait for room instead of filling the store. It is off
     # since the bundled store measures its own. Set it for your own S3. See journal/jobs-wait-for-room.md.
-    store_bytes: int = 0
+    store_bytes: Annotated[int, Range(1, _MOST_BYTES, "as measured")] = 0
     # A job is done only when its whole table is in the store, so a done table needs no worker. It is off
     # since jobs end later: 1.62 s against 1.38 for 15,000 samples, and more for large tables. Turn it on if
     # workers often lose their disks or all stop together. See journal/archiving-behind-the-job.md.
     wait_for_archive: bool = False
-    archive_backlog_bytes: int = 0  # beyond it jobs wait to start; 0 follows worker.tile_bytes
-    archive_streams: int = 0  # tiles on their way to the store at once; 0 follows the size of the store
-    read_streams: int = 0  # tiles on their way to all readers at once; 0 follows the size of the store
+    # While more is unarchived, jobs wait to start.
+    archive_backlog_bytes: Annotated[int, Range(1, _MOST_BYTES, "follows worker.tile_bytes")] = 0
+    # Tiles on their way at once: to the store, and to all readers.
+    archive_streams: Annotated[int, Range(1, _MOST_AT_ONCE, "follows the size of the store")] = 0
+    read_streams: Annotated[int, Range(1, _MOST_AT_ONCE, "follows the size of the store")] = 0
     # 0 keeps tables until they are deleted. A period frees room, of which 120 jobs an hour were estimated to
     # take 0.5 TB an hour. It is off since it deletes confirmed results. Set it if users fetch their tables
     # promptly and the store fills. See journal/capacity-of-the-first-design.md.
-    keep_tables_s: float = 0
+    keep_tables_s: Annotated[float, Range(_TO_USE_S, _CENTURY_S, "for ever")] = 0
     # Of new tokens, unless the administrator gives one; 0 is for ever. It limits what a leaked token is
     # worth, a gain that was not measured. It is off since scripts stop when their token ends. Set it if your
     # site requires credentials to expire. See journal/shares-and-the-audit-log.md.
-    token_lifetime_s: float = 0
-    abandon_uploads_s: float = 86400
-    erase_within_s: float = 86400  # after which no disk holds the genotypes of a deleted cohort
-    scrub_every_s: float = 86400  # how long a tile or cohort may go unread before it is checked; 0 is never
-
-    def __post_init__(self) -> None:
-        for name in ("keep_tables_s", "abandon_uploads_s"):
-            if getattr(self, name) < 0:
-                raise ValueError(f"{name} is negative, which would delete at once and not keep for ever")
+    token_lifetime_s: Annotated[float, Range(_TO_USE_S, _CENTURY_S, "for ever")] = 0
+    abandon_uploads_s: Annotated[float, Range(_TO_USE_S, _CENTURY_S)] = 86400
+    # After it, no disk holds the genotypes of a deleted cohort.
+    erase_within_s: Annotated[float, Range(1, _CENTURY_S)] = 86400
+    # How long a tile or cohort may go unread before it is checked.
+    scrub_every_s: Annotated[float, Range(1, _CENTURY_S, "never")] = 86400
 
 
 class External(Section, frozen=True, kw_only=True):
     """An operator's own Ray, PostgreSQL or S3, used in place of the bundled nodes when set."""
 
     ray_address: str = ""
-    ray_workers: int = 0  # spread over its nodes; 0 is one on each node that has CPUs
+    ray_workers: Annotated[int, Range(1, _MOST_WORKERS, "one on each node that has CPUs")] = 0
     # That each worker reserves, so that Ray gives them to no other job. The gain was not measured. It is off
     # since idle workers would keep those CPUs from Ray's other users. Set it if their jobs slow the workers.
     # See journal/stock-ray.md.
-    ray_cpus: float = 0
+    ray_cpus: Annotated[float, Range(0.0001, _MOST_CORES, "none")] = 0
     ray_directory: str = ""  # for the workers' caches and logs on its nodes; by default a temporary folder
     ledger_dsn: str = ""
     store_endpoint: str = ""
@@ -196,10 +228,34 @@ class Config(Section, frozen=True, kw_only=True):
         return self.external.store_urls or [f"{scheme}://{n.host}:{n.port}" for n in self.nodes_of("store")]
 
 
+def require_in_range(section: Section, prefix: str = "") -> None:
+    """Raises `BadSetting` if a number in this section, or in one within it, is outside its `Range`."""
+    for field in msgspec.structs.fields(section):
+        name, value = prefix + field.name, getattr(section, field.name)
+        for allowed in get_args(field.type):
+            if isinstance(allowed, Range) and value not in allowed:
+                raise BadSetting(f"{name} is {value}, but must be {allowed}")
+        for inner in value if isinstance(value, tuple) else (value,):
+            if isinstance(inner, Section):
+                require_in_range(inner, f"{name}.")
+    if isinstance(section, Node) and section.ports[-1] > 65535:
+        raise BadSetting(f"{section.name} takes {len(section.ports)} ports, and {section.port} is too high")
+
+
+def parse(tables: dict[str, Any]) -> Config:
+    """Converts what a file or the command line says, and checks every name, type and range."""
+    try:
+        config = msgspec.convert(tables, Config)
+    except msgspec.ValidationError as error:
+        raise BadSetting(str(error)) from None
+    require_in_range(config)
+    return config
+
+
 def load(path: Path) -> Config:
     try:
-        config = msgspec.convert(_refuse_outdated(path, tomllib.loads(path.read_text())), Config)
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        config = parse(_refuse_outdated(path, tomllib.loads(path.read_text())))
+    except (tomllib.TOMLDecodeError, BadSetting) as error:
         raise KinmulError(f"{path}: {error}; docs/operating.md lists the settings") from None
     if config.runs_ceph and config.secrets.admin_token and not config.secrets.ceph_key:
         raise _outdated(path, "fe26d86")  # its store nodes are a SeaweedFS cluster

@@ -174,4 +174,4 @@ def test_a_negative_period_is_refused_since_it_would_delete_at_once(tmp_path, na
     """N280."""
     done = init(tmp_path / "c", "--host", "a", "--set", f"policy.{name}=-1")
     assert (done.returncode, (tmp_path / "c").exists()) == (1, False)
-    assert f"{name} is negative" in done.stderr
+    assert f"{name} is -1.0, but must be from 60 to" in done.stderr

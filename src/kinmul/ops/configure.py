@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from kinmul.config import Config, Node, Role, Secrets
+from kinmul.config import BadSetting, Config, Node, Role, Secrets, parse, require_in_range
 from kinmul.supervision.children import NodeFailed
 from kinmul.supervision.private_files import save_config
 
@@ -42,8 +42,8 @@ def with_settings(config: Config, settings: Iterable[str]) -> Config:
         whole = msgspec.to_builtins(config)
         try:
             (whole.setdefault(sections[0], {}) if sections else whole)[key] = _value(text)
-            config = msgspec.convert(whole, Config)
-        except (TypeError, msgspec.ValidationError) as error:
+            config = parse(whole)
+        except (TypeError, BadSetting) as error:
             raise NodeFailed(f"--set {path}: {error}; docs/operating.md lists the settings") from None
     return config
 
@@ -58,6 +58,7 @@ def _value(text: str) -> object:
 
 def save_with_pool(config: Config, path: Path) -> None:
     """Saves the whole at `path`, and beside it the part that heads and workers get."""
+    require_in_range(config)
     save_config(config, path)
     save_config(config.for_pool(), pool_path(path))
 

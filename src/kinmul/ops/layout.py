@@ -199,7 +199,7 @@ def _fair_share(workers: int, nodes: int, directory: Path) -> WorkerSettings:
         cores=len(os.sched_getaffinity(0)) / workers,
         memory_bytes=int(min(max(memory, 128 * MIB), 4 * GIB)),
         cache_bytes=int(min(disk / workers, WorkerSettings().cache_bytes)),
-        tile_bytes=int(min(disk / workers, WorkerSettings().tile_bytes)),
+        tile_bytes=int(min(max(disk / workers, MIB), WorkerSettings().tile_bytes)),
         share_cache=True,
     )
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from kinmul.config import Config, Node, Role
+from kinmul.config import Config, Node, Role, require_in_range
 from kinmul.supervision import logs, ports
 from kinmul.supervision.children import NodeFailed
 
@@ -25,6 +25,7 @@ _LOCK_WAIT_S = 5  # a supervisor that was just killed may not have let go yet
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
+    require_in_range(node, "--")  # a worker's comes from the command line
     occupy(directory)
     os.chdir(directory)
     for port in node.ports[:: ports.BLOCK]:
