@@ -1,13 +1,15 @@
 # N234: A result of a cohort that was once shared with everyone reaches a group's later members
 
-Status: open. Found by a tester.
+Status: fixed. Found by a tester.
 
 **How it showed.** Ann shared a cohort with everyone. Bob multiplied it by an identity matrix, and shared the result with a group of his own. Ann deleted the cohort. Bob then added a user whose account was made afterwards, and that user read her genotypes (P44).
 
 **Cause.** A result's inputs are looked at when it is shared ([N215](N215-a-deleted-cohort-is-passed-on.md)), but not when a group gains a member.
 
-**Fix.** None is made. Both small fixes would refuse ordinary use. One forbids sharing a result of a public cohort with a group. The other admits nobody to a group that holds a result of a cohort which has since been deleted. A sound fix would let a member read a group's result only if its inputs were open to them when they joined, which the ledger does not record.
+**Fix.** The ledger records when each member joined, and when each share of a cohort ended (`230_closed_cohorts.sql`). A member reads a group's result only if each input of a third party is open to them now, or was at some time since they joined (`RESULT_IS_SHARED`). Both moments are positions in the audit log, so a clock that is put back changes nothing, and the migration reads them from the log for existing groups. Triggers note the end of a share, since five statements can end one.
 
-**Test.** `tests/cases/a_group_passes_a_deleted_cohort_on.py`, which is expected to fail.
+Marking the results at the moment of joining, or of closing, was not chosen: either is unbounded work within one call.
 
-**For users.** Results that colleagues have computed from your cohort and shared with their groups stay shared when you take it back or delete it, also with those who join later. Share a cohort with named users if that matters.
+**Limit.** A cohort that was made public before there was an audit log, and whose row is gone, has no record. Results of a filtered copy of it are closed to groups.
+
+**Test.** `test_a_groups_result_reaches_only_members_to_whom_its_input_was_open` in `tests/ledger/test_passing_on.py`, for every way to a result, also across the migration.

@@ -3,7 +3,7 @@
 One file for each. W is a wrong answer, L lost data, H a hang or an unjust failure, S security, R something read or admitted but not shown, and T a fault of the tests.
 N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one list.
 
-## Open: 11
+## Open
 
 | | bug | found by |
 | --- | --- | --- |
@@ -12,14 +12,13 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | the review |
 | N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
 | N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
-| N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a tester |
 | N281 | [A copy of a Ceph node's folder from its last second is taken for the current one](N281-a-recent-copy-of-a-store-disk-is-trusted.md) | a test |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |
 
-## Settled: 263
+## Settled
 
 | | bug | found by |
 | --- | --- | --- |
@@ -286,3 +285,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T4 | [A test's disk image gives EIO after its power cut](T4-a-remounted-image-gives-eio.md) | the review |
 | T5 | [A store node that returns may be the last to erase](T5-a-returning-node-erases-late.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
+| N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a tester |
+| N282 | [A colleague's job keeps an erased user's genotypes](N282-a-colleagues-job-keeps-erased-genotypes.md) | a tester |

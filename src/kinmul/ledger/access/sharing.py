@@ -29,6 +29,25 @@ def is_shared(subject: str, user: str = "%(user)s") -> str:
         SELECT FROM shares WHERE subject = {subject} AND recipient = ANY ({recipients(user)}) OFFSET 0)"""
 
 
+# The condition that the job `j` is shared with the user. Its inputs were open to a group when the group
+# got it, but may have been closed before this member joined.
+RESULT_IS_SHARED = f"""EXISTS (
+    SELECT FROM shares given
+    LEFT JOIN group_members member ON group_name = recipient AND member.user_name = %(user)s
+    WHERE subject = j.id AND recipient = ANY ({recipients()}) AND (recipient = %(user)s OR NOT EXISTS (
+        SELECT FROM (
+            SELECT coalesce(borrowed_from, id) AS original FROM cohorts WHERE id IN (j.a, j.b)) AS inputs
+        WHERE NOT EXISTS (
+            SELECT FROM cohorts c WHERE c.id = original AND (
+                c.user_name IN (j.user_name, %(user)s)
+                OR c.state = 'ready' AND (c.shared OR {is_shared("c.id")})) OFFSET 0)
+        AND NOT EXISTS (
+            SELECT FROM ended_shares e
+            WHERE cohort = original AND e.recipient IN ('*', given.recipient, %(user)s) AND ended > joined
+            OFFSET 0)))
+    OFFSET 0)"""
+
+
 def shared_with(subject: str) -> str:
     """A column that lists the recipients. It is empty for everybody but the owner."""
     return f"""ARRAY(

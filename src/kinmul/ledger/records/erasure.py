@@ -7,6 +7,7 @@ from datetime import datetime
 from typing import Literal
 
 import msgspec
+from psycopg import sql
 
 from kinmul.errors import Refused
 from kinmul.ledger.access.audit import LOG
@@ -14,6 +15,7 @@ from kinmul.ledger.access.sharing import IN_TURN, SHARES_PER_CALL, dissolve
 from kinmul.ledger.access.users import ADMIN, EXPIRED
 from kinmul.ledger.database import Database
 from kinmul.ledger.idempotency import ADMINISTRATORS, FRESH, IS_FRESH, change
+from kinmul.ledger.records.ownership import fail
 
 ERASED_PER_PASS = 500  # jobs, and as many cohorts, of each user
 
@@ -76,6 +78,17 @@ WITH gone_jobs AS (
 FROM (TABLE gone_jobs UNION ALL TABLE gone_cohorts) AS gone
 """
 
+# A job outlives a cohort that is merely deleted, but must not keep an erased user's genotypes.
+_INPUT_ERASED = (
+    "the owner of one of this job's cohorts was erased, and their genotypes with them; "
+    "submit it again with another cohort"
+)
+FAIL_JOBS_ON_ERASED = f"""{fail(sql.quote(_INPUT_ERASED))}
+WHERE id = ANY (ARRAY(
+    SELECT id FROM jobs WHERE EXISTS (TABLE erased_cohorts) AND active
+        AND ARRAY[coalesce(repair_a, a), coalesce(repair_b, b)] && ARRAY(TABLE erased_cohorts)
+    FOR NO KEY UPDATE SKIP LOCKED))"""
+
 _IS_ERASED = "EXISTS (SELECT FROM users WHERE name = %(name)s AND erased)"
 _THEIR_GROUPS = """ARRAY(
     SELECT group_name FROM group_members
@@ -101,6 +114,7 @@ UPDATE cohorts SET shared = false WHERE id = ANY (ARRAY(
     ORDER BY id FOR NO KEY UPDATE));
 WITH {dissolve(_MEMBERS, _SHARES)}
 {ERASE_SOME};
+{FAIL_JOBS_ON_ERASED};
 SELECT erased, EXISTS ({_THEIR_SHARES}) OR erased AND EXISTS (
     SELECT FROM group_members WHERE user_name = %(name)s) AS more
 FROM users WHERE name = %(name)s

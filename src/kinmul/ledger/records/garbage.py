@@ -12,7 +12,7 @@ from kinmul.config import PolicySettings
 from kinmul.ledger.access.audit import LOG
 from kinmul.ledger.database import Database
 from kinmul.ledger.records.cohorts import readable_by
-from kinmul.ledger.records.erasure import ERASE_SOME
+from kinmul.ledger.records.erasure import ERASE_SOME, FAIL_JOBS_ON_ERASED
 
 # A deleted job's row stays this long, so that a late copy of its submission does not make it anew.
 KEY_MEMORY_S = 86400
@@ -141,6 +141,7 @@ _COLLECT = ";".join(
         _FORGET_JOBS,
         _ABANDON_UPLOADS,
         _RETURN_BORROWED,
+        FAIL_JOBS_ON_ERASED,
         _COLLECT_COHORTS,
         SUM_UP_TOTALS,
     ]

@@ -10,7 +10,7 @@ import msgspec
 from kinmul.config import PolicySettings
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.access.audit import LOG
-from kinmul.ledger.access.sharing import is_shared, newest_shared, shared_with
+from kinmul.ledger.access.sharing import RESULT_IS_SHARED, newest_shared, shared_with
 from kinmul.ledger.database import IN_INDEX_ORDER, Database, as_json
 from kinmul.ledger.records.cohorts import VISIBLE
 from kinmul.ledger.records.limits import BACKLOG_BYTES, ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
@@ -158,7 +158,7 @@ FROM jobs j JOIN jobs t ON t.id = j.table_id
 WHERE NOT j.deleted
 """
 _RECORDS = f"{_ANYBODYS} AND (%(user)s IS NULL OR j.user_name = %(user)s)"
-_VISIBLE = f"j.id = %(id)s AND (%(user)s IS NULL OR j.user_name = %(user)s OR {is_shared('j.id')})"
+_VISIBLE = f"j.id = %(id)s AND (%(user)s IS NULL OR j.user_name = %(user)s OR {RESULT_IS_SHARED})"
 _ONE = f"{_RECORDS} AND j.id = %(id)s"
 _ACCEPTED = f"{_RECORDS} AND (j.id = %(id)s OR j.key = %(key)s)"
 _MINE = "id = %(id)s AND NOT deleted AND (%(user)s IS NULL OR user_name = %(user)s)"
@@ -363,7 +363,8 @@ class Jobs:
     async def shared_with(self, user: str, before: str | None, limit: int) -> list[JobRecord]:
         """The jobs that are shared with the user or their groups, newest first."""
         older = f"(%(id)s IS NULL OR created_at < (SELECT accepted_at FROM jobs j WHERE {_VISIBLE}))"
-        sql = _among(newest_shared("job", "%(limit)s", older))
+        readable = f"EXISTS (SELECT FROM jobs j WHERE j.id = shares.subject AND {RESULT_IS_SHARED} OFFSET 0)"
+        sql = _among(newest_shared("job", "%(limit)s", f"{older} AND {readable}"))
         return await self._records(sql, {"user": user, "id": before, "limit": limit})
 
     async def queue(self, user: str | None, limit: int) -> list[JobRecord]:

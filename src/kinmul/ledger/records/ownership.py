@@ -195,11 +195,16 @@ UPDATE jobs SET failed_epochs = '{{}}',
 WHERE {_HELD} AND EXISTS (SELECT FROM sound)
 """
 
-FAIL = """
-UPDATE jobs SET state = CASE WHEN repairing THEN state ELSE 'failed' END, repairing = false,
-    error = %(reason)s, lease_until = NULL, ended_at = coalesce(ended_at, clock_timestamp()),
-    failed_epochs = '{}', computed = false
-"""
+
+def fail(reason: str) -> str:
+    """The start of a statement that fails jobs, for a reason given in SQL. A repair's job stays done."""
+    return f"""
+        UPDATE jobs SET state = CASE WHEN repairing THEN state ELSE 'failed' END, repairing = false,
+            error = {reason}, lease_until = NULL, ended_at = coalesce(ended_at, clock_timestamp()),
+            failed_epochs = '{{}}', computed = false"""
+
+
+FAIL = fail("%(reason)s")
 
 # The size of a sparse answer is not known when it is accepted. Its reservation grows with it, while
 # there is room.

@@ -6,7 +6,7 @@ from datetime import datetime
 import msgspec
 
 from kinmul.ledger.access.audit import log_read
-from kinmul.ledger.access.sharing import is_shared
+from kinmul.ledger.access.sharing import RESULT_IS_SHARED, is_shared
 from kinmul.ledger.database import Database
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.ledger.records.ownership import LOCK_JOB
@@ -44,7 +44,7 @@ class StoredTile(msgspec.Struct, frozen=True):
 
 
 _READABLE = f"""j.id = %(id)s AND j.state = 'done' AND NOT j.deleted
-    AND (j.user_name = %(user)s OR {is_shared("j.id")})"""
+    AND (j.user_name = %(user)s OR {RESULT_IS_SHARED})"""
 _LOGGED = f"WITH logged AS ({log_read('jobs j', _READABLE)})"
 _STORED = "job_id AS table_id, tile, digest, size_bytes, good"
 
