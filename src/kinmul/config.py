@@ -185,6 +185,7 @@ class External(Section, frozen=True, kw_only=True):
     store_endpoints: tuple[str, ...] = ()  # further URLs of the same bucket
     store_authority: str = ""  # PEM text, if the system does not trust the endpoints' certificates
     store_region: str = "us-east-1"
+    store_proxy: str = ""  # the URL of a proxy through which nodes call the store
 
     @property
     def store_urls(self) -> list[str]:

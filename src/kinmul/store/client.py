@@ -15,7 +15,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import cache, partial
-from typing import TYPE_CHECKING, Literal, TypeVar
+from typing import Literal, TypeVar
 
 import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError
@@ -26,10 +26,8 @@ from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import signatures
+from kinmul.store.connection import connect
 from kinmul.store.keys import PROBES, digest_of, holds, is_staged
-
-if TYPE_CHECKING:
-    from obstore.store import ClientConfig
 
 # obstore otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
 os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
@@ -339,29 +337,6 @@ async def again_if_changed(read_and_put: Callable[[], Awaitable[T]]) -> T:
     with contextlib.suppress(Changed):
         return await read_and_put()
     return await read_and_put()
-
-
-def connect(config: Config, endpoint: str) -> S3Store:
-    """The bucket at one endpoint, with obstore's own retries and timeout out of the policy's way."""
-    options: ClientConfig = {
-        "allow_http": endpoint.startswith("http:"),
-        "timeout": timedelta(hours=1),
-        "pool_idle_timeout": timedelta(seconds=30),
-        "pool_max_idle_per_host": "4",
-        "default_content_type": "application/octet-stream",
-    }
-    if authority := config.external.store_authority or (config.tls and config.tls.authority):
-        options["root_certificate"] = authority
-    return S3Store(
-        config.bucket,
-        endpoint=endpoint,
-        region=config.external.store_region,
-        access_key_id=config.secrets.store_access_key,
-        secret_access_key=config.secrets.store_secret_key,
-        unsigned_payload=True,  # readers check BLAKE3, so SHA-256 at both ends would buy nothing
-        client_options=options,
-        retry_config={"max_retries": 0},
-    )
 
 
 async def _write_mode(bucket: S3Store, attempt: Attempt, key: str, data: Data, *, check: bool) -> Mode | None:

@@ -5,9 +5,11 @@ It also checks signatures, for the single store's public port.
 
 import calendar
 import hmac
+import logging
 import re
 import time
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 from hashlib import sha256
 from urllib.parse import parse_qsl, quote, urlencode
 
@@ -20,28 +22,46 @@ _AUTHORIZATION = re.compile(r"AWS4-HMAC-SHA256 Credential=([^,]+), ?SignedHeader
 _HEADER_LIFETIME_S = "900"  # as S3 has it
 _MOST_FIELDS = 64  # of a query, and of the signed headers, so that a check takes little time
 
+# httpx logs every URL, and whoever reads a signed one in a log can use it.
+logging.getLogger("httpx").addFilter(lambda record: "X-Amz-Signature" not in record.getMessage())
+
+
+class Signer:
+    """Makes URLs for one endpoint that work for so many seconds from now."""
+
+    def __init__(self, config: Config, endpoint: str, seconds: float) -> None:
+        bucket = httpx.URL(f"{endpoint}/{config.bucket}/")
+        self._url, self._host, self._path = str(bucket), bucket.netloc.decode(), bucket.raw_path.decode()
+        self._date = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+        self._scope = f"{self._date[:8]}/{config.external.store_region}/s3/aws4_request"
+        self._secret = _signing_key(config.secrets.store_secret_key, self._scope)
+        self._arguments = {
+            "X-Amz-Algorithm": "AWS4-HMAC-SHA256",
+            "X-Amz-Credential": f"{config.secrets.store_access_key}/{self._scope}",
+            "X-Amz-Date": self._date,
+            "X-Amz-Expires": str(int(seconds)),
+        }
+
+    def url(self, method: str, key: str, size: int | None = None, **fields: str) -> str:
+        """With a size, it takes a body of exactly so many bytes. The key must need no quoting."""
+        names = "host" if size is None else "content-length;host"
+        headers = ("" if size is None else f"content-length:{size}\n") + f"host:{self._host}\n"
+        query = _query(*self._arguments.items(), ("X-Amz-SignedHeaders", names), *fields.items())
+        # The payload needs no signature, since readers check its BLAKE3.
+        request = f"{method}\n{self._path}{key}\n{query}\n{headers}\n{names}\nUNSIGNED-PAYLOAD"
+        signature = _signature(self._secret, self._date, self._scope, request)
+        return f"{self._url}{key}?{query}&X-Amz-Signature={signature}"
+
+
+@lru_cache(maxsize=1)  # the URLs of a batch have the same
+def _query(*fields: tuple[str, str]) -> str:
+    return urlencode(sorted(fields), quote_via=quote)
+
 
 def upload_urls(config: Config, endpoint: str, sizes: Iterable[tuple[str, int]], seconds: float) -> list[str]:
-    """For each key, a URL that takes a body of exactly its size. The keys must need no quoting."""
-    bucket, date = httpx.URL(f"{endpoint}/{config.bucket}"), time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-    scope = f"{date[:8]}/{config.external.store_region}/s3/aws4_request"
-    secret = _signing_key(config.secrets.store_secret_key, scope)
-    arguments = {  # in the order that the signature demands
-        "X-Amz-Algorithm": "AWS4-HMAC-SHA256",
-        "X-Amz-Credential": f"{config.secrets.store_access_key}/{scope}",
-        "X-Amz-Date": date,
-        "X-Amz-Expires": int(seconds),
-        "X-Amz-SignedHeaders": "content-length;host",
-    }
-    query = urlencode(arguments, quote_via=quote)
-    host, path = bucket.netloc.decode(), bucket.raw_path.decode()
-
-    def signature(key: str, size: int) -> str:
-        headers = f"content-length:{size}\nhost:{host}\n\ncontent-length;host"
-        request = f"PUT\n{path}/{key}\n{query}\n{headers}\nUNSIGNED-PAYLOAD"  # readers check the BLAKE3
-        return _signature(secret, date, scope, request)
-
-    return [f"{bucket}/{key}?{query}&X-Amz-Signature={signature(key, size)}" for key, size in sizes]
+    """For each key, a URL that takes a body of exactly its size."""
+    signer = Signer(config, endpoint, seconds)
+    return [signer.url("PUT", key, size) for key, size in sizes]
 
 
 def signed_until(secret_key: str, method: str, target: str, headers: Mapping[str, str]) -> float:

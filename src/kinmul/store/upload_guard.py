@@ -1,32 +1,25 @@
-"""Finds out whether an operator's S3 lets a signed upload copy another object.
+"""Keeps uploads from an operator's bucket that has versions, or lets a signed upload copy another object.
 
 AWS refuses a request with an `x-amz-` header that its signature does not cover. Ceph RGW 16 obeys such a
 header. Whoever holds one upload URL could then copy any object whose key they know into their own cohort.
 """
 
-import logging
-import ssl
 import time
 
 import httpx
 
 from kinmul.config import Config
 from kinmul.errors import Refused, Unavailable
-from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
-from kinmul.store import signatures
+from kinmul.net.policy import TryAgain
+from kinmul.store import connection, signatures, versions
 from kinmul.store.keys import PROBES
 
-TIMEOUT_S = 10
 TRUSTED_S = 60  # an operator may change the bucket's policy at any time
-URL_LIFE_S = 600  # as much as two clocks may differ
 _SOURCE, _TARGET = f"{PROBES}copy-source", f"{PROBES}copy-target"
-
-# httpx logs every URL, and these would let whoever reads the log try a copy.
-logging.getLogger("httpx").addFilter(lambda record: "X-Amz-Signature" not in record.getMessage())
 
 
 class UploadGuard:
-    """Keeps a coordinator from signing uploads unless the store has lately been seen not to copy."""
+    """Keeps a coordinator from signing uploads unless the store has lately been seen to be safe."""
 
     def __init__(self) -> None:
         self._trusted_until = 0.0
@@ -43,20 +36,10 @@ async def problem(config: Config, endpoints: list[str]) -> str:
     """What is unsafe about the store, or an empty string. The bundled stores are safe, and not probed."""
     if not config.external.store_urls:
         return ""
-    trust = ssl.create_default_context(cadata=config.external.store_authority or None)
-    async with httpx.AsyncClient(verify=trust, timeout=None) as http:
-
-        async def send(attempt: Attempt) -> bool:
-            try:
-                return await _copies(http, config, attempt.endpoint)
-            except httpx.ConnectError as error:
-                raise Unreachable(f"no connection: {error}") from error
-            except httpx.TransportError as error:
-                raise TryAgain(type(error).__name__) from error
-
-        policy = Policy("endpoint of the store", min_delay_s=0.1)
-        if not await policy.call(2 * endpoints, send, timeout_s=TIMEOUT_S):
-            return ""
+    if found := await versions.problem(config, endpoints):
+        return found
+    if not await connection.probe(config, endpoints, _copies):
+        return ""
     return (
         f"bucket '{config.bucket}' lets a signed upload copy other people's objects; "
         "the operator must give it the bucket policy that docs/ceph.md describes"
@@ -65,7 +48,9 @@ async def problem(config: Config, endpoints: list[str]) -> str:
 
 async def _copies(http: httpx.AsyncClient, config: Config, endpoint: str) -> bool:
     """A plain upload comes first, so that a refusal of the second can only be due to its header."""
-    source, target = signatures.upload_urls(config, endpoint, [(_SOURCE, 1), (_TARGET, 1)], URL_LIFE_S)
+    source, target = signatures.upload_urls(
+        config, endpoint, [(_SOURCE, 1), (_TARGET, 1)], connection.PROBE_URL_LIFE_S
+    )
     if not (plain := await _put(http, source, {})).is_success:
         raise TryAgain(f"HTTP {plain.status_code} for a signed upload")
     copy = await _put(http, target, {"x-amz-copy-source": f"/{config.bucket}/{_SOURCE}"})

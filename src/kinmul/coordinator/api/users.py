@@ -12,6 +12,7 @@ from kinmul.errors import Refused
 from kinmul.ledger.access.users import ADMIN, User
 from kinmul.net.proof import token_hash
 from kinmul.protocol import models
+from kinmul.store import versions
 
 router = APIRouter(prefix="/v1", tags=["users"])
 log = logging.getLogger(__name__)
@@ -106,6 +107,7 @@ async def erase_user(name: Reference, user: Caller, service: Served, key: models
     """
     require_admin(user)
     _require_not_configured(name)
+    await versions.refuse(service.config, f"erase {name}")
     if not await service.ledger.erasure.erase(user.name, name, key):
         raise not_found("user", name)
     log.info("%s erased the user %s", user.name, name)

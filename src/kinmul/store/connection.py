@@ -1,0 +1,79 @@
+"""Connections to the bucket. The settings alone decide where they lead, and never the environment."""
+
+import os
+import ssl
+from collections.abc import Awaitable, Callable, Sequence
+from datetime import timedelta
+from typing import TYPE_CHECKING, TypeVar
+
+import httpx
+from obstore.store import S3Store
+
+from kinmul.config import Config
+from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
+
+if TYPE_CHECKING:
+    from obstore.store import ClientConfig
+
+T = TypeVar("T")
+
+PROBE_S = 10
+PROBE_URL_LIFE_S = 600  # as much as two clocks may differ
+_EVERY_HOST = "*,0.0.0.0/0,::/0"
+
+
+def connect(config: Config, endpoint: str) -> S3Store:
+    """The bucket at one endpoint, with obstore's own retries and timeout out of the policy's way."""
+    options: ClientConfig = {
+        "allow_http": endpoint.startswith("http:"),
+        "timeout": timedelta(hours=1),
+        "pool_idle_timeout": timedelta(seconds=30),
+        "pool_max_idle_per_host": "4",
+        "default_content_type": "application/octet-stream",
+        # obstore obeys HTTP_PROXY and its like unless it is given a proxy, if only one that serves no host.
+        "proxy_url": config.external.store_proxy or endpoint,
+        "proxy_excludes": "" if config.external.store_proxy else _EVERY_HOST,
+    }
+    if authority := config.external.store_authority or (config.tls and config.tls.authority):
+        options["root_certificate"] = authority
+    _hide_aws_variables()
+    return S3Store(
+        config.bucket,
+        endpoint=endpoint,
+        region=config.external.store_region,
+        access_key_id=config.secrets.store_access_key,
+        secret_access_key=config.secrets.store_secret_key,
+        unsigned_payload=True,  # readers check BLAKE3, so SHA-256 at both ends would buy nothing
+        client_options=options,
+        retry_config={"max_retries": 0},
+    )
+
+
+async def probe(
+    config: Config, endpoints: Sequence[str], ask: Callable[[httpx.AsyncClient, Config, str], Awaitable[T]]
+) -> T:
+    """Runs `ask` at the first endpoint that answers. It is for requests that obstore cannot make."""
+    trust = ssl.create_default_context(cadata=config.external.store_authority or None)
+    proxy = config.external.store_proxy or None
+    async with httpx.AsyncClient(verify=trust, timeout=None, trust_env=False, proxy=proxy) as http:
+
+        async def send(attempt: Attempt) -> T:
+            try:
+                return await ask(http, config, attempt.endpoint)
+            except httpx.ConnectError as error:
+                raise Unreachable(f"no connection: {error}") from error
+            except httpx.TransportError as error:
+                raise TryAgain(type(error).__name__) from error
+
+        policy = Policy("endpoint of the store", min_delay_s=0.1)
+        return await policy.call(2 * list(endpoints), send, timeout_s=PROBE_S)
+
+
+def _hide_aws_variables() -> None:
+    """Takes every AWS_* variable from native code. `os.environ` keeps them, for the programs that we start.
+
+    obstore reads dozens of them, has no switch against that, and lets some override its arguments.
+    """
+    for name in list(os.environ):
+        if name.startswith("AWS_"):
+            os.unsetenv(name)

@@ -1,0 +1,56 @@
+"""Finds out whether an operator's bucket keeps versions, in which case deleting an object erases nothing."""
+
+import contextlib
+import re
+from collections.abc import Sequence
+
+import httpx
+
+from kinmul.config import Config
+from kinmul.errors import Refused, Unavailable
+from kinmul.net.policy import TryAgain
+from kinmul.store import connection, signatures
+from kinmul.store.keys import PROBES
+
+_KEY = f"{PROBES}versions"
+# A bucket whose versioning is suspended keeps the versions that it has.
+_STATUS = re.compile(r"<Status>\s*(Enabled|Suspended)\s*<")
+
+
+async def problem(config: Config, endpoints: Sequence[str]) -> str:
+    """The fault and its remedy, or an empty string. The bundled stores have none, and are not asked."""
+    if not config.external.store_urls:
+        return ""
+    if not await connection.probe(config, endpoints, _keeps_versions):
+        return ""
+    return (
+        f"bucket '{config.bucket}' has or had versioning, so it keeps deleted genotypes; the operator must "
+        "stop the cluster, copy the current objects to a bucket that never had it, name that in the setting "
+        "`bucket`, and delete this one with all its versions"
+    )
+
+
+async def refuse(config: Config, what: str) -> None:
+    """Refuses to do `what` on a bucket with versions. A silent store is left for the caller to meet."""
+    with contextlib.suppress(Unavailable):
+        if found := await problem(config, config.store_urls):
+            raise Refused("bad-input", f"cannot {what}: {found}")
+
+
+async def _keeps_versions(http: httpx.AsyncClient, config: Config, endpoint: str) -> bool:
+    """Asks the bucket. Our key may lack the right to, so a write and a deletion are watched as well."""
+
+    async def send(method: str, key: str, content: bytes = b"", **query: str) -> httpx.Response:
+        signer = signatures.Signer(config, endpoint, connection.PROBE_URL_LIFE_S)
+        answer = await http.request(
+            method, signer.url(method, key, len(content) or None, **query), content=content
+        )
+        if answer.status_code in (429, 500, 502, 503, 504):
+            raise TryAgain(f"HTTP {answer.status_code} when asked about versions")
+        return answer
+
+    if _STATUS.search((await send("GET", "", versioning="")).text):
+        return True
+    if (await send("PUT", _KEY, b"?")).headers.get("x-amz-version-id", "") not in ("", "null"):
+        return True
+    return bool((await send("DELETE", _KEY)).headers.get("x-amz-delete-marker") == "true")
