@@ -96,6 +96,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [VCF and BCF on all cores, and patterns without quotes](vcf-on-all-cores.md)
 - [Filters on stored cohorts](filters-on-stored-cohorts.md)
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
+- [Files that list only variant sites](absent-sites.md)
 - [Kinship as plink2 gives it](kinship-as-plink2-gives-it.md)
 - [An unrelated set, degrees of relationship, and verifying a .kin0 file](an-unrelated-set.md)
 - [Reducing on the workers, and keeping sparse answers small](reducing-on-the-workers.md)

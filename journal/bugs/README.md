@@ -244,6 +244,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N265 | [A dead store node's copies are never made again once others were taken out](N265-no-repair-after-nodes-were-taken-out.md) | a tester |
 | N266 | [`restore --despite-damage` does not record the cohorts that it knows to be damaged](N266-a-restore-does-not-record-damaged-cohorts.md) | a tester |
 | N280 | [A negative period would delete tables at once](N280-a-negative-period-deletes-at-once.md) | a tester |
+| N330 | [A file of variant sites alone loses relatives without a word](N330-a-file-of-variant-sites-loses-relatives.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

@@ -42,6 +42,11 @@ def study(samples, markers, *, missing=0.0, seed=0):
     return Study(calls, [f"s{row}" for row in range(samples)], labels)
 
 
+def variant_sites(data):
+    """What a variant caller would list."""
+    return data.take(columns=data.calls.any(axis=0))
+
+
 def codes(source):
     return np.vstack([unpack(source.packed(*span), source.markers) for span in source.spans()])
 

@@ -23,6 +23,7 @@ def upload(
     name: Annotated[str | None, typer.Option(help="What to call the cohort.")] = None,
     shared: Annotated[bool, typer.Option("--shared", help="Let every user of the service use it.")] = False,
     missing: options.Missing = "refuse",
+    absent: options.Absent = None,
     keep: options.Keep = None,
     extract: options.Extract = None,
     maf: options.Maf = None,
@@ -38,6 +39,7 @@ def upload(
     """Upload a cohort and print its ID. After an interruption, run it again to resume."""
     reading = Reading(
         missing=missing,
+        absent=absent,
         autosomes=autosomes,
         keep=keep,
         extract=extract,

@@ -14,7 +14,7 @@ from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.job import Job
 from kinmul.client.requests import Monitor
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.cohorts.sources import Source, describe
+from kinmul.data.cohorts.source import Source, describe
 from kinmul.protocol import models
 
 INTERRUPTED = 130

@@ -73,6 +73,10 @@ Missing = Annotated[
     Literal["refuse", "pairwise"],
     Option(help="With pairwise, count over the markers called in both samples.", rich_help_panel=_READING),
 ]
+Absent = Annotated[
+    Literal["ref", "missing"] | None,
+    Option(help="What a VCF without 0/0 calls means by the sites that it lacks.", rich_help_panel=_READING),
+]
 
 AllowMarkerLoss = Annotated[
     bool,

@@ -36,6 +36,7 @@ def multiply(
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
     missing: options.Missing = "refuse",
+    absent: options.Absent = None,
     align: options.Align = False,
     keep: options.Keep = None,
     extract: options.Extract = None,
@@ -62,6 +63,7 @@ def multiply(
     destinations.check_apart([out, out and destinations.sidecar(out)], [a, b, keep, extract])
     reading = Reading(
         missing=missing,
+        absent=absent,
         align=align,
         autosomes=autosomes,
         keep=keep,
@@ -105,6 +107,7 @@ def verify(
     ],
     minimum: Annotated[float | None, _MIN] = None,
     missing: options.Missing = "refuse",
+    absent: options.Absent = None,
     align: options.Align = False,
     keep: options.Keep = None,
     extract: options.Extract = None,
@@ -135,6 +138,7 @@ def verify(
             min=minimum,
             all_chromosomes=all_chromosomes,
             missing=missing,
+            absent=absent,
             align=align,
             keep=keep,
             extract=extract,

@@ -18,7 +18,7 @@ from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.client.transport.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, path_of, validated
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.cohorts.reading import Missing, Names, Reading
+from kinmul.data.cohorts.reading import Absent, Missing, Names, Reading
 from kinmul.data.cohorts.sources import Genotypes, mostly_not_found, read_source
 from kinmul.errors import Refused, Unavailable
 from kinmul.planning.plan import Scheme
@@ -63,6 +63,7 @@ class Client:
         extract: Names | None = None,
         maf: float | None = None,
         geno: float | None = None,
+        absent: Absent | None = None,
         hard_calls: bool = False,
         drop_unusable: bool = False,
         autosomes: bool = False,
@@ -83,6 +84,7 @@ class Client:
             extract: The markers to use: a list of names, or a file of them.
             maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
             geno: Leaves out the markers at which more than this share of the samples used have no call.
+            absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
             hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
             drop_unusable: Leaves out multi-allelic, polyploid and fractional markers, which are otherwise
                 refused.
@@ -98,6 +100,7 @@ class Client:
             extract=extract,
             maf=maf,
             geno=geno,
+            absent=absent,
             hard_calls=hard_calls,
             drop_unusable=drop_unusable,
             allow_marker_loss=allow_marker_loss,

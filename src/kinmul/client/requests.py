@@ -23,7 +23,8 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.data.chunks import chunk_count
 from kinmul.data.cohorts import files
 from kinmul.data.cohorts.reading import Reading
-from kinmul.data.cohorts.sources import Source, mostly_not_found
+from kinmul.data.cohorts.source import Source
+from kinmul.data.cohorts.sources import mostly_not_found
 from kinmul.errors import KinmulError, Refused
 from kinmul.planning.plan import Scheme
 from kinmul.protocol import models

@@ -11,6 +11,7 @@ from kinmul.errors import Refused
 UNKNOWN_ALLELE = "."
 UNNAMED = "."  # as VCF writes it
 DECLARED = "chr-set"  # the step that records a file's number of autosomes, unless that is 22
+ABSENT = "absent"  # the step that records what --absent said of a file that has only variant sites
 COUNTS_FIRST = "counted-allele"  # the step that records that a frame names the allele which it counts
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
 _CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT"}  # PLINK 1 writes numbers

@@ -7,6 +7,7 @@ from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
 
 MISSING = 3
+ZEROS = -1  # in place of a marker's number: a marker at which every sample has no copy
 LOW_BITS = 0x55
 _BLOCK_BYTES = 1 << 18  # what `transpose` turns at a time, so that it stays in the cache
 _SUMMED_ROWS = 255  # the most whose count fits a byte
@@ -37,6 +38,23 @@ def count_missing(packed: Packed, columns: int) -> int:
     return int(np.bitwise_count(both[both != 0]).sum()) - len(packed) * (-columns % 4)
 
 
+def count_by_sample(packed: Packed, columns: int) -> NDArray[np.int64]:
+    """(rows, 4): how many columns have each code in each row."""
+    low, high = packed & LOW_BITS, (packed >> 1) & LOW_BITS
+    odd, large, both = (
+        np.bitwise_count(bits).sum(axis=1, dtype=np.int64) for bits in (low, high, low & high)
+    )
+    zeros = 4 * packed.shape[1] - odd - large + both
+    return np.stack([zeros, odd - both, large - both, both - (-columns % 4)], axis=1)
+
+
+def missing_as_zero(packed: Packed, columns: int, rows: NDArray[np.bool_]) -> Packed:
+    """A copy in which the missing calls of these rows are zeros."""
+    missing = (packed & (packed >> 1) & LOW_BITS) * rows[:, None]
+    missing[:, -1] &= 0xFF >> 2 * (-columns % 4)  # the filler stays
+    return np.asarray(packed ^ (missing * MISSING), np.uint8)
+
+
 def count_other_allele(packed: Packed) -> Packed:
     """Zeros become twos and twos zeros."""
     return packed ^ ((~packed & LOW_BITS) * 2)
@@ -64,6 +82,7 @@ def take_markers(
 ) -> Packed:
     """The chosen columns in their order. Those at the places `swapped` count their other allele."""
     by_marker = transpose(packed, columns).take(chosen, axis=0)
+    by_marker[chosen == ZEROS] = 0
     by_marker[swapped] = count_other_allele(by_marker[swapped])
     return transpose(by_marker, len(packed))
 

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from kinmul.errors import Refused
 
 Numbers = NDArray[np.int64]
+MOST_MARKERS = 1 << 23  # so that one cohort's counts take at most 256 MiB of a coordinator's memory
 
 
 def compress(numbers: ArrayLike) -> bytes:

@@ -17,9 +17,9 @@ from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnectio
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing
-from kinmul.data.cohorts.sources import Source, refuse_missing
+from kinmul.data.cohorts.source import Source, refuse_missing
 from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
-from kinmul.data.packing import MISSING
+from kinmul.data.packing import MISSING, ZEROS
 from kinmul.errors import Corrupt, Refused
 from kinmul.protocol import count_sums, models, numbers, receipts
 from kinmul.protocol.numbers import Numbers
@@ -44,9 +44,11 @@ class StoredSource(Source):
         return self.steps[-1].step != "stored"
 
     def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> "StoredSource":
-        turned = self.swapped[list(columns)]
+        added = np.array(columns) == ZEROS
+        turned = np.where(added, 0, self.swapped[list(columns)])
         turned[np.flatnonzero(swapped)] ^= 1
-        return replace(super().take(columns), columns=self.columns[list(columns)], swapped=turned)
+        chosen = np.where(added, ZEROS, self.columns[list(columns)])
+        return replace(super().take(columns), columns=chosen, swapped=turned)
 
     def take_samples(self, rows: Sequence[int]) -> "StoredSource":
         chosen = self.rows[list(rows)]
@@ -56,6 +58,7 @@ class StoredSource(Source):
 
     def count_codes(self) -> Numbers:
         counts = self.parent_counts()[self.columns]
+        counts[self.columns == ZEROS] = self.samples, 0, 0, 0
         return np.where(self.swapped[:, None], counts[:, [2, 1, 0, MISSING]], counts)
 
 

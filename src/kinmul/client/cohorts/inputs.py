@@ -5,11 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from kinmul.client.cohorts.cohort import Cohort
-from kinmul.data.cohorts import files
+from kinmul.data.cohorts import absent, files
 from kinmul.data.cohorts.alignment import match
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.selection import read_lists, refuse_borrowed_lines
-from kinmul.data.cohorts.sources import Genotypes, Source, filter_markers, read_source
+from kinmul.data.cohorts.source import Source
+from kinmul.data.cohorts.sources import Genotypes, filter_markers, read_source
 
 Input = Genotypes | Cohort
 
@@ -20,7 +21,10 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
     each = replace(read_lists(reading), align=reading.align and len(sides) == 2, geno=None, maf=None)
 
     def open_side(side: Input) -> Source:
-        return read_source(side._open(reading.missing) if isinstance(side, Cohort) else side, each)
+        if isinstance(side, Cohort):
+            absent.refuse_stored_gaps(stored := side._open(reading.missing), side.info.missing, each)
+            return read_source(stored, each)
+        return read_source(side, each)
 
     # Opening reads most formats to their end, so the two are opened side by side.
     with ThreadPoolExecutor(1) as helper:
@@ -29,6 +33,8 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
     if len(opened) == 2:
         for one, other in (opened, opened[::-1]):
             refuse_borrowed_lines(each.keep, one.labels, other.labels, other.name)
+        if each.align:
+            opened = list(absent.settle_sites(opened[0], opened[1], each))
         opened = list(match(*opened, align=each.align, allow_marker_loss=reading.allow_marker_loss))
     return filter_markers(opened, reading)
 

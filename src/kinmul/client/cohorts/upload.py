@@ -16,7 +16,7 @@ import filelock
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress, Transfer, in_parallel
 from kinmul.data import chunks
-from kinmul.data.cohorts.sources import Source
+from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, models
 

@@ -19,8 +19,9 @@ from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import grm_verification, recheck
 from kinmul.client.verify.pair_verification import listed_in, verify_entries, verify_pairs
 from kinmul.data import chunks
-from kinmul.data.cohorts.reading import Missing, Names, Reading
-from kinmul.data.cohorts.sources import Genotypes, Source
+from kinmul.data.cohorts.reading import Absent, Missing, Names, Reading
+from kinmul.data.cohorts.source import Source
+from kinmul.data.cohorts.sources import Genotypes
 from kinmul.errors import Corrupt, Refused
 
 BLOCK_ENTRIES = 1 << 22
@@ -66,6 +67,7 @@ def verify(
     extract: Names | None = None,
     maf: float | None = None,
     geno: float | None = None,
+    absent: Absent | None = None,
     hard_calls: bool = False,
     drop_unusable: bool = False,
     autosomes: bool = False,
@@ -98,6 +100,7 @@ def verify(
         extract: The markers to use: a list of names, or a file of them.
         maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
         geno: Leaves out the markers at which more than this share of the samples used have no call.
+        absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
         hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
         drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
         autosomes: Leaves out X, Y and MT.
@@ -113,6 +116,7 @@ def verify(
         extract=extract,
         maf=maf,
         geno=geno,
+        absent=absent,
         hard_calls=hard_calls,
         drop_unusable=drop_unusable,
         autosomes=autosomes,

@@ -7,6 +7,7 @@ from kinmul.coordinator.api.cohorts import claim_bucket_once, find_upload, read_
 from kinmul.coordinator.cohorts.deriving import refuse_too_many_markers
 from kinmul.coordinator.service import Caller, Reference, Served
 from kinmul.data.chunks import chunk_count, chunk_rows
+from kinmul.data.packing import ZEROS
 from kinmul.errors import Refused
 from kinmul.ledger.records.cohorts import UploadRecord
 from kinmul.planning.plan import CohortFacts
@@ -69,7 +70,8 @@ def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivatio
             f"{models.MAX_BATCH:,} of the upload's {chunk_count(upload.samples, upload.markers):,} chunks, "
             f"which have {step:,} each",
         )
-    columns = _within(asked.columns, parent.markers, "markers")
+    columns = numbers.from_text(asked.columns, min(max(parent.markers, upload.markers), numbers.MOST_MARKERS))
+    _refuse_beyond(columns[columns != ZEROS], parent.markers, "markers")
     if len(columns) != upload.markers:
         raise Refused("bad-input", f"the upload has {upload.markers:,} markers, not {len(columns):,}")
     markers = numbers.compress(columns), numbers.compress(_within(asked.swapped, upload.markers, "markers"))
@@ -93,7 +95,10 @@ def _rows(text: str, cohort: CohortFacts) -> Numbers:
 
 
 def _within(text: str, count: int, what: str) -> Numbers:
-    chosen = numbers.from_text(text, min(count, MOST_ROWS))
+    return _refuse_beyond(numbers.from_text(text, min(count, MOST_ROWS)), count, what)
+
+
+def _refuse_beyond(chosen: Numbers, count: int, what: str) -> Numbers:
     if ((chosen < 0) | (chosen >= count)).any():
         raise Refused("bad-input", f"the {what} are numbered from 0 to {count - 1:,}")
     return chosen

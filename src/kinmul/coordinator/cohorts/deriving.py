@@ -34,7 +34,6 @@ from kinmul.protocol.tasks import CountCalls, Derive
 T = TypeVar("T")
 Answers = dict[bytes, list[Member]]  # who has given each
 
-MOST_MARKERS = 1 << 23  # so that one cohort's counts take at most 256 MiB of a coordinator's memory
 COUNTED_ROWS = 2048  # in one request to a worker, whose answer is then a 32nd of the size of what it reads
 FEWEST_COUNTED_ROWS = 512  # and then an eighth
 # An answer has 16 bytes a marker. It shares the connection to a driver, and its heartbeat, with all jobs.
@@ -206,11 +205,11 @@ class Deriver:
 
 
 def refuse_too_many_markers(cohort: CohortFacts) -> None:
-    if cohort.markers > MOST_MARKERS:
+    if cohort.markers > numbers.MOST_MARKERS:
         raise Refused(
             "bad-input",
             f"cohort {cohort.id} has {cohort.markers:,} markers, and the service counts or filters at most "
-            f"{MOST_MARKERS:,}; upload fewer of them",
+            f"{numbers.MOST_MARKERS:,}; upload fewer of them",
         )
 
 

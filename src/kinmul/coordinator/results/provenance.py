@@ -64,6 +64,8 @@ def _inputs(*sides: models.Labels) -> str:
         if step.step in _FILTERS
     )
     sentences = [f"Markers with {' or '.join(filters)} were left out."] if filters else []
+    if any((step.step, step.value) == ("absent", "ref") for side in sides for step in side.steps):
+        sentences.append("Sites absent from a file of variant calls were taken as homozygous reference.")
     if any(side.alignment for side in sides):
         sentences.append("The provenance record lists the markers that were dropped or corrected on input.")
     return " ".join(sentences)

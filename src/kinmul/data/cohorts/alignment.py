@@ -7,7 +7,7 @@ from typing import Literal
 
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.selection import unusable
-from kinmul.data.cohorts.sources import Source, describe
+from kinmul.data.cohorts.source import Source, describe
 from kinmul.data.labels import (
     UNKNOWN_ALLELE,
     UNNAMED,
@@ -87,6 +87,11 @@ def align_markers(a: Sequence[Marker], b: Sequence[Marker], *, same_set: bool = 
         {"matched": len(shared), **dropped[0]},
         {"matched": len(shared), **{str(how): count for how, count in corrected.items()}, **dropped[1]},
     )
+
+
+def could_be_same(a: Marker, b: Marker) -> bool:
+    """Whether two markers at one place may be one variant, perhaps swapped or on the other strand."""
+    return _relate_alleles(a.alleles, b.alleles) is not None
 
 
 def _pair_off(

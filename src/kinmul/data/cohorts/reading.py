@@ -11,6 +11,7 @@ from kinmul.errors import Refused
 Location = str | os.PathLike[str]
 Names = Location | Collection[str]  # a file that lists them, or the names themselves
 Missing = Literal["refuse", "pairwise"]
+Absent = Literal["ref", "missing"]
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,8 @@ class Reading:
     # measured. See journal/the-genotypes-that-were-meant.md. The client and the command line pass them on.
     # "pairwise" counts each pair over the markers called in both. Use it if calls are missing.
     missing: Missing = "refuse"
+    # What a file of variant sites alone means by the sites that it lacks. Use "ref" for whole genomes.
+    absent: Absent | None = None
     # Matches markers and swaps alleles, and drops those not shared. Use it for two different studies.
     align: bool = False
     keep: Names | NameList | None = None
@@ -54,6 +57,8 @@ class Reading:
     allow_duplicate_markers: bool = False
 
     def __post_init__(self) -> None:
+        if self.absent not in (None, "ref", "missing"):
+            raise Refused("bad-input", f"absent is 'ref' or 'missing', not {self.absent!r}")
         for option, value, most in (("--maf", self.maf, 0.5), ("--geno", self.geno, 1)):
             if value is not None and not (isinstance(value, Real) and 0 <= float(value) <= most):
                 raise Refused("bad-input", f"{option} is a share from 0 to {most}, not {value!r}")

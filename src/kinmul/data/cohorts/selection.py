@@ -1,8 +1,9 @@
 """Selects samples and markers by their labels, from files as they are read and from any other source."""
 
 import os
-from collections import Counter
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from array import array
+from collections import Counter, defaultdict
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
 from dataclasses import replace
 from numbers import Integral
@@ -46,8 +47,8 @@ def read_lists(reading: Reading) -> Reading:
 
 def read_panels(
     paths: Sequence[Path], name: str, reading: Reading
-) -> tuple[Transposed, SourceLabels, list[Step]]:
-    """The chosen calls, their labels, and the steps that chose them."""
+) -> tuple[Transposed, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
+    """The chosen calls, their labels, the steps that chose them, and the places of the other markers."""
     selection = Selection(reading)
     first = open_panel(paths[0], hard_calls=reading.hard_calls)
     with closing(first.slabs), closing(selection.calls(paths, first)) as calls:
@@ -67,7 +68,8 @@ def read_panels(
     steps = [read]
     if selection.declared_autosomes:
         steps.append(Step(DECLARED, selection.declared_autosomes, read.samples, markers, {}))
-    return by_sample, labels, [*steps, *selection.steps(read.samples, read.markers)]
+    steps += selection.steps(read.samples, read.markers)
+    return by_sample, labels, steps, selection.places_left_out
 
 
 def short_name(paths: Sequence[Path]) -> str:
@@ -80,6 +82,7 @@ class Selection:
         self.markers: list[Marker] = []
         self.files: list[tuple[str, list[Marker]]] = []  # the same markers, by the file that gave them
         self.left_out: Counter[str] = Counter()
+        self.places_left_out: dict[str, array[int]] = defaultdict(lambda: array("q"))
         self.seen = 0  # markers, whether kept or not
         self._chromosomes: set[str] = set()  # of all those markers
         self.declared_autosomes: int | None = None
@@ -165,6 +168,9 @@ class Selection:
         self.left_out.update(f"dropped_{reason}" for reason in reasons if reason)
         rows = [row for row, reason in enumerate(reasons) if not reason]
         self.markers += [markers[row] for row in rows]
+        for marker, reason in zip(markers, reasons, strict=True):
+            if reason not in (None, "not_autosomal"):
+                self.places_left_out[marker.chromosome].append(marker.position)
         self.seen += len(markers)
         return rows
 

@@ -1,146 +1,25 @@
 """Opens files and arrays as validated, packed rows of genotypes."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field, replace
+from collections.abc import Sequence
+from dataclasses import replace
 from fractions import Fraction
 from pathlib import Path
-from typing import Any, Self, cast
+from typing import Any, cast
 
 import numpy as np
-from numpy.typing import NDArray
 
-from kinmul.arithmetic.kernel import Packed
 from kinmul.data import species
-from kinmul.data.chunks import MAX_MARKERS, chunk_rows
-from kinmul.data.cohorts import duplicates, files
+from kinmul.data.cohorts import absent, duplicates, files
 from kinmul.data.cohorts.frequencies import called_enough, common_enough
-from kinmul.data.cohorts.reading import Location, Missing, Reading
+from kinmul.data.cohorts.reading import Location, Reading
 from kinmul.data.cohorts.selection import Selection, read_panels, short_name
+from kinmul.data.cohorts.source import Source as Source
 from kinmul.data.formats import frames, npy
 from kinmul.data.formats.arrays import ArrayRows, Matrix, in_memory
 from kinmul.data.labels import COUNTS_FIRST, SourceLabels, Step, recorded_autosomes, refuse_control_characters
-from kinmul.data.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
 from kinmul.data.panel import Versions
 from kinmul.errors import Refused
-
-COUNTERS = 4  # threads
-
-
-@dataclass(frozen=True, kw_only=True)
-class Source:
-    """A cohort on the researcher's machine. Any number of threads may read it at once."""
-
-    name: str
-    samples: int
-    markers: int
-    read: Callable[[int, int], Packed]  # like `packed`, but lets missing calls through
-    missing: Missing = "refuse"
-    labels: SourceLabels = field(default_factory=SourceLabels)
-    files: tuple[str, ...] = ()  # their names, without folders
-    axes: tuple[str, ...] = ()  # what a DataFrame or DataArray calls its rows and its columns
-    report: dict[str, int] = field(default_factory=dict)  # what was left out or corrected, for the provenance
-    steps: tuple[Step, ...] = ()  # the same, step by step
-
-    def __post_init__(self) -> None:
-        if self.missing not in ("refuse", "pairwise"):
-            raise Refused("bad-input", f"missing is 'refuse' or 'pairwise', not {self.missing!r}")
-        if not (self.samples and self.markers):
-            size = f"{self.samples:,} samples and {self.markers:,} markers"
-            left_out = f" ({describe(self.report)})" if self.report else ""
-            raise Refused("bad-input", f"{self.name} is empty: it has {size}{left_out}")
-        if self.markers > MAX_MARKERS:
-            raise Refused(
-                "bad-input",
-                f"{self.name} has {self.markers:,} markers, and beyond {MAX_MARKERS:,} a table's entries "
-                "could be too large for int32; split the markers and add up the tables",
-            )
-
-    @property
-    def origin(self) -> str:
-        """What the provenance of another cohort calls this one."""
-        opened = [step.value for step in self.steps if step.step in ("read", "stored")]
-        return str(opened[-1]) if opened else self.name
-
-    def packed(self, lo: int, hi: int) -> Packed:
-        """The packed rows of samples `lo` to `hi`. `hi` may lie past the end."""
-        rows = self.read(min(lo, self.samples), min(hi, self.samples))
-        if self.missing == "refuse" and count_missing(rows, self.markers):
-            raise self._refuse_missing()
-        return rows
-
-    def spans(self) -> Iterator[tuple[int, int]]:
-        """Yields the range of samples (lo, hi) of each input chunk."""
-        step = chunk_rows(self.markers)
-        return ((lo, min(lo + step, self.samples)) for lo in range(0, self.samples, step))
-
-    def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> Self:
-        """Selects these markers, in this order. Those that are `swapped` count their other allele."""
-        order, turned = np.array(columns), np.flatnonzero(swapped)
-
-        def read(lo: int, hi: int) -> Packed:
-            return take_markers(self.read(lo, hi), self.markers, order, turned)
-
-        markers = self.labels.markers and [self.labels.markers[column] for column in columns]
-        return replace(self, markers=len(columns), read=read, labels=replace(self.labels, markers=markers))
-
-    def take_samples(self, rows: Sequence[int]) -> Self:
-        """Selects these samples, which are in ascending order."""
-        chosen, step = np.array(rows), chunk_rows(self.markers)
-
-        def read(lo: int, hi: int) -> Packed:
-            some = chosen[lo:hi]
-            groups = np.split(some, np.flatnonzero(np.diff(some // step)) + 1) if len(some) else []
-            parts = [self.read(int(each[0]), int(each[-1]) + 1)[each - each[0]] for each in groups]
-            return np.concatenate(parts) if parts else self.read(0, 0)
-
-        samples, families = (
-            ids and [ids[row] for row in rows] for ids in (self.labels.samples, self.labels.families)
-        )
-        labels = replace(self.labels, samples=samples, families=families)
-        return replace(self, samples=len(rows), read=read, labels=labels)
-
-    def count_codes(self) -> NDArray[np.int64]:
-        """(markers, 4): how many samples have 0, 1 or 2 copies at each marker, and how many have no call."""
-        spans = list(self.spans())
-
-        def count(first: int) -> NDArray[np.int64]:
-            counts = (count_by_marker(self.read(*span), self.markers) for span in spans[first::COUNTERS])
-            return sum(counts, start=np.zeros((self.markers, 4), np.int64))
-
-        with ThreadPoolExecutor(COUNTERS) as pool:
-            return np.asarray(np.sum(list(pool.map(count, range(COUNTERS))), axis=0))
-
-    def after(self, step: str, value: str, counts: dict[str, int]) -> Self:
-        """Notes the step that has just given the source its present size."""
-        return self.noting([Step(step, value, self.samples, self.markers, counts)])
-
-    def noting(self, steps: Iterable[Step]) -> Self:
-        """Adds the steps to its record, and their counts to its report."""
-        steps, report = tuple(steps), dict(self.report)
-        for what, count in (each for step in steps for each in step.counts.items()):
-            report[what] = count if what == "matched" else count + report.get(what, 0)
-        return replace(self, steps=self.steps + steps, report=report)
-
-    def _refuse_missing(self) -> Refused:
-        counts = {span: count_missing(self.read(*span), self.markers) for span in self.spans()}
-        lo, hi = next(span for span, count in counts.items() if count)
-        first = int((unpack(self.read(lo, hi), self.markers) == MISSING).argmax())
-        row, column = divmod(lo * self.markers + first, self.markers)
-        where = f"row {row}, column {column}"
-        if self.labels.samples and self.labels.markers:
-            where = f"sample {self.labels.samples[row]}, marker {self.labels.markers[column].name}"
-        return refuse_missing(self.name, sum(counts.values()), where)
-
-
-def refuse_missing(name: str, count: int, first: str) -> Refused:
-    return Refused(
-        "bad-input",
-        f"{name} has {count:,} missing calls, the first at {first}; impute them, drop their markers with "
-        "--geno 0, or pass --missing pairwise to count over the markers called in both samples",
-    )
-
 
 Genotypes = Location | Sequence[Location] | Matrix | Sequence[Sequence[float]] | Source
 
@@ -167,7 +46,7 @@ def read_source(genotypes: Genotypes, reading: Reading) -> Source:
     # Aligning leaves out the markers that are listed twice, and counts them.
     if source.labels.markers and not (reading.allow_duplicate_markers or reading.align):
         duplicates.refuse_repeated_markers(source.name, source.labels.markers)
-    return filter_markers([source], reading)[0]
+    return filter_markers([absent.settle_calls(source, reading)], reading)[0]
 
 
 def mostly_not_found(sources: Sequence[Source]) -> str | None:
@@ -186,16 +65,12 @@ def mostly_not_found(sources: Sequence[Source]) -> str | None:
     return f"--keep lists {listed:,} samples, and only {found:,} were found. Check its FIDs and IIDs."
 
 
-def describe(report: dict[str, int]) -> str:
-    return ", ".join(f"{what.replace('_', ' ')} {count:,}" for what, count in report.items())
-
-
 def _read_files(paths: list[Path], reading: Reading) -> Source:
     name = str(paths[0]) + (f" with {len(paths) - 1} more files" if paths[1:] else "")
     arrays = paths[0].suffix == ".npy"
     versions = Versions([each for path in paths for each in files.parts_of(path)])
-    rows, labels, steps = (
-        (npy.read(paths, name), SourceLabels(), []) if arrays else read_panels(paths, name, reading)
+    rows, labels, steps, left_out = (
+        (npy.read(paths, name), SourceLabels(), [], {}) if arrays else read_panels(paths, name, reading)
     )
     versions.refuse_change()
     if quoted := next((each.chromosome for each in labels.markers or () if '"' in each.chromosome), None):
@@ -214,6 +89,7 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
         files=tuple(path.name for path in paths),
         report={what: count for step in steps for what, count in step.counts.items()},
         steps=tuple(steps),
+        left_out=left_out,
     )
     return _select(source.after("read", short_name(paths), {}), reading) if arrays else source
 
@@ -258,7 +134,7 @@ def _select(source: Source, reading: Reading) -> Source:
     if rows is not None and len(rows) < source.samples:
         source = source.take_samples(rows)
     if len(columns) < len(markers):
-        source = source.take(columns)
+        source = replace(source.take(columns), left_out=selection.places_left_out)
     if markers:
         selection.refuse_losses(source.name)
     return source

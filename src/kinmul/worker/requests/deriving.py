@@ -58,8 +58,8 @@ class Derivations:
         """The new chunk's digest and its receipt. It is staged only if another machine has said the same."""
         parent, effort = request.parent, Effort(time.time())
         async with self._turns:
-            columns = numbers.expand(request.columns, parent.markers)
-            swapped = numbers.expand(request.swapped, parent.markers)
+            columns = numbers.expand(request.columns, numbers.MOST_MARKERS)
+            swapped = numbers.expand(request.swapped, len(columns))
             parts = []
             async for rows in self._rows(parent, request.rows, effort):
                 take = partial(take_markers, rows, parent.markers, columns, swapped)

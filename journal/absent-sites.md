@@ -1,0 +1,43 @@
+# Files that list only variant sites
+
+## The problem
+
+A variant caller writes no line where its samples are all 0/0. `--align` dropped those sites as unshared, so the sites that were left depended on
+the person's genotypes. The arithmetic was right and the relatives were gone. `bcftools merge` makes the same trouble in another form: it writes
+`./.` where a person's own file had no line, and `--missing pairwise` then counted only the sites at which both people carry a variant.
+
+Measured on the 379 people and 54,051 markers of BOLT-LMM's example. HG00116 and HG00120 have a kinship of 0.1064. Here HG00116 is in a file of the
+variant sites of n people:
+
+| n | 1 | 3 | 5 | 10 | 20 | 30 | 50 | 100 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| sites lost | 70% | 45% | 35% | 23% | 13% | 8% | 4% | 1% |
+| kinship | 0.076 | 0.084 | 0.093 | 0.101 | 0.104 | 0.105 | 0.106 | 0.106 |
+
+So a trio's file, which has plenty of 0/0 calls, also turns a second degree into a third. From 20 people up the error is under 0.003.
+
+## Telling such a file from a whole one
+
+| test | verdict |
+| --- | --- |
+| the header names a caller | no: `bcftools view -c1` leaves no such line, and a caller can be told to write all sites |
+| no 0/0 call at all | too narrow: splitting multi-allelic sites makes a few, and one such person may be merged into a whole panel |
+| under one 0/0 call for 20 others, in the cohort or in one sample | chosen. The real person with the fewest has 2.26 for each other call, 45 times the threshold |
+| under 1/(2n+1) of the sites without a carrier, as a flat spectrum predicts | no: it refuses a few samples of simulated, common variants |
+| under a quarter as many sites without a carrier as the other cohort's own counts predict | chosen, for up to 20 samples. It refused each variant-only file above up to n = 20, and passed each whole one |
+
+The tests look at calls and not at formats, so they also find a `.bed` or a stored cohort that was made from such a VCF.
+
+## What `--absent ref` does
+
+The other cohort's markers are added to the file as 0/0 *before* aligning. Adding them afterwards would keep the A/T and C/G markers at which the person is
+0/0 and drop those at which they are not, which is the same bias the other way round. For a stored cohort, workers make the column: it is number -1 in a derivation.
+
+It invents as little as it can. It leaves alone `./.` in a one-person file, a site that the file lists and a filter dropped, and a chromosome that the file lacks.
+It refuses a panel that has any shared site's alleles the other way round, as PLINK 1 writes them, since nothing then says which allele of an absent site is the reference.
+It refuses a file with under a third of the variants that the panel's frequencies predict: an exome, or another genome build. A half would refuse two strangers' files.
+
+## What is not found
+
+A merged file in which over 5% of the calls are explicit 0/0, as DeepVariant's RefCall lines can make them, looks like a cohort with many missing calls.
+A family's file is judged only against a cohort that is at least as large.

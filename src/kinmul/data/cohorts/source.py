@@ -1,0 +1,144 @@
+"""A cohort as packed rows of genotypes, with its labels and the record of what was done to it."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
+from typing import Self, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data.chunks import MAX_MARKERS, chunk_rows
+from kinmul.data.cohorts.reading import Missing
+from kinmul.data.labels import SourceLabels, Step
+from kinmul.data.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
+from kinmul.errors import Refused
+
+COUNTERS = 4  # threads
+T = TypeVar("T")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Source:
+    """A cohort on the researcher's machine. Any number of threads may read it at once."""
+
+    name: str
+    samples: int
+    markers: int
+    read: Callable[[int, int], Packed]  # like `packed`, but lets missing calls through
+    missing: Missing = "refuse"
+    labels: SourceLabels = field(default_factory=SourceLabels)
+    files: tuple[str, ...] = ()  # their names, without folders
+    axes: tuple[str, ...] = ()  # what a DataFrame or DataArray calls its rows and its columns
+    report: dict[str, int] = field(default_factory=dict)  # what was left out or corrected, for the provenance
+    steps: tuple[Step, ...] = ()  # the same, step by step
+    # By chromosome, the positions of markers that the files list and that were not kept.
+    left_out: Mapping[str, Sequence[int]] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        if self.missing not in ("refuse", "pairwise"):
+            raise Refused("bad-input", f"missing is 'refuse' or 'pairwise', not {self.missing!r}")
+        if not (self.samples and self.markers):
+            size = f"{self.samples:,} samples and {self.markers:,} markers"
+            left_out = f" ({describe(self.report)})" if self.report else ""
+            raise Refused("bad-input", f"{self.name} is empty: it has {size}{left_out}")
+        if self.markers > MAX_MARKERS:
+            raise Refused(
+                "bad-input",
+                f"{self.name} has {self.markers:,} markers, and beyond {MAX_MARKERS:,} a table's entries "
+                "could be too large for int32; split the markers and add up the tables",
+            )
+
+    @property
+    def origin(self) -> str:
+        """What the provenance of another cohort calls this one."""
+        opened = [step.value for step in self.steps if step.step in ("read", "stored")]
+        return str(opened[-1]) if opened else self.name
+
+    def packed(self, lo: int, hi: int) -> Packed:
+        """The packed rows of samples `lo` to `hi`. `hi` may lie past the end."""
+        rows = self.read(min(lo, self.samples), min(hi, self.samples))
+        if self.missing == "refuse" and count_missing(rows, self.markers):
+            raise self._refuse_missing()
+        return rows
+
+    def spans(self) -> Iterator[tuple[int, int]]:
+        """Yields the range of samples (lo, hi) of each input chunk."""
+        step = chunk_rows(self.markers)
+        return ((lo, min(lo + step, self.samples)) for lo in range(0, self.samples, step))
+
+    def each_chunk(self, work: Callable[[Packed, int], T], spans: Iterable[tuple[int, int]]) -> Iterator[T]:
+        """Yields `work(rows, markers)` for each range of samples, in their order."""
+        with ThreadPoolExecutor(COUNTERS) as pool:
+            yield from pool.map(lambda span: work(self.read(*span), self.markers), spans)
+
+    def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> Self:
+        """Selects these markers, or ZEROS, in this order. The `swapped` ones count their other allele."""
+        order, turned = np.array(columns), np.flatnonzero(swapped)
+
+        def read(lo: int, hi: int) -> Packed:
+            return take_markers(self.read(lo, hi), self.markers, order, turned)
+
+        markers = self.labels.markers and [self.labels.markers[column] for column in columns]
+        return replace(self, markers=len(columns), read=read, labels=replace(self.labels, markers=markers))
+
+    def take_samples(self, rows: Sequence[int]) -> Self:
+        """Selects these samples, which are in ascending order."""
+        chosen, step = np.array(rows), chunk_rows(self.markers)
+
+        def read(lo: int, hi: int) -> Packed:
+            some = chosen[lo:hi]
+            groups = np.split(some, np.flatnonzero(np.diff(some // step)) + 1) if len(some) else []
+            parts = [self.read(int(each[0]), int(each[-1]) + 1)[each - each[0]] for each in groups]
+            return np.concatenate(parts) if parts else self.read(0, 0)
+
+        samples, families = (
+            ids and [ids[row] for row in rows] for ids in (self.labels.samples, self.labels.families)
+        )
+        labels = replace(self.labels, samples=samples, families=families)
+        return replace(self, samples=len(rows), read=read, labels=labels)
+
+    def count_codes(self) -> NDArray[np.int64]:
+        """(markers, 4): how many samples have 0, 1 or 2 copies at each marker, and how many have no call."""
+        spans = list(self.spans())
+
+        def count(first: int) -> NDArray[np.int64]:
+            counts = (count_by_marker(self.read(*span), self.markers) for span in spans[first::COUNTERS])
+            return sum(counts, start=np.zeros((self.markers, 4), np.int64))
+
+        with ThreadPoolExecutor(COUNTERS) as pool:
+            return np.asarray(np.sum(list(pool.map(count, range(COUNTERS))), axis=0))
+
+    def after(self, step: str, value: str, counts: dict[str, int]) -> Self:
+        """Notes the step that has just given the source its present size."""
+        return self.noting([Step(step, value, self.samples, self.markers, counts)])
+
+    def noting(self, steps: Iterable[Step]) -> Self:
+        """Adds the steps to its record, and their counts to its report."""
+        steps, report = tuple(steps), dict(self.report)
+        for what, count in (each for step in steps for each in step.counts.items()):
+            report[what] = count if what == "matched" else count + report.get(what, 0)
+        return replace(self, steps=self.steps + steps, report=report)
+
+    def _refuse_missing(self) -> Refused:
+        counts = {span: count_missing(self.read(*span), self.markers) for span in self.spans()}
+        lo, hi = next(span for span, count in counts.items() if count)
+        first = int((unpack(self.read(lo, hi), self.markers) == MISSING).argmax())
+        row, column = divmod(lo * self.markers + first, self.markers)
+        where = f"row {row}, column {column}"
+        if self.labels.samples and self.labels.markers:
+            where = f"sample {self.labels.samples[row]}, marker {self.labels.markers[column].name}"
+        return refuse_missing(self.name, sum(counts.values()), where)
+
+
+def refuse_missing(name: str, count: int, first: str) -> Refused:
+    return Refused(
+        "bad-input",
+        f"{name} has {count:,} missing calls, the first at {first}; impute them, drop their markers with "
+        "--geno 0, or pass --missing pairwise to count over the markers called in both samples",
+    )
+
+
+def describe(report: dict[str, int]) -> str:
+    return ", ".join(f"{what.replace('_', ' ')} {count:,}" for what, count in report.items())
