@@ -27,5 +27,7 @@ trap 'rm -rf "$directory"' EXIT  # the cache holds genotypes
     --set "worker.cores=$SLURM_CPUS_PER_TASK" \
     --set "worker.memory_bytes=$((SLURM_CPUS_PER_TASK * SLURM_MEM_PER_CPU * 1024 * 1024 * 7 / 10))" &
 worker=$!
-trap 'kill -TERM "$worker"; wait "$worker"; exit' TERM INT
+# Each signal ends a `wait`, and Slurm may send several. The folder must stay until the tiles are archived.
+trap 'kill -TERM "$worker" || true' TERM INT
+while kill -0 "$worker" 2>/dev/null; do wait "$worker" || true; done
 wait "$worker"

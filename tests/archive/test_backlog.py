@@ -112,6 +112,18 @@ def test_paused_holders_are_waited_for_but_not_by_a_reader_and_the_store_is_look
     assert [entry.tile for entry in backlog.plan(rules.AWAY_S)] == [tile(0)]
 
 
+def test_with_no_worker_left_the_coordinator_looks_in_the_store_and_gives_no_tile_up():
+    backlog = backlog_of(tile(0))
+    backlog.see_pool(set(), set(), 0)
+    for now in (0, 100, 200):
+        [look] = calls_at(backlog, now)
+        assert look.holder == rules.RELAY
+        answer(backlog, [look], now, "lacking")
+        assert calls_at(backlog, now + 1) == []
+    backlog.see_pool(POOL, POOL, 201)
+    assert [call.holder for call in calls_at(backlog, 201)] == ["w0"]
+
+
 def test_a_coordinator_that_was_cut_off_gives_no_holder_up_when_it_is_back():
     backlog = backlog_of(tile(0), silent=frozenset(POOL))
     backlog.see_pool(POOL, set(), 100)

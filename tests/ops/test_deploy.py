@@ -4,13 +4,18 @@ import os
 import shlex
 import signal
 import sys
+import time
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import psutil
+import pytest
 
 from kinmul.config import Config
 from kinmul.ledger.records import members
+from tests import matrices
+from tests.archive.support import done_but_unarchived
 from tests.cluster import kill_tree, running, signal_all, tree, wait_until
 
 ROOT = Path(__file__).parents[2]
@@ -27,17 +32,19 @@ def test_the_guide_explains_every_setting():
     assert [setting for setting in settings if f"`{setting}`" not in guide] == []
 
 
+def slurm_task(tmp_path, config, number=0, **variables):
+    """Runs the script as Slurm would, with a stand-in for srun."""
+    if not (srun := tmp_path / "srun").exists():
+        srun.write_text('#!/bin/sh\nwhile [ "$1" != bash ]; do shift; done\nexec "$@"\n')
+        srun.chmod(0o755)
+    slurm = {"CPUS_PER_TASK": 1, "JOB_ID": 7, "PROCID": number, **(variables or {"MEM_PER_CPU": 1000})}
+    env = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(tmp_path)}
+    env |= {f"SLURM_{name}": str(value) for name, value in slurm.items()}
+    return psutil.Popen(["bash", ROOT / "deploy/workers.sbatch", COMMAND, config], env=env)
+
+
 def test_the_unit_and_the_slurm_script_each_add_a_worker_that_leaves_on_sigterm(tmp_path):
     """Neither systemd nor Slurm runs here: this takes the unit's command, and stands in for srun."""
-    (tmp_path / "srun").write_text('#!/bin/sh\nwhile [ "$1" != bash ]; do shift; done\nexec "$@"\n')
-    (tmp_path / "srun").chmod(0o755)
-    slurm = {
-        "SLURM_CPUS_PER_TASK": "1",
-        "SLURM_MEM_PER_CPU": "1000",
-        "SLURM_JOB_ID": "7",
-        "SLURM_PROCID": "0",
-    }
-    env = {**os.environ, **slurm, "PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(tmp_path)}
     with running(workers=0) as cluster:
         config = cluster.dir / "cluster.pool.toml"
         unit = (ROOT / "deploy/kinmul@.service").read_text().partition("ExecStart=")[2].splitlines()[0]
@@ -50,7 +57,7 @@ def test_the_unit_and_the_slurm_script_each_add_a_worker_that_leaves_on_sigterm(
         }
         workers = [
             psutil.Popen([here.get(word, word) for word in shlex.split(unit)]),
-            psutil.Popen(["bash", ROOT / "deploy/workers.sbatch", COMMAND, config], env=env),
+            slurm_task(tmp_path, config),
         ]
         try:
             wait_until(lambda: list(cluster.states().values()) == ["live"] * 2, "both workers")
@@ -63,3 +70,32 @@ def test_the_unit_and_the_slurm_script_each_add_a_worker_that_leaves_on_sigterm(
         finally:
             for worker in workers:
                 kill_tree(worker)
+
+
+@pytest.mark.parametrize("head", ["stays", "dies"])
+def test_a_preempted_allocation_archives_its_tiles_before_its_folders_go(tmp_path, head):
+    """N321: every process is signalled, twice, and the store is slow. No worker is left to compute again."""
+    with running(workers=0) as cluster:
+        [store] = cluster.role("store")
+        tasks = [slurm_task(tmp_path, cluster.dir / "cluster.pool.toml", number) for number in range(2)]
+        try:
+            wait_until(lambda: list(cluster.states().values()) == ["live"] * 2, "both workers")
+            client, calls = cluster.connect(), matrices.cohort(300, 400, 1)
+            cohort = client.upload(calls)
+            client.submit(cohort).wait(120, archived=True)  # fills the caches
+            store.freeze()
+            try:
+                job = done_but_unarchived(cluster, cohort, cohort)
+                if head == "dies":
+                    cluster["head-0"].kill()
+                for _ in range(2):
+                    signal_all([process for task in tasks for process in tree(task)[::-1]], signal.SIGTERM)
+                    time.sleep(3)
+            finally:
+                store.thaw()
+            assert [task.wait(60) for task in tasks] == [0, 0]
+        finally:
+            for task in tasks:
+                kill_tree(task)
+        assert [path for path in tmp_path.glob("kinmul-*") if path.is_dir()] == []
+        assert np.array_equal(job.result(60, archived=True)[:], matrices.product(calls, calls))

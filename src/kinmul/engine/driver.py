@@ -263,10 +263,11 @@ class Driver:
         return web.Response(body=msgspec.json.encode(status), content_type="application/json")
 
     async def _drain_node(self, request: web.Request) -> web.Response:
-        """Drains a node's workers. They count as departed even if that fails, as when Slurm killed them."""
+        """Drains a node's workers. With `node_start`, also those that were killed count as departed."""
         await asyncio.gather(*map(self._drain, self._actors_of(request)))
-        self._departed.append(request.query["node_start"])
-        self._announce()
+        if node_start := request.query["node_start"]:
+            self._departed.append(node_start)
+            self._announce()
         return web.Response(status=204)
 
 

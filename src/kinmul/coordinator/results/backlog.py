@@ -24,6 +24,7 @@ LATE_S, READER_LATE_S, LATE_FACTOR = 1.0, 0.15, 3
 # A holder that has been silent for so long is given up. That costs only the time to compute its tiles again.
 AWAY_S, READER_AWAY_S = 30.0, 3.0
 RETRY_S = 0.5
+LOOK_S = 5.0  # between looks for a tile in the store, while no worker answers
 YIELDING_SHARE = 0.25  # of the streams, for tiles that no job waits for, while a cohort is being uploaded
 FAILING_SHARE = 0.25  # so many streams more may go to workers whose last call achieved nothing
 RELAY = "this coordinator"  # in place of a holder: it fetches the tile and writes it to the store
@@ -38,6 +39,7 @@ class Entry:
     stuck: bool = False  # nobody could be asked for it when the calls were last planned
     reported_lost: bool = False
     unrelayed_since: float = math.inf
+    look_at: float = 0
     wanted_until: float = 0
     place: int = 0  # in the request of the reader that wants it
 
@@ -52,6 +54,7 @@ class Call:
     entries: list[Entry]
     for_reader: bool
     awaited: bool = False
+    only_looks: bool = False  # no worker answered, so a tile that is not in the store is not lost yet
     began: float = 0
     late_at: float = 0
 
@@ -171,7 +174,9 @@ class Backlog:
         for position in answer.stored:
             call.entries[position].stored = True
         for entry in map(call.entries.__getitem__, answer.lacking):
-            if call.holder == RELAY:
+            if call.only_looks:
+                entry.look_at = now + LOOK_S
+            elif call.holder == RELAY:
                 self._relay_failed(entry, now)
             else:
                 entry.lacking.add(call.holder)
@@ -211,7 +216,12 @@ class Backlog:
             yield from filter(None, itertools.chain.from_iterable(itertools.zip_longest(*tables)))
 
     def _sources(self, entry: Entry, wanted: bool, now: float) -> list[str]:
-        """Once its holders are given up, any worker can look whether one left the tile in the store."""
+        """Once its holders are given up, any worker can look whether one left the tile in the store.
+
+        While no worker answers, this coordinator looks.
+        """
+        if not self._answering:
+            return [RELAY] if now >= entry.look_at else []
         holders = [
             name for name in entry.tile.holders if name in self._answering and name not in entry.lacking
         ]
@@ -255,6 +265,7 @@ class Backlog:
         call.entries = [entry for entry in call.entries if not entry.stored]
         if not call.entries:
             return False
+        call.only_looks = not self._answering
         least_s = READER_LATE_S if call.for_reader else LATE_S
         call.began, call.late_at = now, now + least_s + LATE_FACTOR * self._tile_s * len(call.entries)
         self._calls.add(call)

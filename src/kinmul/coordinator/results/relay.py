@@ -1,5 +1,6 @@
 """Fetching a tile from its holder: for a reader while the store is full, or if it cannot reach the store."""
 
+import contextlib
 from collections.abc import Sequence
 
 import msgspec
@@ -59,10 +60,14 @@ class Relay:
 
     async def _copy(self, tile: UnarchivedTile, store: Store) -> bool:
         key = keys.table_tile(tile.table_id, tile.digest)
-        await store.has(key)  # it waits out an outage of the store, which says nothing about the holders
-        try:
-            data = await self.read(tile)
-        except Unavailable:
+        stored = await store.has(key)  # it waits out the store's outage, which says nothing about the holders
+        data = None
+        if any(session.answering for session in self._pool.sessions.values()):
+            with contextlib.suppress(Unavailable):
+                data = await self.read(tile)
+        elif not stored:
+            return False
+        if data is None:
             try:
                 data = await store.get_checked(key, tile.digest)
             except Corrupt:

@@ -56,11 +56,12 @@ class Drivers:
     def all_answer(self, head: Node) -> bool:
         return all(self._ask(f"{url}/nodes/none") for url in messages.driver_urls(head))
 
-    def drain(self, head: Node, start: str, node_start: str) -> None:
+    def drain(self, head: Node, start: str, *, departed: str = "") -> None:
+        """Has the node's workers archive and finish. `departed` is the `node_start` of one that has left."""
         url = self._url(head, start)
         if self._ask(url):  # a frozen head would use up all the time
             with contextlib.suppress(httpx.HTTPError):
-                self._http.delete(url, params={"node_start": node_start}, timeout=messages.LEAVE_S + 1)
+                self._http.delete(url, params={"node_start": departed}, timeout=messages.LEAVE_S + 1)
 
     def _url(self, head: Node, start: str) -> str:
         driver = messages.driver_urls(head)[messages.driver_for(start, head.drivers)]

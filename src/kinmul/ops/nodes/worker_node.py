@@ -1,19 +1,21 @@
 """A machine of the pool. It keeps a stock Ray node joined to a head, whose driver puts workers on it."""
 
+import asyncio
 import contextlib
 import logging
 import random
 import secrets
+import time
 from pathlib import Path
 
 import psutil
 
 from kinmul.config import Config, Node
 from kinmul.engine import stock
-from kinmul.engine.messages import Status
+from kinmul.engine.messages import LEAVE_S, Status
 from kinmul.ops.nodes import ray_node
 from kinmul.ops.nodes.ray_node import START_S, Drivers, Setup
-from kinmul.supervision.children import Child, Children, NodeFailed, Stopping, alive, tree
+from kinmul.supervision.children import Child, Children, NodeFailed, alive, tree
 from kinmul.worker.segments.leftovers import empty_cache
 
 log = logging.getLogger(__name__)
@@ -23,6 +25,9 @@ _PROBES_A_SECOND = 100  # from the whole pool, so the nodes of a large one ask l
 # Probes are counted, and not seconds, so that the time for which this machine was paused does not count.
 _PROBES_BEFORE_MOVING = 3
 _FAILED_STARTS = 5
+# How long a leaving node waits for a store that takes no tile. By default Slurm kills 30 s after it signals,
+# and the folder must be deleted by then. The nodes of `kinmul up` keep their tiles for the next start.
+_STALLED_S, _STALLED_UNDER_UP_S = 20, 4
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
@@ -59,18 +64,42 @@ class _Supervisor:
         self._heads = setup.config.nodes_of("head")
         self._drivers = Drivers(setup.config)
         self._failed_starts = 0
+        self._joined: tuple[Node, str] | None = None  # the latest head, and the start of Ray under it
 
     def run(self) -> None:
+        try:
+            self._stay_joined()
+        finally:
+            if self._joined:
+                self._leave(*self._joined)
+
+    def _leave(self, head: Node, start: str) -> None:
+        """Says last that the node has left, since its unarchived tiles are computed again from then on."""
+        until = time.monotonic() + LEAVE_S
+        self._drivers.drain(head, start)
+        self._children.stop_all()
+        try:
+            self._archive_last_tiles(until)
+        finally:
+            self._drivers.drain(head, start, departed=self._setup.node_start)
+
+    def _archive_last_tiles(self, until: float) -> None:
+        config, node = self._setup.config, self._setup.node
+        folders = [Path(self._setup.directory, name, "tiles") for name in node.worker_names]
+        if folders := [folder for folder in folders if any(folder.glob("*"))]:
+            from kinmul.ops.nodes import last_tiles  # with numpy and S3, which a supervisor needs only now
+
+            stalled_s = _STALLED_UNDER_UP_S if node in config.nodes else _STALLED_S
+            asyncio.run(last_tiles.archive(config, folders, until=until, stalled_s=stalled_s))
+
+    def _stay_joined(self) -> None:
         while True:
             while (found := self._choose_head()) is None:
                 self._children.pause(random.uniform(0.2, 1))
             (head, status), start = found, secrets.token_hex(6)
             log.info("Joining %s.", head.name)
-            try:
-                log.warning("Joining again: %s", self._run_under(head, status.incarnation, start))
-            except Stopping:
-                self._drivers.drain(head, start, self._setup.node_start)
-                raise
+            self._joined = head, start
+            log.warning("Joining again: %s", self._run_under(head, status.incarnation, start))
             self._children.stop_all()
 
     def _choose_head(self) -> tuple[Node, Status] | None:

@@ -1,0 +1,61 @@
+"""Archives the tiles that a node's workers have left on its disk, after they have ended.
+
+It needs only the store: no Ray, head or coordinator. So it also works when Slurm has signalled every process
+at once, and when the head went down together with this node.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from kinmul.config import Config
+from kinmul.errors import KinmulError
+from kinmul.protocol.tiles import Copy
+from kinmul.store import keys
+from kinmul.store.client import Store
+from kinmul.worker.segments.archiving import AT_ONCE, Copier
+from kinmul.worker.segments.tile_files import TileFiles
+
+log = logging.getLogger(__name__)
+
+_RETRY_S = 0.5
+
+
+async def archive(config: Config, folders: Sequence[Path], *, until: float, stalled_s: float) -> None:
+    """Gives up at the monotonic time `until`, or once the store has taken no tile for `stalled_s`."""
+    store = Store(config)
+    held = [TileFiles(folder, config.worker.tile_bytes) for folder in folders]
+    copiers = {files: Copier(files, store) for files in held}
+    tiles = [(copiers[files], job, digest) for files in held for job, digest in files.unarchived()]
+    waiting, archived = iter(tiles), 0
+
+    def patience_s() -> float:
+        return min(stalled_s, until - time.monotonic())
+
+    async def stream(timeout: asyncio.Timeout) -> None:
+        nonlocal archived
+        for copier, job, digest in waiting:
+            if await _archive_tile(store, copier, job, digest):
+                archived += 1
+                if not timeout.expired():
+                    timeout.reschedule(asyncio.get_running_loop().time() + patience_s())
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(patience_s()) as timeout:
+            await asyncio.gather(*(stream(timeout) for _ in range(AT_ONCE)))
+    log.info("Of the %d tiles on this node's disk, the store has %d.", len(tiles), archived)
+
+
+async def _archive_tile(store: Store, copier: Copier, job: str, digest: str) -> bool:
+    """Tries until the store has the tile. False if the store is full or the file is damaged."""
+    while True:
+        with contextlib.suppress(KinmulError):
+            if await store.has(keys.table_tile(job, digest)):
+                return True
+            answer = await copier.answer(Copy(((job, digest, 0),), True))
+            if answer.stored or answer.lacking or answer.no_room:
+                return bool(answer.stored)
+        await asyncio.sleep(_RETRY_S)
