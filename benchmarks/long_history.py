@@ -25,7 +25,7 @@ from kinmul.data import chunks
 from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import KinmulError
 from kinmul.ledger import Ledger
-from kinmul.ledger.connect import short_connection
+from kinmul.ledger.connect import dsn, with_deadline
 from kinmul.store import keys
 from kinmul.store.client import Store
 
@@ -177,7 +177,7 @@ def measure(service: Kinmul, config_file: Path, jobs: int, tables: int) -> Timin
     job = client.submit(cohort)
     job.result()
     asyncio.run(fill_store(config, tables))
-    with short_connection(config, 7200) as connection:
+    with with_deadline(dsn(config), 7200) as connection:
         year_of_jobs.fill(connection, jobs, cohort.id, job.id, lambda done: say(f"{done:,} jobs"))
         # The real cohort is to be the favourite, so that a submission meets all of its repeats.
         favourite = "(SELECT content FROM jobs WHERE id = %s)"

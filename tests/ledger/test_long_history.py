@@ -12,7 +12,7 @@ import psycopg
 
 from benchmarks import year_of_jobs
 from benchmarks.year_of_jobs import BUSIEST, cohort_id, job_id
-from kinmul.ledger import Ledger, connect, database
+from kinmul.ledger import Ledger, connect, session
 from kinmul.ledger.access.audit import Audit
 from kinmul.ledger.access.sharing import Sharing
 from kinmul.ledger.access.users import User, Users
@@ -77,7 +77,7 @@ async def metered_history(desk: Desk, jobs: int) -> AsyncIterator[Meter]:
     job = await desk.finished(cohort)
     with psycopg.connect(connect.dsn(desk.server.config), autocommit=True) as connection:
         year_of_jobs.fill(connection, jobs, cohort.id, job)
-        connection.execute(database.SESSION)
+        connection.execute(session.BY_INDEX.replace(" LOCAL", ""))
         meter = Meter(connection)
         with (
             mock.patch.object(Database, "run", metered),

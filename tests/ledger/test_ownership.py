@@ -155,7 +155,7 @@ async def test_another_coordinator_hears_of_a_jobs_end(desk: Desk):
     heard = asyncio.ensure_future(anext(news))
     async with asyncio.timeout(60):
         while not desk.server.sql(
-            "SELECT 1 FROM pg_stat_activity WHERE query = 'LISTEN ended' AND state = 'idle'"
+            "SELECT 1 FROM pg_stat_activity WHERE query ~ 'LISTEN ended$' AND state = 'idle'"
         ):
             await asyncio.sleep(0.05)
         job_id = await desk.finished()

@@ -8,12 +8,13 @@ from collections.abc import Iterator
 from functools import cache
 from typing import Any
 
-from psycopg import AsyncConnection, Connection, Error
+from psycopg import AsyncConnection, Connection, Error, OperationalError, pq
 from psycopg.conninfo import make_conninfo
 from psycopg.errors import Diagnostic
 
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
+from kinmul.ledger import session
 
 DATABASE = "kinmul"
 USER = "kinmul"
@@ -22,6 +23,7 @@ SUPERUSER = "postgres"  # of a bundled node
 # gives the password to any listener that asks for it, and believes one that asks for nothing.
 AUTHENTICATION = "scram-sha-256"
 
+_ADDRESS = ("host", "hostaddr", "port")
 _DEADLINES = {
     "connect_timeout": "2",  # for each host; libpq takes no less
     "tcp_user_timeout": "5000",
@@ -29,12 +31,6 @@ _DEADLINES = {
     "keepalives_interval": "1",
     "keepalives_count": "3",
 }
-
-# An operator's server may have other defaults. A statement that follows a lock must see what the lock's last
-# holder committed, which it does only at READ COMMITTED. Dumps and the driver need dates and numbers in a
-# form that reads back the same anywhere. `confirm` needs to be sent warnings.
-SETTINGS = """SET default_transaction_isolation = 'read committed'; SET client_min_messages = notice;
-    SET DateStyle = 'ISO, YMD'; SET IntervalStyle = postgres; SET extra_float_digits = 3"""
 
 # A transactional message is a write that touches no table. Its commit follows, in the log, all that was
 # visible before it, and waits until a standby holds it.
@@ -65,6 +61,23 @@ def dsn_of(config: Config, nodes: tuple[Node, ...]) -> str:
         **_DEADLINES,
         **_tls_options(config),
     )
+
+
+def addresses(conninfo: str) -> list[dict[str, str]]:
+    """The host, hostaddr and port of each server in a connection string, its service file or PGHOST."""
+    # Only libpq knows them all. It reads them when it begins to connect, and gives up at the invalid option.
+    attempt = pq.PGconn.connect_start(make_conninfo(conninfo, target_session_attrs="invalid").encode())
+    found = {each.keyword.decode(): (each.val or b"").decode() for each in attempt.info}
+    if not found["target_session_attrs"]:  # it gave up earlier, as at an unknown service
+        raise OperationalError(attempt.get_error_message())
+    lists = {name: found[name].split(",") for name in _ADDRESS}
+    count = max(len(lists["host"]), len(lists["hostaddr"]))
+    for name, values in lists.items():
+        if not found[name] or (name == "port" and len(values) == 1):
+            values *= count
+        if len(values) != count:
+            raise OperationalError(f"its address names {count} servers, but has {len(values)} in `{name}`")
+    return [dict(zip(_ADDRESS, each, strict=True)) for each in zip(*lists.values(), strict=True)]
 
 
 def _tls_options(config: Config) -> dict[str, str]:
@@ -115,8 +128,14 @@ def short_connection(config: Config, deadline_s: float = 4) -> Iterator[Connecti
     Any failure is `Unavailable`, also tables that are not there yet.
     """
     try:
-        with with_deadline(dsn(config), deadline_s) as connection:
-            connection.execute(SETTINGS)
+        # psycopg gives each server its own time to answer, but only those that it is told of.
+        servers = addresses(dsn(config))
+        lists = {name: ",".join(server[name] for server in servers) for name in _ADDRESS}
+        with (
+            session.Connection.open(dsn(config), connect_timeout=2, **lists) as connection,
+            cut_after(connection, deadline_s),
+        ):
+            connection.meet()
             yield connection
     except Error as error:
         raise Unavailable(f"the ledger did not answer: {' '.join(str(error).split())}") from None

@@ -7,35 +7,26 @@ provided that a call which takes locks has an answer small enough for the socket
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Mapping
 from typing import Any, TypeVar
 
 import msgspec
 import psycopg
-from psycopg.conninfo import conninfo_to_dict
-from psycopg.rows import dict_row
+from psycopg.conninfo import conninfo_attempts_async
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
-from kinmul.ledger import connect
+from kinmul.ledger import connect, session
 from kinmul.ledger.fairness import Crowded, FairSlots
 
 DEADLINE_S = 5.0
+POLL_S = 0.05  # behind a pooler, in place of notifications
 
 T = TypeVar("T")
 Row = dict[str, Any]
-Connection = psycopg.AsyncConnection[Row]
+Connection = session.AsyncConnection
 
-_OUTAGES = (
-    psycopg.OperationalError,
-    psycopg.InterfaceError,
-    psycopg.errors.ReadOnlySqlTransaction,
-    psycopg.errors.IdleInTransactionSessionTimeout,  # this process was paused
-)
-# Compiling a query costs far more than any of ours takes. And none of ours is to read a whole table, as the
-# planner does when it expects an early match: then finding that no job uses some cohort reads every job.
-SESSION = f"""{connect.SETTINGS};
-    SET jit = off; SET enable_seqscan = off; SET idle_in_transaction_session_timeout = '2s'"""
+_OUTAGES = (psycopg.OperationalError, psycopg.InterfaceError, psycopg.errors.ReadOnlySqlTransaction)
 
 # Before a query for one page. PostgreSQL could otherwise expect few matches, and fetch them all to sort them.
 IN_INDEX_ORDER = "SET LOCAL enable_sort = off;"
@@ -90,10 +81,22 @@ class Database:
         return [msgspec.convert(row, kind) for row in await self.run(sql, values)]
 
     async def listen(self, channel: str) -> AsyncIterator[str]:
-        """Notifications, until the connection is lost. Some may be missed, so they are only hints."""
+        """Notifications, until the connection is lost. Some may be missed, so they are only hints.
+
+        A pooler passes none on. There the channel's SQL function is polled, which lists the recent ones.
+        """
         with contextlib.suppress(TimeoutError, *_OUTAGES):
-            connection = await self._connect()
+            async with asyncio.timeout(DEADLINE_S):
+                connection = await self._connect()
             try:
+                recent, known = f"SELECT * FROM recently_{channel}() AS payload", set[str]()
+                while connection.is_pooled:
+                    async with asyncio.timeout(DEADLINE_S):
+                        cursor = await self._detached(connection.execute(recent))
+                    before, known = known, {row["payload"] for row in await cursor.fetchall()}
+                    for payload in known - before:
+                        yield payload
+                    await asyncio.sleep(POLL_S)
                 while True:
                     async with asyncio.timeout(DEADLINE_S):  # repeated, as the proof that the server lives
                         await connection.execute(f"LISTEN {channel}")
@@ -151,19 +154,7 @@ class Database:
     async def _connect(self) -> Connection:
         """Tries all hosts at once: in turn, each frozen one would cost two seconds."""
         dsn = connect.dsn(self._config)
-        attempts = [asyncio.create_task(_open(dsn, address)) for address in _addresses(dsn)]
-        failures = []
-        try:
-            for attempt in asyncio.as_completed(attempts):
-                try:
-                    return await attempt
-                except psycopg.OperationalError as error:
-                    failures.append(error)
-            raise failures[0]
-        finally:
-            for task in attempts:
-                task.cancel()
-                task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        return await _first(_open(dsn, address) for address in connect.addresses(dsn))
 
 
 def _is_outage(error: psycopg.Error) -> bool:
@@ -171,27 +162,22 @@ def _is_outage(error: psycopg.Error) -> bool:
     return isinstance(error, _OUTAGES) or type(error) is psycopg.DatabaseError
 
 
-def _addresses(dsn: str) -> list[dict[str, Any]]:
-    settings = conninfo_to_dict(dsn)
-    hosts, ports = (str(settings.get(name, "")).split(",") for name in ("host", "port"))
-    if len(hosts) != len(ports) or len(hosts) == 1 or "hostaddr" in settings:
-        return [{}]
-    return [{"host": host, "port": port} for host, port in zip(hosts, ports, strict=True)]
+async def _open(dsn: str, address: Mapping[str, str]) -> Connection:
+    """Connects to one host, whose name may stand for several servers."""
+    return await _first(Connection.open(dsn, **each) for each in await conninfo_attempts_async(address))
 
 
-async def _open(dsn: str, address: dict[str, Any]) -> Connection:
-    connection = await Connection.connect(
-        dsn,
-        autocommit=True,
-        row_factory=dict_row,
-        cursor_factory=psycopg.AsyncClientCursor,
-        client_encoding="utf8",
-        target_session_attrs="read-write",
-        **address,
-    )
+async def _first(openings: Iterable[Coroutine[Any, Any, Connection]]) -> Connection:
+    """The first connection to be made, or else the first failure."""
+    attempts, failures = [asyncio.create_task(each) for each in openings], []
     try:
-        await connection.execute(SESSION)
-    except BaseException:
-        await connection.close()
-        raise
-    return connection
+        for attempt in asyncio.as_completed(attempts):
+            try:
+                return await attempt
+            except psycopg.OperationalError as error:
+                failures.append(error)
+        raise failures[0]
+    finally:
+        for task in attempts:
+            task.cancel()
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())

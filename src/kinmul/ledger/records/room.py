@@ -8,6 +8,7 @@ from kinmul.config import MIB, Config
 from kinmul.errors import Refused
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.records.limits import BACKLOG_BYTES
+from kinmul.ledger.session import BY_INDEX
 
 # A job starts only if it leaves ten times its table's size free, or else a tenth of the store. So a burst of
 # large jobs stops while there is still room for other people's uploads and smaller jobs.
@@ -124,11 +125,10 @@ def report(config: Config, disk: int, capacity: int, free: int) -> bool:
     """Records a measurement of the bundled store. True if jobs or uploads are short of room."""
     with short_connection(config) as connection:
         # A lost measurement is soon replaced, so it does not wait for a disk or a standby.
-        connection.execute("SET synchronous_commit = off; SET jit = off; SET enable_seqscan = off")
-        connection.execute(_MEASURE, {"disk": disk, "capacity": capacity, "free": free})
-        return connection.execute(_IS_SHORT.encode(), {"room": configured_bytes(config)}).fetchone() == (
-            True,
-        )
+        measure = f"SET LOCAL synchronous_commit = off; {_MEASURE}"
+        connection.execute(measure, {"disk": disk, "capacity": capacity, "free": free})
+        [(is_short,)] = connection.execute(BY_INDEX + _IS_SHORT, {"room": configured_bytes(config)})
+        return bool(is_short)
 
 
 def store_full(what: str, size: int, capacity: int | None, free: int | None) -> Refused:

@@ -19,7 +19,7 @@ FILESYSTEM_SETTING = "kinmul.filesystem"
 _AT_RISK = {
     "fsync": "a power cut can destroy the ledger",
     "full_page_writes": "a power cut can leave half-written pages",
-    "synchronous_commit": "a crash loses the last accepted jobs",
+    "synchronous_commit": "a crash loses what programs such as pg_restore last wrote to it",
 }
 
 
@@ -33,8 +33,10 @@ def problems(config: Config) -> list[str]:
 
 
 def _of_settings(connection: psycopg.Connection[Any]) -> Iterator[str]:
+    """Goes by the server's defaults, since kinmul turns `synchronous_commit` on for its own transactions."""
+    off = {name for (name,) in connection.execute("SELECT name FROM pg_settings WHERE reset_val = 'off'")}
     for name, risk in _AT_RISK.items():
-        if _setting(connection, name) == "off":
+        if name in off:
             yield f"the ledger is not durable: with {name} = off, {risk}; set it to on"
 
 
@@ -49,12 +51,10 @@ def _of_disk(connection: psycopg.Connection[Any]) -> Iterator[str]:
 
 def _of_standbys(config: Config, connection: psycopg.Connection[Any]) -> Iterator[str]:
     standbys = connection.execute("SELECT application_name, state FROM pg_stat_replication").fetchall()
-    level = _setting(connection, "synchronous_commit")
-    waits = _setting(connection, "synchronous_standby_names") and level in ("on", "remote_apply")
-    if (standbys or is_replicated(config)) and not waits:
+    if (standbys or is_replicated(config)) and not _setting(connection, "synchronous_standby_names"):
         yield (
             "the ledger is not durable: commits do not wait for a standby's disk, so a failover loses the "
-            "last accepted jobs; set synchronous_standby_names, and synchronous_commit = on"
+            "last accepted jobs; set synchronous_standby_names"
         )
     if is_replicated(config):
         streaming = {name for name, state in standbys if state == "streaming"}
