@@ -15,6 +15,8 @@ browsers have none and the page has no build step for a library. So the tests do
 with the Python client's, for a transposed result too, and with a sample that has no heterozygous call. Another test puts a well-formed
 tile with other entries into the store. Before, the heat map would have drawn it.
 
+The two writers did drift apart, so the service now writes the text files and the browser checks them ([N346](bugs/N346-the-page-searches-only-the-closest-pairs.md)).
+
 A file is made in memory, because only some browsers can stream to a disk. The first limit was a guess, 1 GB, and Chromium
 cancelled that download without a word to the page. A table of 11,000² (484 MB) came in 6.2 s on a busy machine and was right, so the limit is
 500 MB. The page also reads a file's last byte before it offers the file, and says so if the browser has not kept it.

@@ -1,9 +1,7 @@
 """A small request can ask for much. It takes a bounded share of the service, and the others are served."""
 
 import asyncio
-import json
 import tracemalloc
-import zlib
 from collections.abc import Iterator
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -14,8 +12,9 @@ import pytest
 
 from kinmul.analyses import kinship, storage
 from kinmul.bundled.seaweed import front
+from kinmul.client.tiles.stored import Described
 from kinmul.config import MIB
-from kinmul.coordinator.api import sparse
+from kinmul.coordinator.api import listing
 from kinmul.coordinator.api.gate import RequestGate
 from kinmul.data import chunks
 from kinmul.ops import configure
@@ -80,11 +79,11 @@ def test_the_closest_of_many_pairs_are_found_in_the_memory_of_a_few(transposed: 
     pairs["row"], pairs["column"] = np.divmod(np.arange(len(pairs)), 2000)
     pairs["ibs0"][rng.integers(0, len(pairs), 30)] = 0
     tiles = [storage.compress(storage.lay_out(some)) for some in np.array_split(pairs, 10)]
-    labels = zlib.compress(b"{}")
-    table = SimpleNamespace(transposed=transposed, row_labels=labels, column_labels=labels)
+    unnamed = dict.fromkeys(["row_samples", "row_families", "column_samples", "column_families", "minimum"])
+    manifest = SimpleNamespace(shape=(1500, 2000), markers=1, within=False, transposed=transposed, **unnamed)
     tracemalloc.start()
     try:
-        found = json.loads(sparse._closest_json(table, tiles, 50))
+        found = listing.closest_pairs(Described(manifest), tiles, 50, None).model_dump()
         assert tracemalloc.get_traced_memory()[1] < pairs.nbytes
     finally:
         tracemalloc.stop()

@@ -89,7 +89,7 @@ def test_no_request_makes_the_service_fail_or_hang(admin: Caller, ann: Caller, m
             named = things | derivation(fuzzer, things["a"])
         if operation.label == "DELETE /v1/uploads/{upload_id}":  # the other has been completed by now
             named = things | {"upload_id": fuzzer.begin(genotypes(2))["id"]}
-        if operation.path.endswith("/pairs"):
+        if operation.path.endswith(("/pairs", "/text")):
             named = things | {"job_id": fuzzer.finish(things["a"], reducer="kinship")["id"]}
         statuses = fuzz(fuzzer, operation.as_strategy(generation_mode=mode), named)
         print(operation.label, dict(statuses))

@@ -293,6 +293,54 @@ def test_kinship_from_the_form_to_the_plot_and_the_file(page: Page, cluster: Clu
     assert transposed.result().manifest.transposed and "-inf\tunknown" in (tmp_path / name).read_text()
 
 
+def test_all_pairs_are_searched_and_counted_and_poor_samples_are_named(page: Page, ann: Caller, tmp_path):
+    calls, client = np.tile(relatives(), (4, 1))[:160], ann.cluster.connect(ann.token)
+    for row, kept in enumerate(np.geomspace(10, 2500, 30).astype(int), start=100):
+        calls[row, kept:] = MISSING
+    calls[159] = MISSING  # so its pairs come last
+    york = client.upload(write_bed(tmp_path / "york.bed", calls), missing="pairwise")
+    result = client.kinship(york, missing="pairwise").result(120)
+    with pytest.warns(match="too few calls"):
+        pairs = result.to_pandas()
+    sign_in(page, ann.token)
+    for degree, many in pairs["DEGREE"].value_counts().items():
+        expect(page.locator(f"#table .legend .{degree}")).to_have_text(re.compile(f"^{many:,} "))
+    expect(page.locator(".pairs circle")).to_have_count(5000)
+    expect(page.locator("#poorly-called")).to_contain_text(
+        re.compile(r"york100 \(10 calls.*york159 \(0 calls")
+    )
+    page.get_by_label("Find a sample").fill("york159")
+    expect(page.locator(".pairs tbody tr")).to_have_count(159)
+    saved = verify_downloads(page, tmp_path, "york.kin0", "york.kin0.json")
+    named = json.loads((saved / "york.kin0.json").read_text())["poorly_called"]
+    assert named == [each.model_dump() for each in result.poorly_called()]
+
+
+def test_a_tie_in_the_last_digit_is_printed_as_the_command_prints_it(page: Page, ann: Caller, tmp_path):
+    """Every frequency is 1/2, so entries are multiples of 1/512, and many end in a tenth digit of 5."""
+    half, client = genotypes(13, 100, 1024).astype(np.int8), ann.cluster.connect(ann.token)
+    matrix = kinmul.grm(client.upload(np.vstack([half, 2 - half]), name="ties"), sparse=0.0, client=client)
+    matrix.save(tmp_path / "ties")
+    assert any(value > 1 and value * 512 % 2 == 1 for value in matrix.read()["value"])
+    sign_in(page, ann.token)
+    assert download(page, "ties.grm.sp").read_bytes() == (tmp_path / "ties.grm.sp").read_bytes()
+
+
+def test_a_file_that_a_coordinator_has_changed_is_never_downloaded(page: Page, ann: Caller, tmp_path):
+    client = ann.cluster.connect(ann.token)
+    york = client.upload(write_bed(tmp_path / "york.bed", relatives()), missing="pairwise")
+    (job := client.kinship(york, min=0.1, missing="pairwise")).wait()
+    right = ann.http.get(f"/jobs/{job.id}/text").text
+    sign_in(page, ann.token)
+    expect(page.locator("#downloads")).to_be_visible()
+    last = right.splitlines(keepends=True)[-1]
+    for change in (("york1\t", "york2\t"), ("\t0.5\t", "\t0.500001\t"), ("siblings", "second"), (last, "")):
+        page.route("**/text", lambda route, _, change=change: route.fulfill(body=right.replace(*change, 1)))
+        page.reload()
+        press(page, "↓ york.kin0")
+        expect(page.locator("#downloads .error")).to_contain_text("arrived damaged")
+
+
 @pytest.mark.parametrize(
     ("samples", "missing", "method", "cutoff"),
     [(2100, True, "gcta", ""), (50, False, "gcta", ""), (300, False, "vanraden", "0.1")],

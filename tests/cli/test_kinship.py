@@ -13,7 +13,6 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client.export import kin0
 from kinmul.data.labels import Marker
 from kinmul.errors import Corrupt
 from tests import needs
@@ -131,7 +130,7 @@ def test_a_download_that_breaks_off_leaves_no_file(cluster, tmp_path):
     client = cluster.connect()
     pairs = client.kinship(client.upload(study(10, 50).calls)).result()
     with pytest.raises(Corrupt):
-        kin0.save(pairs, tmp_path / "a.kin0", break_off)
+        pairs.save(tmp_path / "a.kin0", break_off)
     assert not list(tmp_path.iterdir())
 
 

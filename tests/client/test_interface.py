@@ -25,7 +25,7 @@ FUNCTIONS = {function.__qualname__: function for function in public_functions()}
 
 
 def test_the_functions_are_found():
-    assert {"connect", "verify", "Client.submit", "Job.result", "StoredResult.provenance"} <= FUNCTIONS.keys()
+    assert {"connect", "verify", "Client.submit", "Job.result", "Described.provenance"} <= FUNCTIONS.keys()
 
 
 @pytest.mark.parametrize("name", FUNCTIONS)

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.analyses import storage
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.terms import Counts, RealTerms, Rounding
 from kinmul.arithmetic.kernel.operand import Entries, GenotypeCoding
@@ -67,6 +68,10 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
         """The same reducer, if it has several methods and a submission has named one."""
         raise Refused("bad-input", f'the reducer "{self.kind}" has no methods; leave out method')
 
+    def as_planned(self, *, has_missing: bool) -> Self:
+        """The reducer as a new plan holds it. A stored answer whose reducer this changes is not reused."""
+        return self
+
     @property
     def kind(self) -> Kind:
         return cast(Kind, self.__struct_config__.tag)
@@ -94,6 +99,10 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
         so does the sign of a NaN.
         """
         raise NotImplementedError
+
+    def laid_out(self, tile: ExactTile) -> NDArray[np.generic]:
+        """What the tile's stored bytes expand to."""
+        return storage.lay_out(self.reduce(tile))
 
     def is_symmetric(self, *, same_genotypes: bool) -> bool:
         """Whether the tiles below the diagonal can be left out."""

@@ -13,14 +13,18 @@ from typing import Self
 
 import numpy as np
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from kinmul.analyses import storage
 from kinmul.analyses.interface import ExactTile, Reducer
 from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, GenotypeCoding
 
 # `row` and `column` number the samples in their whole cohorts. The rest are counts of markers, over those
 # called in both samples.
 PAIR = np.dtype([(name, "<i4") for name in ("row", "column", "nsnp", "hethet", "ibs0", "het1", "het2")])
+# A sample's own calls, and how many of them are heterozygous. `side` is 0 for a row, and 1 for a column.
+CALLS = np.dtype([(name, "<i4") for name in ("side", "sample", "called", "het")])
 
 # The least kinship of each degree, as KING gives them: about half way between two degrees, on a log scale.
 DUPLICATE, FIRST_DEGREE, SECOND_DEGREE, THIRD_DEGREE = 0.354, 0.177, 0.0884, 0.0442
@@ -28,6 +32,11 @@ DUPLICATE, FIRST_DEGREE, SECOND_DEGREE, THIRD_DEGREE = 0.354, 0.177, 0.0884, 0.0
 # Siblings share none at a quarter of the markers. With allele frequencies p that gives them
 # Σ (p(1 − p))² / (4 Σ p(1 − p)) for each heterozygous call: 0.04 to 0.06 unless nearly all markers are rare.
 PARENT_CHILD_IBS0 = 0.01
+# With h = min(het), the kinship of strangers scatters by about 0.55 / √h, and one pair in 20,000 reaches
+# 2 / √h. So a kinship tells a pair from strangers if h · kinship² is at least this.
+SUPPORT = 4
+FIRST_DEGREE_HET = 100  # the least h at which siblings nearly always show an IBS0
+UNRELATED_HET = 256  # the least h at which the second degree's 1/8 would have been supported
 
 _STEP = 1 << 15  # entries at a time, so that the temporaries stay in the cache
 
@@ -36,6 +45,8 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
     # It lets a list of commit fe26d86 be repaired. It is off because it can lose a pair at the minimum, and
     # only the ledger's claims turn it on. See journal/bugs/N124-a-list-of-pairs-from-before-w8.md.
     rounded_twice: bool | UnsetType = UNSET
+    # Whether tiles may end in CALLS records. New plans say so if calls are missing, and earlier ones do not.
+    lists_calls: bool | UnsetType = UNSET
 
     needs_counts = True
     needs_autosomes = True
@@ -44,6 +55,9 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
     @classmethod
     def asked(cls, minimum: float | None, *, one_cohort: bool) -> Self:
         return cls(minimum, within=one_cohort)
+
+    def as_planned(self, *, has_missing: bool) -> Self:
+        return replace(self, lists_calls=True) if has_missing else self
 
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         """Only CENTRED · CENTRED can be negative."""
@@ -64,6 +78,12 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
             found.append(self._pairs(ExactTile(band, tile.rows[some], tile.columns, tile.markers, counts)))
         return np.concatenate(found)
 
+    def laid_out(self, tile: ExactTile) -> NDArray[np.generic]:
+        pairs = self.reduce(tile)
+        if self.lists_calls is True and len(calls := self._calls(tile, pairs)):
+            return np.concatenate([storage.lay_out(pairs), storage.lay_out(calls)])
+        return storage.lay_out(pairs)
+
     def is_symmetric(self, *, same_genotypes: bool) -> bool:
         return self.within
 
@@ -79,6 +99,21 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
         return (
             f"Two workers derived the coefficients' counts from the products independently and agreed{kept}."
         )
+
+    def _calls(self, tile: ExactTile, pairs: NDArray[np.void]) -> NDArray[np.void]:
+        """CALLS records of the samples that a reader cannot judge by their pairs alone.
+
+        Those are this tile's duplicates, and along the table's top and left edges the samples that lack at
+        least half of their calls. Within one cohort the top edge has them all.
+        """
+        duplicates, found = pairs[coefficients(pairs) >= DUPLICATE], []
+        at_edge = tile.columns.start == 0 and not self.within, tile.rows.start == 0
+        for side, (field, span) in enumerate((("row", tile.rows), ("column", tile.columns))):
+            called, het = tile.counts[side][:, :3].sum(axis=1), tile.counts[side][:, 1]
+            listed = (2 * called <= tile.markers) & at_edge[side]
+            listed[duplicates[field] - span.start] = True
+            found += [(side, span[at], called[at], het[at]) for at in np.flatnonzero(listed)]
+        return np.array(found, CALLS)
 
     def _pairs(self, band: ExactTile) -> NDArray[np.void]:
         nsnp, het1, het2, distance = _terms(band.products, band.counts[0], band.counts[1], band.markers)
@@ -122,11 +157,16 @@ def six_digits(pairs: NDArray[np.void]) -> NDArray[np.float64]:
 def degrees(pairs: NDArray[np.void]) -> list[str]:
     """The degree of relationship of each PAIR record.
 
-    It is "unknown" if a sample has no heterozygous call.
+    It is "unknown" if the two samples share too few heterozygous calls to support one.
     """
     value, fewer_het = coefficients(pairs), np.minimum(pairs["het1"], pairs["het2"])
+    with np.errstate(invalid="ignore"):
+        supported = np.where(
+            value >= THIRD_DEGREE, fewer_het * value**2 >= SUPPORT, fewer_het >= UNRELATED_HET
+        )
+    first_degree = (value >= FIRST_DEGREE) & (value < DUPLICATE)
     tests = {
-        "unknown": fewer_het == 0,
+        "unknown": ~supported | (first_degree & (fewer_het < FIRST_DEGREE_HET)),
         "duplicate": value >= DUPLICATE,
         "parent-child": (value >= FIRST_DEGREE) & (pairs["ibs0"] < PARENT_CHILD_IBS0 * fewer_het),
         "siblings": value >= FIRST_DEGREE,
@@ -136,6 +176,25 @@ def degrees(pairs: NDArray[np.void]) -> list[str]:
     }
     first_passed = np.argmax(list(tests.values()), axis=0)
     return list(np.array(list(tests), object)[first_passed])
+
+
+def poorly_called(calls: NDArray[np.void], markers: int, threshold: float | None) -> NDArray[np.void]:
+    """Those of the CALLS records whose samples cannot be told from a relative at the threshold, each once.
+
+    Such a sample lacks at least half of its calls, so a cohort of few markers is not rejected as a whole.
+    """
+    kinship = min(max(threshold or 0, THIRD_DEGREE), DUPLICATE)
+    return np.unique(calls[(2 * calls["called"] <= markers) & (calls["het"] * kinship**2 < SUPPORT)])
+
+
+def expand(data: bytes, *, within: bool, turned: bool) -> tuple[NDArray[np.void], NDArray[np.void]]:
+    """A stored tile's PAIR and CALLS records, `turned` for a job that is the stored one's transpose.
+
+    Within one cohort, every sample is given as a row.
+    """
+    pairs, calls = storage.expand_lists(data, PAIR, CALLS)
+    calls["side"] = 0 if within else calls["side"] ^ turned
+    return transposed(pairs) if turned else pairs, calls
 
 
 def transposed(pairs: NDArray[np.void]) -> NDArray[np.void]:

@@ -47,9 +47,17 @@ def expand_tile(data: bytes | memoryview, shape: tuple[int, int]) -> NDArray[np.
 
 
 def expand_records(data: bytes | memoryview, dtype: np.dtype[np.void]) -> NDArray[np.void]:
-    laid_out = expand(data)
-    records, offset = np.empty(int.from_bytes(laid_out[:4], "little"), dtype), 4
-    for name in dtype.names or ():
-        records[name] = np.frombuffer(laid_out, dtype[name], len(records), offset)
-        offset += len(records) * dtype[name].itemsize
-    return records
+    return expand_lists(data, dtype)[0]
+
+
+def expand_lists(data: bytes | memoryview, *dtypes: np.dtype[np.void]) -> list[NDArray[np.void]]:
+    """Lists of records that were laid out end to end. Those beyond the tile's end are empty."""
+    laid_out, offset, lists = expand(data), 0, []
+    for dtype in dtypes:
+        records = np.empty(int.from_bytes(laid_out[offset : offset + 4], "little"), dtype)
+        offset += 4
+        for name in (dtype.names or ()) if len(records) else ():
+            records[name] = np.frombuffer(laid_out, dtype[name], len(records), offset)
+            offset += len(records) * dtype[name].itemsize
+        lists.append(records)
+    return lists

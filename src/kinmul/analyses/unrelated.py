@@ -7,23 +7,38 @@ the set is never smaller than plink2's. journal/an-unrelated-set.md compares the
 
 import heapq
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 Relatives = dict[int, set[int]]  # of each sample that has any
 
 
-def choose(samples: int, related: Iterable[tuple[int, int]]) -> list[int]:
-    """The samples to keep, in order. Each of the others is related to one that is kept."""
+def choose(samples: int, related: Iterable[tuple[int, int]], without: Collection[int] = ()) -> list[int]:
+    """The samples to keep, in order. Each of the others is in `without`, or related to one that is kept."""
     graph: Relatives = defaultdict(set)
     for first, second in related:
-        graph[first].add(second)
-        graph[second].add(first)
-    kept = set(range(samples)) - graph.keys()
+        if first not in without and second not in without:
+            graph[first].add(second)
+            graph[second].add(first)
+    kept = set(range(samples)).difference(graph, without)
     for family in _families(graph):
         kept |= max(
             keep_least_related(family, drop_most_related(family)), keep_least_related(family), key=len
         )
     return sorted(kept)
+
+
+def worse_duplicates(duplicates: Iterable[tuple[int, int]], called: Mapping[int, int]) -> set[int]:
+    """The samples that give way to a duplicate with more calls. Only those in `called` take part."""
+    ranked = [
+        sorted(((called[sample], sample) for sample in pair), reverse=True)
+        for pair in duplicates
+        if all(sample in called for sample in pair)
+    ]
+    worse: set[int] = set()
+    for (more, better), (fewer, other) in sorted(ranked, reverse=True):
+        if more > fewer and better not in worse:
+            worse.add(other)
+    return worse
 
 
 def drop_most_related(family: Relatives) -> set[int]:

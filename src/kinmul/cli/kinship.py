@@ -14,7 +14,7 @@ from kinmul.client.export.destinations import check_apart, check_text, sidecar
 from kinmul.client.export.kin0 import check_unrelated, save
 from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_kinship
-from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.pairs import Pairs, describe_poorly_called, unrelated_rows
 from kinmul.data.cohorts.reading import Reading
 
 _OUT = typer.Option("--out", "-o", help="The .kin0 file to write. Its provenance goes to FILE.json.")
@@ -89,13 +89,16 @@ def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | Non
     check_text(out)
     follow(job)
     pairs = job.result()
-    lists = {unrelated: pairs.unrelated()} if unrelated else {}
+    lists = {unrelated: unrelated_rows(pairs, pairs.cutoff())} if unrelated else {}
+    poor = pairs.poorly_called()
     with bar(f"fetch {out.name}") as progress:
-        count = save(pairs, pairs.tiles(progress), out, lists)
-    answer = {**job.info.model_dump(), "out": out, "pairs": count}
+        count = save(pairs, pairs.tiles(progress), out, poor, lists)
+    answer = {**job.info.model_dump(), "out": out, "pairs": count, "poorly_called": poor}
     told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, exact and checked."
     if unrelated:
         answer["unrelated"] = kept = len(lists[unrelated])
         told += f"\nWrote {unrelated}: {kept:,} of {pairs.shape[0]:,} samples, "
         told += f"with no pair above {pairs.cutoff():g}."
+    if poor:
+        told += f"\n{describe_poorly_called(poor)}"
     confirm(told, answer, json)

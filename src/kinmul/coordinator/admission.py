@@ -77,7 +77,8 @@ class ResolvedSubmission:
     def request(self, split_both: bool) -> Request:
         code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis", "prime_bits"})
         split_both = split_both or self.asked.split_both
-        return Request(a=self.a.facts, b=self.b.facts, reducer=self.reducer, split_both=split_both, **code)
+        reducer = self._as_planned(self.reducer)
+        return Request(a=self.a.facts, b=self.b.facts, reducer=reducer, split_both=split_both, **code)
 
     def reusable(self, stored: list[StoredTable]) -> StoredTable | None:
         """A stored table that was computed with whatever the submission says about its code."""
@@ -85,9 +86,13 @@ class ResolvedSubmission:
             return None
         code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis"}, exclude_none=True)
         fitting = [table for table in stored if all(getattr(table.plan, k) == v for k, v in code.items())]
+        fitting = [table for table in fitting if table.plan.reducer == self._as_planned(table.plan.reducer)]
         if self.asked.split_both:
             fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
+
+    def _as_planned(self, reducer: AnyReducer) -> AnyReducer:
+        return reducer.as_planned(has_missing=self.a.facts.missing + self.b.facts.missing > 0)
 
 
 async def submit(service: Service, user: str, asked: models.Submission, attempt: str | None) -> JobRecord:

@@ -28,7 +28,8 @@ An error is a `Problem`, with the status that `STATUS` gives for its reason.
     POST   /v1/jobs/{id}/urls             TileRequest  -> Urls         where to GET each tile
     POST   /v1/jobs/{id}/tiles            BundleRequest -> Bundle      small tiles themselves
     POST   /v1/jobs/{id}/above            AboveRequest -> Bundle       the large entries of a table's tiles
-    GET    /v1/jobs/{id}/pairs?limit=                  -> RelatedPairs closest first
+    GET    /v1/jobs/{id}/pairs?limit=&sample=          -> RelatedPairs closest first
+    GET    /v1/jobs/{id}/text                          -> text         the .kin0 or .grm.sp file
     POST   /v1/jobs/{id}/corrupt          CorruptChunk -> Verdict
     PUT    /v1/shares/{id}/{user or group}             -> 204          of a cohort or a job; DELETE ends it
     GET    /v1/groups                                  -> [GroupInfo]  those that you are in
@@ -342,9 +343,21 @@ class RelatedPair(ResponseBody):
     degree: str
 
 
+class PoorlyCalled(ResponseBody):
+    """A sample that has too few calls to be told from a relative."""
+
+    cohort: int  # 1 or 2
+    row: int  # in that cohort, from 0
+    fid: str | None
+    iid: str
+    calls: int
+
+
 class RelatedPairs(ResponseBody):
     total: int  # of which `pairs` are the closest
     pairs: list[RelatedPair]
+    degrees: dict[str, int] = {}  # how many of the `total` have each
+    poorly_called: list[PoorlyCalled] = []
 
 
 class Submission(RequestBody):

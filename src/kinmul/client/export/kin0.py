@@ -1,7 +1,7 @@
 """Writes a .kin0 file: the columns of `plink2 --make-king-table counts`, and the degree of relationship."""
 
 import json
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -9,31 +9,47 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import PAIR, degrees, six_digits
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
-from kinmul.client.tiles.stored import StoredResult
+from kinmul.client.tiles.stored import Described
 from kinmul.errors import Refused
+from kinmul.protocol.models import PoorlyCalled
 
 SORTED_PAIRS = 1 << 22  # more than these are written in sorted runs, to bound the memory
-_LINES = 1 << 16
+_PART_CHARACTERS = 1 << 22
 
 
 def save(
-    pairs: StoredResult, tiles: Iterable[NDArray[np.void]], path: Path, lists: Mapping[Path, list[int]] = {}
+    pairs: Described,
+    tiles: Iterable[NDArray[np.void]],
+    path: Path,
+    poorly_called: Sequence[PoorlyCalled],
+    lists: Mapping[Path, list[int]] = {},
 ) -> int:
     """Writes the pairs, with their provenance and any `lists` of samples. Returns the number of pairs."""
     for each in (path, *lists):
         check_text(each)
-    count, (who, rows, columns) = 0, pairs.id_columns()
+    count = 0
     with together(path, *lists, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
         for other, samples in zip(others, lists.values(), strict=True):
             with open_text(other) as listed:
                 listed.writelines(_sample_lines(pairs, samples))
-        file.write(f"#{who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n")
-        for run in _sorted_runs(tiles):
-            count += len(run)
-            for start in range(0, len(run), _LINES):
-                file.write(_lines(run[start : start + _LINES], rows, columns))
-        notes.write_text(json.dumps({"pairs": count, "provenance": pairs.provenance}, indent=1))
+        for many, part in text(pairs, tiles):
+            count += many
+            file.write(part)
+        named = [each.model_dump() for each in poorly_called]
+        told = {"pairs": count, "poorly_called": named, "provenance": pairs.provenance}
+        notes.write_text(json.dumps(told, indent=1))
     return count
+
+
+def text(pairs: Described, tiles: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, str]]:
+    """The file in parts, each with its number of pairs."""
+    who, rows, columns = pairs.id_columns()
+    step = max(1, _PART_CHARACTERS // (50 + max(map(len, rows)) + max(map(len, columns))))
+    yield 0, f"#{who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n"
+    for run in _sorted_runs(tiles):
+        for start in range(0, len(run), step):
+            some = run[start : start + step]
+            yield len(some), _lines(some, rows, columns)
 
 
 def check_unrelated(path: Path, *, one_cohort: bool) -> None:
@@ -43,7 +59,7 @@ def check_unrelated(path: Path, *, one_cohort: bool) -> None:
         raise Refused("bad-input", "an unrelated set needs the pairs within one cohort; leave out the second")
 
 
-def save_samples(pairs: StoredResult, rows: list[int], path: Path) -> int:
+def save_samples(pairs: Described, rows: list[int], path: Path) -> int:
     """Writes the FID and IID of these samples of the first cohort. PLINK takes an FID of 0 for no family."""
     check_text(path)
     with whole_text(path) as file:
@@ -51,7 +67,7 @@ def save_samples(pairs: StoredResult, rows: list[int], path: Path) -> int:
     return len(rows)
 
 
-def _sample_lines(pairs: StoredResult, rows: list[int]) -> Iterator[str]:
+def _sample_lines(pairs: Described, rows: list[int]) -> Iterator[str]:
     ids = pairs.identities()[0]
     families = ids.get("FID1") or ["0"] * pairs.shape[0]
     named, kept = list(zip(families, ids["IID1"], strict=True)), set(rows)

@@ -321,7 +321,12 @@ class _Triangle:
 
 def _write_sparse(path: Path, bands: Iterable[NDArray[np.void]]) -> None:
     with path.open("w") as file:
-        for band in bands:
-            for start in range(0, len(band), _LINES):
-                some = band[start : start + _LINES].tolist()
-                file.writelines(f"{row}\t{column}\t{value:.9g}\n" for row, column, _, value in some)
+        file.writelines(sparse_text(bands))
+
+
+def sparse_text(bands: Iterable[NDArray[np.void]]) -> Iterator[str]:
+    """A .grm.sp file in parts, from records that are ordered by row and column."""
+    for band in bands:
+        for start in range(0, len(band), _LINES):
+            some = band[start : start + _LINES].tolist()
+            yield "".join(f"{row}\t{column}\t{value:.9g}\n" for row, column, _, value in some)

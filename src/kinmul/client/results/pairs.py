@@ -2,25 +2,29 @@
 
 import math
 import os
-from collections.abc import Iterator
+import warnings
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses import unrelated
-from kinmul.analyses.kinship import PAIR, THIRD_DEGREE, coefficients, degrees, transposed
-from kinmul.analyses.storage import expand_records
+from kinmul.analyses import kinship, unrelated
+from kinmul.analyses.kinship import CALLS, THIRD_DEGREE, coefficients, degrees
 from kinmul.client import facts
 from kinmul.client.export import kin0
-from kinmul.client.tiles.stored import StoredResult
+from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.client.transport.transfer import Progress
 from kinmul.errors import Refused
+from kinmul.protocol.models import PoorlyCalled
 
 if TYPE_CHECKING:
     import pandas
+
+NAMED = 20  # samples in a note
 
 
 class Pairs(StoredResult):
@@ -41,7 +45,7 @@ class Pairs(StoredResult):
         Args:
             progress: Is called with the number of tiles read, and their total.
         """
-        return self.each_tile(sorted(self.manifest.chunks), self._expand, progress)
+        return self.each_tile(sorted(self.manifest.chunks), lambda *tile: self._expand(*tile)[0], progress)
 
     def read(self) -> NDArray[np.void]:
         """Downloads all pairs, ordered by row and column."""
@@ -52,6 +56,7 @@ class Pairs(StoredResult):
         import pandas
 
         pairs = self.read()
+        _warn(self.poorly_called())
         who = {
             heading: np.array(ids, object)[pairs[side]]
             for side, columns in zip(("row", "column"), self.identities(), strict=True)
@@ -67,19 +72,33 @@ class Pairs(StoredResult):
             path: The file to write. The provenance goes to the same name with .json added.
             progress: Is called with the number of tiles read, and their total.
         """
-        return kin0.save(self, self.tiles(progress), Path(path))
+        _warn(poor := self.poorly_called())
+        return kin0.save(self, self.tiles(progress), Path(path), poor)
+
+    def poorly_called(self, threshold: float | None = None) -> list[PoorlyCalled]:
+        """The samples that have too few calls to be told from a relative at the threshold.
+
+        Each has `.cohort` (1 or 2), `.row`, `.fid`, `.iid` and `.calls`.
+
+        Args:
+            threshold: By default the job's minimum, or 0.0442 if it had none.
+        """
+        return poorly_called(
+            self, self._edge_calls, self.manifest.minimum if threshold is None else threshold
+        )
 
     def unrelated(self, threshold: float | None = None) -> list[int]:
         """The row numbers of a large set of samples in which no pair's kinship is above the threshold.
 
-        The set is at least as large as that of `plink2 --king-cutoff`.
+        It has no sample that is `poorly_called`, and none that has a duplicate with more calls. Of the others
+        it keeps at least as many as `plink2 --king-cutoff` does.
 
         Args:
             threshold: By default the job's minimum, or 0.0442 if it had none.
         """
         threshold = self.cutoff(threshold)
-        related = (tile[coefficients(tile) > threshold][["row", "column"]].tolist() for tile in self)
-        return unrelated.choose(self.shape[0], chain.from_iterable(related))
+        _warn(self.poorly_called(threshold))
+        return unrelated_rows(self, threshold)
 
     def save_unrelated(self, path: str | os.PathLike[str], threshold: float | None = None) -> int:
         """Writes the samples of `unrelated` as `plink2 --keep` takes them, and returns how many there are.
@@ -113,6 +132,70 @@ class Pairs(StoredResult):
             )
         return threshold
 
-    def _expand(self, number: int, data: bytes) -> NDArray[np.void]:
-        stored = expand_records(data, PAIR)
-        return transposed(stored) if self.manifest.transposed else stored
+    def _expand(self, number: int, data: bytes) -> tuple[NDArray[np.void], NDArray[np.void]]:
+        return kinship.expand(data, within=self.manifest.within, turned=self.manifest.transposed)
+
+    @cached_property
+    def _edge_calls(self) -> list[NDArray[np.void]]:
+        """The CALLS records of the tiles along the table's top and left edges."""
+        across = self.manifest.grid[1]
+        edges = [number for number in self.manifest.chunks if 0 in divmod(number, across)]
+        return list(self.each_tile(edges, lambda *tile: self._expand(*tile)[1])) if _lists_calls(self) else []
+
+
+def poorly_called(
+    pairs: Described, calls: Iterable[NDArray[np.void]], threshold: float | None
+) -> list[PoorlyCalled]:
+    """Names the poorly called samples among the tiles' CALLS records."""
+    manifest = pairs.manifest
+    ids = (manifest.row_families, manifest.row_samples), (manifest.column_families, manifest.column_samples)
+    found = kinship.poorly_called(np.concatenate([np.empty(0, CALLS), *calls]), manifest.markers, threshold)
+    named = []
+    for side, row, called, _ in found.tolist():
+        families, samples = ids[side]
+        fid, iid = families[row] if families else None, samples[row] if samples else str(row)
+        named.append(PoorlyCalled(cohort=side + 1, row=row, fid=fid, iid=iid, calls=called))
+    return named
+
+
+def unrelated_rows(pairs: Pairs, threshold: float) -> list[int]:
+    """As `Pairs.unrelated`, without its warning."""
+    related, duplicates, called = [], [], dict[int, int]()
+    for tile, calls in pairs.each_tile(sorted(pairs.manifest.chunks), pairs._expand):
+        _refuse_unlisted_calls(pairs, tile)
+        above = tile[coefficients(tile) > threshold]
+        related.append(above[["row", "column"]])
+        duplicates += related[-1][np.array(degrees(above), object) == "duplicate"].tolist()
+        called.update(calls[["sample", "called"]].tolist())
+    poor = {each.row for each in pairs.poorly_called(threshold)}
+    worse = unrelated.worse_duplicates(duplicates, {row: called[row] for row in called.keys() - poor})
+    edges = chain.from_iterable(some.tolist() for some in related)
+    return unrelated.choose(pairs.shape[0], edges, poor | worse)
+
+
+def describe_poorly_called(samples: Sequence[PoorlyCalled]) -> str:
+    named = ", ".join(f"{each.iid} ({each.calls:,} calls)" for each in samples[:NAMED])
+    more = f", and {len(samples) - NAMED:,} more that `poorly_called` lists" if samples[NAMED:] else ""
+    return (
+        f"These samples have too few calls to be judged: {named}{more}. Their relatives may be missed, "
+        "their degrees are unknown unless the shared calls support one, and an unrelated set leaves them out."
+    )
+
+
+def _warn(poor: Sequence[PoorlyCalled]) -> None:
+    if poor:
+        warnings.warn(describe_poorly_called(poor), stacklevel=3)
+
+
+def _lists_calls(pairs: Described) -> bool:
+    return "lists_calls" in cast(dict[str, object], pairs.provenance["plan"]["reducer"])
+
+
+def _refuse_unlisted_calls(pairs: Described, tile: NDArray[np.void]) -> None:
+    """Without CALLS records, a pair that shares few calls does not say which sample lacks them."""
+    if not _lists_calls(pairs) and "unknown" in degrees(tile[2 * tile["nsnp"] <= pairs.manifest.markers]):
+        raise Refused(
+            "bad-input",
+            f"job {pairs.manifest.job} has samples with too few calls for an unrelated set, and the earlier "
+            "version that computed it did not record which; submit it again",
+        )

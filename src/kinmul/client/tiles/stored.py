@@ -17,11 +17,10 @@ BUNDLE_S = 4  # that a healthy service may take over a bundle of tiles
 READS = 3  # tries at a tile that arrives damaged although the service finds it intact
 
 
-class StoredResult:
-    """What tables, lists of pairs and relationship matrices have in common."""
+class Described:
+    """What a result's manifest says of it."""
 
-    def __init__(self, service: ServiceConnection, manifest: models.Manifest) -> None:
-        self._service = service
+    def __init__(self, manifest: models.Manifest) -> None:
         self.manifest = manifest
 
     @property
@@ -72,6 +71,14 @@ class StoredResult:
             ["\t".join(ids) for ids in zip(*side.values(), strict=True)] for side in (first, second)
         )
         return "\t".join([*first, *second]), rows, columns
+
+
+class StoredResult(Described):
+    """What tables, lists of pairs and relationship matrices have in common."""
+
+    def __init__(self, service: ServiceConnection, manifest: models.Manifest) -> None:
+        super().__init__(manifest)
+        self._service = service
 
     def each_tile(
         self, numbers: Sequence[int], use: Callable[[int, bytes], R], progress: Progress | None = None

@@ -1,6 +1,7 @@
 """Rechecks a .kin0 file, or a table's large entries: each pair is right, and none is left out."""
 
 import gzip
+import json
 import zlib
 from collections.abc import Iterator
 from itertools import islice
@@ -10,6 +11,7 @@ from typing import Literal, TextIO
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress
 from kinmul.client.verify import recount
 from kinmul.data.cohorts.sources import Source
@@ -44,6 +46,10 @@ def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progre
     If `b` is `a`, each pair within it must be listed once, either way round.
     """
     lines = _read(path, a, b, _LINE)
+    # Earlier versions, whose notes lack this list, named degrees by the cut-offs alone. Such a degree passes
+    # unless the pair lacks half of the markers, since only then did the file mislead about some samples.
+    earlier = sidecar(path).exists() and "poorly_called" not in json.loads(sidecar(path).read_text())
+    excused_above = a.markers // 2 if earlier else a.markers
     if a is b:
         lines["row"], lines["column"] = np.sort([lines["row"], lines["column"]], axis=0)
         if len(own := lines["row"][lines["row"] == lines["column"]]):
@@ -52,7 +58,7 @@ def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progre
         counts = recount.count(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
         wanted = ~(counts.kinship() < (-np.inf if minimum is None else minimum))
         wanted = np.triu(wanted, top - left + 1) if a is b else wanted
-        for row, column, fault in _faults(listed, counts, wanted, top, left):
+        for row, column, fault in _faults(listed, counts, wanted, top, left, excused_above):
             raise _wrong(path, a, b, top + row, left + column, fault)
     return len(lines)
 
@@ -105,7 +111,12 @@ def _by_block(
 
 
 def _faults(
-    listed: NDArray[np.void], counts: recount.Counts, wanted: NDArray[np.bool_], top: int, left: int
+    listed: NDArray[np.void],
+    counts: recount.Counts,
+    wanted: NDArray[np.bool_],
+    top: int,
+    left: int,
+    excused_above: int,
 ) -> Iterator[tuple[int, int, str]]:
     """What is wrong with the lines of one block, and at which of its rows and columns."""
     rows, columns = listed["row"] - top, listed["column"] - left
@@ -117,6 +128,7 @@ def _faults(
             right = recount.agrees_to_six_digits(listed[name], values.astype(np.float64))
         elif name == "DEGREE":  # which plink2 does not write
             right = (listed[name] == values.astype("S")) | (listed[name] == b"")
+            right |= (listed[name] == exact.degree_by_cutoffs().astype("S")) & (exact.markers > excused_above)
         else:
             right = listed[name] == values
         for line in np.flatnonzero(~right):

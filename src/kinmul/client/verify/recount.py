@@ -33,6 +33,14 @@ class Counts(NamedTuple):
             return np.asarray((2 * fewer_het - 4 * self.opposite - one_het) / (4 * fewer_het), np.float64)
 
     def degree(self) -> NDArray[np.str_]:
+        """The degree, if the pair shares enough heterozygous calls to support it."""
+        found, fewer_het = self.degree_by_cutoffs(), np.minimum(self.first_het, self.second_het)
+        with np.errstate(invalid="ignore"):
+            weak = np.where(found == "unrelated", fewer_het < 256, fewer_het * self.kinship() ** 2 < 4)
+        weak |= np.isin(found, ["siblings", "parent-child"]) & (fewer_het < 100)
+        return np.where(weak, "unknown", found)
+
+    def degree_by_cutoffs(self) -> NDArray[np.str_]:
         fewer_het = np.minimum(self.first_het, self.second_het)
         names = np.array(["unrelated", "third", "second", "siblings", "duplicate"])
         found = names[np.digitize(self.kinship(), [0.0442, 0.0884, 0.177, 0.354])]

@@ -7,15 +7,16 @@ import asyncio
 import base64
 import contextlib
 import gzip
+import io
 from collections.abc import Sequence
 from typing import Annotated
 
-import numpy as np
 from fastapi import APIRouter, Query, Request, Response
-from numpy.typing import NDArray
+from fastapi.responses import StreamingResponse
 
-from kinmul.analyses import kinship, storage
+from kinmul.analyses import storage
 from kinmul.config import MIB
+from kinmul.coordinator.api import listing
 from kinmul.coordinator.api.tables import archive_first, find_table, gzip_response, locate_tiles
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.maintenance import examine
@@ -28,7 +29,7 @@ from kinmul.store import keys
 SMALL_TILE_BYTES = 16 << 10  # for a larger tile, the URL and the request add under 5%
 STREAMS = 8  # from the store, for one request
 MOST_PAIRS_BYTES = 16 * MIB  # as stored, which is about two million pairs
-SORTED_PAIRS = 1 << 18  # at a time, beside the closest so far
+MOST_TEXT_RECORD_BYTES = 64 * MIB  # expanded, for a file: 2.4 million pairs, which are sorted in memory
 
 router = APIRouter(prefix="/v1/jobs/{job_id}", tags=["tables"])
 
@@ -74,11 +75,43 @@ async def related_pairs(
     service: Served,
     request: Request,
     limit: Annotated[int, Query(ge=1, le=100_000)] = 5000,
+    sample: str | None = None,
 ) -> Response:
-    """Returns a kinship job's closest pairs, with their samples' IDs."""
+    """Returns a kinship job's closest pairs with their IDs. With `sample`, only those of that IID."""
     table = await find_table(service, user.name, job_id)
     if table.plan.reducer.kind != "kinship":
         raise Refused("bad-input", f"job {job_id} has the reducer {table.plan.reducer.kind!r}, and no pairs")
+    tiles = await _read_all(service, user, job_id, table, request)
+    size = _work_bytes(table, tiles)
+    body = await service.offload.run(user.name, size, listing.pairs_json, job_id, table, tiles, limit, sample)
+    return Response(body, media_type="application/json")
+
+
+@router.get("/text", response_class=Response, responses={200: {"content": {"text/plain": {}}}})
+async def text_file(job_id: Reference, user: Caller, service: Served, request: Request) -> Response:
+    """Returns the .kin0 or .grm.sp file that `kinmul fetch` writes, if it has up to two million lines."""
+    table = await find_table(service, user.name, job_id)
+    reducer = table.plan.reducer
+    if reducer.kind != "kinship" and (reducer.kind != "grm" or reducer.minimum is None):
+        raise Refused("bad-input", f"job {job_id} has neither pairs nor a sparse relationship matrix")
+    tiles = await _read_all(service, user, job_id, table, request)
+    if sum(map(storage.expanded_bytes, tiles)) > MOST_TEXT_RECORD_BYTES:
+        raise listing.too_long(job_id)
+    body = await service.offload.run(
+        user.name, _work_bytes(table, tiles), listing.gzipped_text, job_id, table, tiles
+    )
+    zipped = "gzip" in request.headers.get("accept-encoding", "")
+    source = io.BytesIO(body) if zipped else gzip.GzipFile(fileobj=io.BytesIO(body))
+    parts = iter(lambda: source.read(MIB), b"")  # which Starlette draws on a thread
+    return StreamingResponse(
+        parts, headers={"Content-Encoding": "gzip"} if zipped else {}, media_type="text/plain"
+    )
+
+
+async def _read_all(
+    service: Service, user: Caller, job_id: str, table: TableRecord, request: Request
+) -> list[bytes]:
+    """Every tile of an answer that is small enough to pass through a coordinator."""
     numbers = list(table.tiles)
     size = sum(tile.size_bytes for tile in await locate_tiles(service, user.name, job_id, numbers))
     if size > MOST_PAIRS_BYTES:
@@ -98,9 +131,13 @@ async def related_pairs(
                 raise Refused("not-found", verdict.message)
             raise Unavailable(f"{verdict.message}; ask again")
         tiles += found.values()
-    size = sum(map(storage.expanded_bytes, tiles)) + labels.json_bytes(table.row_labels, table.column_labels)
-    body = await service.offload.run(user.name, size, _closest_json, table, tiles, limit)
-    return Response(body, media_type="application/json")
+    return tiles
+
+
+def _work_bytes(table: TableRecord, tiles: list[bytes]) -> int:
+    """What listing these tiles takes, in the measure of `Offload`. Even an empty tile takes some work."""
+    records = sum(map(storage.expanded_bytes, tiles)) + 1024 * len(tiles)
+    return records + labels.json_bytes(table.row_labels, table.column_labels)
 
 
 def _is_refused(tile: StoredTile) -> bool:
@@ -130,44 +167,3 @@ async def _bundle(service: Service, tiles: dict[int, bytes | None], request: Req
         return gzip.compress(models.Bundle(chunks=chunks).model_dump_json().encode(), 1)
 
     return gzip_response(await service.aside(encode), request)
-
-
-def _closest(tiles: list[bytes], limit: int, *, transposed: bool) -> tuple[NDArray[np.void], int]:
-    """The closest pairs, and the number of all. A tile of equal samples expands 200-fold."""
-
-    def best(parts: list[NDArray[np.void]]) -> NDArray[np.void]:
-        pairs = np.concatenate(parts)
-        return pairs[np.lexsort((pairs["column"], pairs["row"], -kinship.coefficients(pairs)))[:limit]]
-
-    kept, total, sorted_at = [np.empty(0, kinship.PAIR)], 0, 0
-    for tile in tiles:
-        pairs = storage.expand_records(tile, kinship.PAIR)
-        for at in range(0, len(pairs), SORTED_PAIRS):
-            some = pairs[at : at + SORTED_PAIRS]
-            kept.append(kinship.transposed(some) if transposed else some.copy())
-            if (total := total + len(some)) - sorted_at >= SORTED_PAIRS:
-                kept, sorted_at = [best(kept)], total
-    return best(kept), total
-
-
-def _closest_json(table: TableRecord, tiles: list[bytes], limit: int) -> bytes:
-    closest, total = _closest(tiles, limit, transposed=table.transposed)
-    first, second = map(labels.without_markers, (table.row_labels, table.column_labels))
-    values = zip(
-        closest.tolist(), kinship.coefficients(closest).tolist(), kinship.degrees(closest), strict=True
-    )
-    listed = [
-        models.RelatedPair(
-            fid1=first.families[row] if first.families else None,
-            iid1=first.samples[row] if first.samples else str(row),
-            fid2=second.families[column] if second.families else None,
-            iid2=second.samples[column] if second.samples else str(column),
-            nsnp=nsnp,
-            hethet=hethet,
-            ibs0=ibs0,
-            kinship=value,
-            degree=degree,
-        )
-        for (row, column, nsnp, hethet, ibs0, *_), value, degree in values
-    ]
-    return models.RelatedPairs(total=total, pairs=listed).model_dump_json().encode()

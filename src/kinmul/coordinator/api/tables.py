@@ -142,11 +142,11 @@ async def _why_not(service: Service, user: str, job_id: str, if_done: str) -> Re
 
 
 def _manifest_json(job_id: str, table: TableRecord, compact: bool) -> bytes:
-    manifest = _manifest(job_id, table)
+    manifest = manifest_of(job_id, table)
     return gzip.compress((manifest.compacted() if compact else manifest).model_dump_json().encode(), 1)
 
 
-def _manifest(job_id: str, table: TableRecord) -> models.Manifest:
+def manifest_of(job_id: str, table: TableRecord) -> models.Manifest:
     plan = table.plan
     rows, columns = labels.without_markers(table.row_labels), labels.without_markers(table.column_labels)
     return models.Manifest(

@@ -1,21 +1,15 @@
-// The files that `kinmul fetch` writes, made in the browser. tests/api/test_page.py compares the results.
+// The files that `kinmul fetch` writes. The browser copies binary ones together from the tiles. It prints no
+// number: the service writes those files by the client's own code, and the browser holds them against the tiles.
 
-import { eachTile, placesOf, shapeOf } from "./tiles.js";
+import { text } from "./api.js";
+import { kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
+import { allTiles, eachTile, integers, placesOf, records, shapeOf } from "./tiles.js";
 
 // A file is made in memory, where Chromium kept 484 MB but not 1 GB. Larger ones are left to the command line.
 const MOST_BYTES = 500e6;
-const MOST_RECORDS = 2e6;
 const TOO_LARGE = "This file is too large for a browser to make. Use the command below.";
 
-const allTiles = (manifest) => Object.keys(manifest.chunks).map(Number);
 const json = (value) => [JSON.stringify(value, null, 1)];
-
-// As C's %g, for numbers under a million.
-function digits(value, many) {
-  if (!Number.isFinite(value)) return Number.isNaN(value) ? "nan" : "-inf";
-  const [mantissa, exponent] = value.toExponential(many - 1).split("e").map(Number);
-  return exponent < -4 ? `${mantissa}e-${String(-exponent).padStart(2, "0")}` : String(Number(value.toPrecision(many)));
-}
 
 // Fills a new array with the entries for which `index` gives a place. A tile of a relationship matrix has a
 // second layer, with each entry's number of markers, unless no call is missing.
@@ -37,23 +31,6 @@ async function dense(manifest, Entries, length, index, layer, options) {
   return whole;
 }
 
-// A sparse tile holds its number of records, and then each field as one array.
-async function records(manifest, fields, options) {
-  const found = [];
-  const use = (_, words) => {
-    if (found.length + words[0] > MOST_RECORDS) throw new Error(TOO_LARGE);
-    let offset = 4;
-    const columns = Object.entries(fields).map(([name, Values]) => {
-      const bytes = words.buffer.slice(offset, (offset += words[0] * Values.BYTES_PER_ELEMENT));
-      return [name, new Values(bytes)];
-    });
-    for (let nth = 0; nth < words[0]; nth++) found.push(Object.fromEntries(columns.map(([name, all]) => [name, all[nth]])));
-  };
-  await eachTile(manifest, allTiles(manifest), use, options);
-  return found;
-}
-
-const integers = (...names) => Object.fromEntries(names.map((name) => [name, Int32Array]));
 const inOrder = (found) => found.sort((a, b) => a.row - b.row || a.column - b.column);
 
 async function npy(manifest, options) {
@@ -68,9 +45,27 @@ async function triangle(manifest, layer, options) {
   return [await dense(manifest, Float32Array, index(manifest.shape[0], 0), index, layer, options)];
 }
 
+// Whether this is the value to so many digits. A tie may have gone either way.
+function isRounded(printed, value, digits) {
+  if (!Number.isFinite(value)) return printed === (Number.isNaN(value) ? "nan" : "-inf");
+  return Math.abs(Number(printed || NaN) - value) <= 0.50001 * 10 ** (Math.floor(Math.log10(Math.abs(value))) + 1 - digits);
+}
+
+// The service's file, if it has this heading and then a line that `fits` each record.
+async function checkedText(manifest, heading, found, fits) {
+  const whole = await text(`jobs/${manifest.job}/text`);
+  const lines = whole.slice(heading.length).split("\n");
+  const complete = whole.startsWith(heading) && lines.pop() === "" && lines.length === found.length;
+  if (complete && inOrder(found).every((record, nth) => fits(record, lines[nth]))) return [whole];
+  throw new Error("The file arrived damaged. Reload the page, and tell the operator.");
+}
+
 async function sparseMatrix(manifest, options) {
-  const found = await records(manifest, { ...integers("row", "column", "markers"), value: Float64Array }, options);
-  return [inOrder(found).map(({ row, column, value }) => `${row}\t${column}\t${digits(value, 9)}\n`).join("")];
+  const [found] = await records(manifest, [{ ...integers("row", "column", "markers"), value: Float64Array }], options);
+  return checkedText(manifest, "", found, ({ row, column, value }, line) => {
+    const printed = line.split("\t").at(-1);
+    return line === `${row}\t${column}\t${printed}` && isRounded(printed, value, 9);
+  });
 }
 
 // The FID and IID of each sample. One without an ID goes by its row, and PLINK writes 0 for no family.
@@ -80,51 +75,28 @@ function identities(manifest, side, withFamilies) {
   return Array.from({ length }, (_, at) => (withFamilies ? `${families?.[at] ?? 0}\t` : "") + (samples?.[at] ?? at));
 }
 
-// These two follow reducers/kinship.py, which explains them.
-function degree(kinship, ibs0, fewerHet) {
-  if (!fewerHet) return "unknown";
-  if (kinship >= 0.354) return "duplicate";
-  if (kinship >= 0.177) return ibs0 < 0.01 * fewerHet ? "parent-child" : "siblings";
-  return kinship >= 0.0884 ? "second" : kinship >= 0.0442 ? "third" : "unrelated";
-}
-
-function sixDigits(value) {
-  const scale = 10 ** (5 - Math.floor(Math.log10(Math.abs(value))));
-  const scaled = Math.round(value * scale * 1e8) / 1e8;
-  const rounded = (Math.abs(scaled % 1) === 0.5 ? 2 * Math.round(scaled / 2) : Math.round(scaled)) / scale;
-  return digits(Number.isFinite(rounded) ? rounded : value, 6);
-}
-
-export function pairsOf(manifest, options) {
-  const sides = manifest.transposed ? ["column", "row"] : ["row", "column"];
-  return records(manifest, integers(...sides, "nsnp", "hethet", "ibs0", "het1", "het2"), options);
-}
-
-export function relatedness({ hethet, ibs0, het1, het2 }) {
-  const fewerHet = Math.min(het1, het2);
-  const distance = 4 * ibs0 + het1 + het2 - 2 * hethet;
-  const kinship = (2 * fewerHet - distance) / (4 * fewerHet);
-  return { kinship, asPlink2: 0.5 - distance / (4 * fewerHet), degree: degree(kinship, ibs0, fewerHet) };
-}
-
 async function kin0(manifest, options) {
-  const pairs = await pairsOf(manifest, options);
+  const [pairs] = await kinshipOf(manifest, options);
   const withFamilies = Boolean(manifest.row_families ?? manifest.column_families);
   const [first, second] = ["row", "column"].map((side) => identities(manifest, side, withFamilies));
-  const line = (pair) => {
-    const { asPlink2, degree } = relatedness(pair);
-    const found = [pair.nsnp, pair.hethet, pair.ibs0, sixDigits(asPlink2), degree];
-    return `${[first[pair.row], second[pair.column], ...found].join("\t")}\n`;
-  };
   const who = withFamilies ? "FID1\tIID1\tFID2\tIID2" : "IID1\tIID2";
-  return [`#${who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n`, inOrder(pairs).map(line).join("")];
+  return checkedText(manifest, `#${who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n`, pairs, (pair, line) => {
+    const [{ kinship, degree }, printed] = [relatedness(pair), line.split("\t").at(-2)];
+    const fields = [first[pair.row], second[pair.column], pair.nsnp, pair.hethet, pair.ibs0, printed, degree];
+    return line === fields.join("\t") && isRounded(printed, kinship, 6);
+  });
+}
+
+async function kin0Notes(manifest, options) {
+  const [pairs, calls] = await kinshipOf(manifest, options);
+  return json({ pairs: pairs.length, poorly_called: poorlyCalled(manifest, calls), provenance: manifest.provenance });
 }
 
 // Each file's ending, with the function that makes its parts.
 export function filesOf(manifest) {
   const { reducer, minimum, provenance, row_samples, row_families, column_samples, column_families } = manifest;
   if (reducer === "kinship") {
-    return { ".kin0": (options) => kin0(manifest, options), ".kin0.json": () => json({ provenance }) };
+    return { ".kin0": (options) => kin0(manifest, options), ".kin0.json": (options) => kin0Notes(manifest, options) };
   }
   if (reducer === "table") {
     const notes = { row_samples, row_families, column_samples, column_families, provenance };

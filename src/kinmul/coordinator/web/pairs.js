@@ -1,7 +1,8 @@
-// A kinship job's closest pairs: a list, and the usual plot of kinship against IBS0.
+// A kinship job's pairs: a list that is searched as a whole, and the usual plot of kinship against IBS0 for the closest.
 
 import { count, failure, html, legend, note, svg, table, ticks } from "./dom.js";
-import { pairsOf, relatedness } from "./files.js";
+import { idsOf, kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
+import { shapeOf } from "./tiles.js";
 
 const DEGREES = {
   duplicate: "duplicate or twin",
@@ -18,8 +19,8 @@ const [PLOTTED, LISTED] = [5000, 300];
 const MOST_BYTES = 16 * 2 ** 20; // as stored, which is about two million pairs
 
 const ibs0Share = (pair) => pair.ibs0 / pair.nsnp;
-const sample = (family, id) => (family && family !== "0" && family !== id ? `${family} ${id}` : id);
-const samples = (pair) => [sample(pair.fid1, pair.iid1), sample(pair.fid2, pair.iid2)];
+const sample = ({ fid, iid }) => (fid && fid !== "0" && fid !== iid ? `${fid} ${iid}` : iid);
+const samples = (pair) => [pair.first, pair.second];
 
 function plot(pairs) {
   const widest = 1.25 * Math.max(0.001, ...pairs.map(ibs0Share)); // with room for the thresholds' names
@@ -65,53 +66,55 @@ function list(pairs) {
   ];
 }
 
-function figure({ total, pairs }, { minimum }) {
-  const reaching = minimum === null ? "" : ` with a kinship of at least ${minimum}`;
+function warning(poor) {
+  const named = poor.slice(0, LISTED).map((each) => `${sample(each)} (${count(each.calls)} calls)`);
+  const more = poor.length > LISTED ? `, and ${count(poor.length - LISTED)} more that the .kin0.json file lists` : "";
+  return poor.length ? html("p", { id: "poorly-called" }, `These samples have too few calls to be judged: ${named.join(", ")}${more}.`) : "";
+}
+
+function figure({ pairs, names }, { minimum }) {
+  const [total, reaching] = [pairs.length, minimum === null ? "" : ` with a kinship of at least ${minimum}`];
   if (!total) return [html("p", {}, `There is no pair${reaching}.`)];
-  const part = total > pairs.length ? ` These are the closest ${count(pairs.length)}; the file has them all.` : "";
+  const part = total > PLOTTED ? ` The plot shows the closest ${count(PLOTTED)}.` : "";
+  const plotted = pairs.slice(0, PLOTTED).filter((pair) => pair.kinship !== null);
   const found = Object.groupBy(pairs, (pair) => pair.degree);
   const counts = Object.keys(DEGREES).filter((degree) => found[degree]);
   const rows = html("div", { class: "scrolling", tabindex: 0 }, list(pairs));
   const oninput = ({ target }) => {
-    const named = (pair) => samples(pair).join(" ").toLowerCase().includes(target.value.trim().toLowerCase());
-    rows.replaceChildren(...list(pairs.filter(named)));
+    const wanted = target.value.trim().toLowerCase();
+    const [inRow, inColumn] = names.map((side) => side.map((name) => name.toLowerCase().includes(wanted)));
+    rows.replaceChildren(...list(pairs.filter((pair) => inRow[pair.row] || inColumn[pair.column])));
   };
   const search = html("input", { type: "search", placeholder: "Find a sample", "aria-label": "Find a sample", oninput });
   return [
     html("p", {}, `${count(total)} ${total === 1 ? "pair" : "pairs"}${reaching}.${part}`),
     legend(counts.map((degree) => [degree, `${count(found[degree].length)} ${DEGREES[degree]}`])),
-    html("div", { class: "pairs" }, plot(pairs.filter((pair) => pair.kinship !== null)), html("div", {}, search, rows)),
+    html("div", { class: "pairs" }, plot(plotted), html("div", {}, search, rows)),
   ];
 }
 
 // They come from tiles that were held against their hashes, and so not on one coordinator's word.
-async function closest(job, manifest, signal) {
+async function closestFirst(job, manifest, signal) {
   if (job.table_bytes > MOST_BYTES) throw new Error("There are too many pairs for a browser to list. Use the command below.");
-  const all = await pairsOf(manifest, { signal });
-  for (const pair of all) {
-    const { kinship } = relatedness(pair);
-    pair.rank = Number.isFinite(kinship) ? kinship : -Number.MAX_SAFE_INTEGER;
-  }
-  all.sort((a, b) => b.rank - a.rank || a.row - b.row || a.column - b.column);
-  const described = (pair) => {
+  const [pairs, calls] = await kinshipOf(manifest, { signal });
+  const names = ["row", "column"].map((side, nth) =>
+    Array.from({ length: shapeOf(manifest)[nth] }, (_, at) => sample(idsOf(manifest, side, at))),
+  );
+  for (const pair of pairs) {
     const { kinship, degree } = relatedness(pair);
-    return {
-      ...pair,
-      fid1: manifest.row_families?.[pair.row],
-      iid1: manifest.row_samples?.[pair.row] ?? `${pair.row}`,
-      fid2: manifest.column_families?.[pair.column],
-      iid2: manifest.column_samples?.[pair.column] ?? `${pair.column}`,
-      kinship: Number.isFinite(kinship) ? kinship : null,
-      degree,
-    };
-  };
-  return { total: all.length, pairs: all.slice(0, PLOTTED).map(described) };
+    const [first, second] = [names[0][pair.row], names[1][pair.column]];
+    Object.assign(pair, { first, second, kinship: Number.isFinite(kinship) ? kinship : null, degree });
+  }
+  const rank = (pair) => pair.kinship ?? -Number.MAX_SAFE_INTEGER;
+  pairs.sort((a, b) => rank(b) - rank(a) || a.row - b.row || a.column - b.column);
+  return { pairs, names, poor: poorlyCalled(manifest, calls) };
 }
 
 export async function relatedPairs(job, manifest, signal, place) {
   place.replaceChildren(note("Reading the pairs…"));
   try {
-    place.replaceChildren(...figure(await closest(job, manifest, signal), manifest));
+    const found = await closestFirst(job, manifest, signal);
+    place.replaceChildren(warning(found.poor), ...figure(found, manifest));
   } catch (error) {
     place.replaceChildren(failure(error));
   }

@@ -5,7 +5,9 @@ import { blake3 } from "./blake3.js";
 import { expand } from "./blosc.js";
 
 const AT_ONCE = 16;
+const MOST_RECORDS = 2e6;
 
+export const allTiles = (manifest) => Object.keys(manifest.chunks).map(Number);
 export const shapeOf = ({ shape, transposed }) => (transposed ? shape.toReversed() : shape);
 
 // As `fetch_manifest` in client/stored.py, since one coordinator has put it together.
@@ -66,4 +68,24 @@ export async function eachTile(manifest, tiles, use, { signal, progress }) {
     };
     await Promise.all(batch.map(take));
   }
+}
+
+export const integers = (...names) => Object.fromEntries(names.map((name) => [name, Int32Array]));
+
+// All records of each kind. A sparse tile holds a list of each in turn: its length, and then each field as one array.
+export async function records(manifest, kinds, options) {
+  const lists = kinds.map(() => []);
+  const use = (_, words) => {
+    for (let kind = 0, offset = 0; kind < kinds.length && offset < words.byteLength; kind++) {
+      const [found, [length]] = [lists[kind], new Int32Array(words.buffer.slice(offset, (offset += 4)))];
+      if (found.length + length > MOST_RECORDS) throw new Error("There are too many pairs for a browser. Use the command below.");
+      const columns = Object.entries(kinds[kind]).map(([name, Values]) => {
+        const bytes = words.buffer.slice(offset, (offset += length * Values.BYTES_PER_ELEMENT));
+        return [name, new Values(bytes)];
+      });
+      for (let nth = 0; nth < length; nth++) found.push(Object.fromEntries(columns.map(([name, all]) => [name, all[nth]])));
+    }
+  };
+  await eachTile(manifest, allTiles(manifest), use, options);
+  return lists;
 }

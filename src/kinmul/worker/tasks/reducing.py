@@ -5,7 +5,6 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses import storage
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.interface import ExactTile
 from kinmul.analyses.terms import unpack_counts
@@ -31,7 +30,7 @@ async def reduce(context: JobContext, tile: int, products: Products, effort: Eff
         counts = [await _counts(context, side, span, effort) for side, span in enumerate((rows, columns))]
     exact = ExactTile(products, rows, columns, plan.markers, counts, plan.rounding, context.centring, totals)
     return await equipment.tile_threads.run(
-        effort, lambda: equipment.drill.reduced(storage.lay_out(plan.reducer.reduce(exact)))
+        effort, lambda: equipment.drill.reduced(plan.reducer.laid_out(exact))
     )
 
 

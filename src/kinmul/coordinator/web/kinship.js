@@ -1,0 +1,44 @@
+// Reads a kinship job's tiles, so that nothing shown rests on one coordinator's word.
+// The rules follow analyses/kinship.py, which explains them.
+
+import { integers, records } from "./tiles.js";
+
+// The pairs, and the calls of some samples.
+export function kinshipOf(manifest, options) {
+  const sides = manifest.transposed ? ["column", "row"] : ["row", "column"];
+  const kinds = [integers(...sides, "nsnp", "hethet", "ibs0", "het1", "het2"), integers("side", "sample", "called", "het")];
+  return records(manifest, kinds, options);
+}
+
+function degree(kinship, ibs0, fewerHet) {
+  if (!(kinship >= 0.0442)) return fewerHet >= 256 ? "unrelated" : "unknown";
+  if (fewerHet * (kinship * kinship) < 4) return "unknown";
+  if (kinship >= 0.354) return "duplicate";
+  if (kinship < 0.177) return kinship >= 0.0884 ? "second" : "third";
+  if (fewerHet < 100) return "unknown";
+  return ibs0 < 0.01 * fewerHet ? "parent-child" : "siblings";
+}
+
+export function relatedness({ hethet, ibs0, het1, het2 }) {
+  const fewerHet = Math.min(het1, het2);
+  const distance = 4 * ibs0 + het1 + het2 - 2 * hethet;
+  const kinship = (2 * fewerHet - distance) / (4 * fewerHet);
+  return { kinship, degree: degree(kinship, ibs0, fewerHet) };
+}
+
+// `side` is "row" or "column".
+export const idsOf = (manifest, side, at) => ({
+  fid: manifest[`${side}_families`]?.[at] ?? null,
+  iid: manifest[`${side}_samples`]?.[at] ?? `${at}`,
+});
+
+export function poorlyCalled(manifest, calls) {
+  const [kinship, found] = [Math.min(Math.max(manifest.minimum ?? 0, 0.0442), 0.354), new Map()];
+  for (const { side, sample, called, het } of calls) {
+    if (2 * called > manifest.markers || het * (kinship * kinship) >= 4) continue;
+    const cohort = manifest.within ? 1 : 1 + (side ^ manifest.transposed);
+    const ids = idsOf(manifest, cohort === 1 ? "row" : "column", sample);
+    found.set(`${cohort} ${sample}`, { cohort, row: sample, ...ids, calls: called });
+  }
+  return [...found.values()].sort((a, b) => a.cohort - b.cohort || a.row - b.row);
+}
