@@ -19,3 +19,11 @@ One run on a busy machine, with 610 objects and 991 MB, the command's start-up i
 | first backup | nothing new | `--verify` | restore into a fresh cluster |
 | --- | --- | --- | --- |
 | 3.4 s | 1.3 s | 1.4 s, from the page cache | 4.2 s |
+
+## Later: two defaults were turned round
+
+A backup used to trust the name of a file that it had copied earlier, and read it only with `--verify`. Comparing sizes or times would have been cheaper than
+reading, but rot changes neither. So every run now hashes all that its snapshot needs, which is the `--verify` column above, and on a cold disk one read of the
+folder ([N300](bugs/N300-a-backup-without-a-sound-copy.md)). `--verify` adds only the earlier snapshots.
+
+A restore used to keep tokens and shares. It now ends them unless it is given `--keep-access` ([R5](bugs/R5-a-restore-revives-tokens-and-three-more-ways-in.md)).

@@ -26,9 +26,7 @@ def test_a_restored_cluster_computes_unarchived_tables_from_deleted_cohorts(
             for cohort in cohorts:
                 cohort.delete()
         with (archive := Archive(tmp_path)).locked(writing=True):
-            report = asyncio.run(
-                transfer.back_up(origin.config, archive, verify=False, progress=lambda *_: None)
-            )
+            report = asyncio.run(transfer.back_up(origin.config, archive, progress=lambda *_: None))
         assert report.unarchived and not report.lost
     with running(workers=2) as restored:
         subprocess.run([*KINMUL, "restore", tmp_path, "--config", restored.dir / "cluster.toml"], check=True)

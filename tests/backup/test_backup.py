@@ -85,7 +85,7 @@ def test_a_fresh_cluster_carries_on_where_the_backup_left_off(origin: Origin, tm
     assert origin.cluster.connect(origin.token).job(origin.waiting).state == "queued"
     written = run(origin.cluster, "backup", tmp_path)
     with running(workers=4, replicated=True) as fresh:
-        assert run(fresh, "restore", tmp_path) == written
+        assert run(fresh, "restore", tmp_path, "--keep-access") == written
         client, ben = fresh.connect(origin.token), fresh.connect(origin.colleague)
         logged = origin.cluster.connect(origin.token).audit_log()
         assert client.audit_log() == logged
@@ -120,7 +120,7 @@ def test_a_damaged_backup_is_restored_only_on_request(origin: Origin, tmp_path: 
         assert victim.name in run(fresh, "restore", whole, status=1)["message"]
         dump.require_fresh(fresh.config)
 
-        assert len(run(fresh, "restore", whole, "--despite-damage", status=1)["lost"]) == 1
+        assert len(run(fresh, "restore", whole, "--despite-damage", "--keep-access", status=1)["lost"]) == 1
         job = fresh.connect(origin.token).job(origin.done)
 
         def read() -> list[np.ndarray]:
@@ -184,7 +184,7 @@ def test_backing_up_a_new_cluster_prunes_nothing_of_the_one_that_was_lost(
         for _ in range(2):
             run(fresh, "backup", tmp_path, "--keep", "1")
         assert len(Archive(tmp_path).names()) == 2
-        assert run(fresh, "restore", tmp_path) == saved
+        assert run(fresh, "restore", tmp_path, "--keep-access") == saved
 
 
 def test_what_is_deleted_during_a_backup_is_left_out_whole(
@@ -203,7 +203,7 @@ def test_what_is_deleted_during_a_backup_is_left_out_whole(
     monkeypatch.setattr(dump, "write", write_then_delete)
     archive = Archive(tmp_path)
     with archive.locked(writing=True):
-        work = transfer.back_up(origin.cluster.config, archive, verify=False, progress=lambda *_: None)
+        work = transfer.back_up(origin.cluster.config, archive, progress=lambda *_: None)
         report = asyncio.run(work)
     assert report.lost == []
     (rows,) = tmp_path.glob("snapshots/*/cohorts.rows")

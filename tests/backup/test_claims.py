@@ -104,7 +104,7 @@ class Site:
 
     async def back_up(self, folder: Path) -> Archive:
         with (archive := Archive(folder)).locked(writing=True):
-            report = await transfer.back_up(self.config, archive, verify=False, progress=lambda *_: None)
+            report = await transfer.back_up(self.config, archive, progress=lambda *_: None)
         assert not report.lost
         return archive
 

@@ -26,7 +26,7 @@ FORMERLY_NAMED = "c-98b86a6abf2a1b567de6"  # all of leeds, filtered under a name
 def test_its_tables_cohorts_keys_and_queued_job_are_all_there() -> None:
     with running(workers=3, replicated=True) as cluster:
         began = datetime.now(UTC)
-        report = run(cluster, "restore", FOLDER)
+        report = run(cluster, "restore", FOLDER, "--keep-access")
         assert report["copied"] == report["objects"] == len(list(FOLDER.glob("objects/*/*/*")))
         ada = cluster.connect(TOKEN)
         assert ada.submit("leeds", "york", key="run-7").id == DONE

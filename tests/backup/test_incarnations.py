@@ -14,11 +14,11 @@ import typer
 from typer.testing import CliRunner
 
 from kinmul.cli.backup import backup, restore
-from kinmul.errors import Refused
+from kinmul.errors import Corrupt, Refused
 from kinmul.ledger import connect
 from kinmul.ops.backup import archive
 from kinmul.ops.backup.archive import Archive, file_digest
-from tests.backup.test_backup import empty_prefix, genotypes, objects
+from tests.backup.test_backup import empty_prefix, genotypes, objects, rot
 from tests.cluster import Cluster, running, wait_until
 from tests.matrices import product
 
@@ -40,6 +40,9 @@ class Site:
 
     def back_up(self, *options: str) -> str:
         return self.run("backup", *options)["snapshot"]
+
+    def restore(self, *options: str) -> dict[str, Any]:
+        return self.run("restore", "--keep-access", *options)
 
     def refusal(self) -> str:
         with pytest.raises(Refused) as refused:
@@ -90,7 +93,7 @@ def test_a_rebuilt_cluster_prunes_nothing_and_its_empty_snapshots_are_passed_ove
     empty_prefix(site.cluster, f"tables/{job.id}/")
     empty = [site.back_up("--keep", "2") for _ in range(3)]
     assert site.snapshots() == {real, *empty[1:]} and objects(site.folder) == stored
-    assert site.run("restore")["snapshot"] == real
+    assert site.restore()["snapshot"] == real
     assert np.array_equal(client.job(job.id).result()[:], product(A, A))
 
 
@@ -103,7 +106,7 @@ def test_a_rebuilt_cluster_that_was_used_makes_the_operator_choose(site: Site) -
     site.rebuild()
     message = site.refusal()
     assert real in message and other in message and "--snapshot" in message and not site.users()
-    site.run("restore", "--snapshot", real)
+    site.restore("--snapshot", real)
     assert site.users() == {"ann"}
 
 
@@ -113,7 +116,7 @@ def test_a_ledger_restored_from_an_older_snapshot_leaves_the_later_ones(site: Si
     site.add_user("bob")
     later = site.back_up()
     site.rebuild()
-    site.run("restore", "--snapshot", older)
+    site.restore("--snapshot", older)
     branch = [site.back_up("--keep", "1") for _ in range(2)][-1]
     assert site.snapshots() == {older, later, branch}
     site.rebuild()
@@ -151,7 +154,7 @@ def test_an_older_snapshot_gives_back_no_access_that_a_later_one_knows_to_be_wit
     if latest == "damaged":
         (site.folder / "snapshots" / last / "users.rows").write_text("rot")
     site.rebuild()
-    report = site.run("restore", "--snapshot", older)
+    report = site.restore("--snapshot", older)
 
     for token in tokens["cy"], tokens["dan"], tokens["eve"], replacement:
         with pytest.raises(Refused):
@@ -171,13 +174,13 @@ def test_access_that_was_withdrawn_on_another_branch_stays_withdrawn(site: Site)
     tokens["bob"] = admin.replace_token("bob")
     second = site.back_up()
     site.rebuild()
-    site.run("restore", "--snapshot", first)
+    site.restore("--snapshot", first)
     cohort.delete()  # which ends its share without an entry in the log
     admin.revoke_user("ann"), admin.revoke_user("eve"), admin.erase_user("eve")
     site.back_up()
     wait_until(lambda: not site.sql("SELECT id FROM cohorts"), "the cohort to be collected")
     site.rebuild()
-    assert site.run("restore", "--snapshot", second)["withdrawn"] == {
+    assert site.restore("--snapshot", second)["withdrawn"] == {
         "tokens": 2,
         "shares": 1,
         "erased": ["eve"],
@@ -213,7 +216,7 @@ def test_another_branch_does_not_take_back_what_was_granted_after_its_withdrawal
         snapshots[step] = site.back_up()
         wait_until(lambda: not site.sql("SELECT id FROM cohorts WHERE state = 'deleted'"), "the collector")
         site.rebuild()
-        report = site.run("restore", "--snapshot", snapshots["grant"] if step == latest else first)
+        report = site.restore("--snapshot", snapshots["grant"] if step == latest else first)
 
     assert {cohort.id for cohort in bob.cohorts()} == ({again.id} if latest == "grant" else set())
     assert report["withdrawn"]["erased"] == ["ann"] * (withdrawal == "erase" and latest != "grant")
@@ -238,22 +241,107 @@ def test_another_branchs_erasure_spares_what_was_shared_later_with_the_old_token
     site.back_up()
     wait_until(lambda: not site.sql("SELECT id FROM cohorts WHERE state = 'deleted'"), "the collector")
     site.rebuild()
-    Site(site.cluster, unaware).run("restore")
+    Site(site.cluster, unaware).restore()
     later.share_with("bob"), public.share()
     newest = site.back_up()
     site.rebuild()
-    assert site.run("restore", "--snapshot", newest)["withdrawn"]["erased"] == ["ann"]
+    assert site.restore("--snapshot", newest)["withdrawn"]["erased"] == ["ann"]
     assert {cohort.id for cohort in bob.cohorts()} == {later.id, public.id}
+
+
+def test_another_branchs_unshare_counts_although_ours_has_one_of_the_same_number(site: Site) -> None:
+    bob, ann = (site.cluster.connect(site.add_user(name)) for name in ("bob", "ann"))
+    (cohort := ann.upload(A)).share_with("bob")
+    first, numbers = site.back_up(), "SELECT id FROM audit WHERE action = 'unshare'"
+    cohort.stop_sharing_with("bob"), cohort.share_with("bob")
+    ours, number = site.back_up(), site.sql(numbers)
+    site.rebuild()
+    site.restore("--snapshot", first)
+    cohort.stop_sharing_with("bob")
+    assert site.sql(numbers) == number
+    site.back_up()
+    site.rebuild()
+    assert site.restore("--snapshot", ours)["withdrawn"]["shares"] == 1
+    assert bob.cohorts() == []
+
+
+def test_by_default_no_access_comes_back_and_all_of_it_can_be_granted_again(site: Site) -> None:
+    connect = site.cluster.connect
+    tokens = {name: site.add_user(name) for name in ("ann", "bob")}
+    tokens["boss"] = connect().add_user("boss", admin=True)
+    ann = connect(tokens["ann"])
+    direct, public = ann.upload(A), ann.upload(genotypes(2))
+    (job := ann.submit(direct)).result()
+    direct.share_with("bob"), public.share(), job.share_with(ann.add_to_group("lab", "bob"))
+    site.back_up()
+    site.rebuild()
+    report = site.run("restore")
+
+    for token in tokens.values():
+        with pytest.raises(Refused):
+            connect(token).me()
+    assert report["ended"] == {
+        "tokens": ["ann", "bob", "boss"],
+        "shares": sorted([[direct.id, "bob"], [public.id, "*"], [job.id, "ann:lab"]]),
+        "members": [["ann:lab", "bob"]],
+    }
+    ann, bob = (connect(connect(report["admin_token"]).replace_token(name)) for name in ("ann", "bob"))
+    assert bob.cohorts() == [] and bob.groups() == []
+    with pytest.raises(Refused):
+        bob.job(job.id).result()
+    assert {each.subject for each in ann.audit_log() if each.action == "unshare"} == {
+        direct.id,
+        public.id,
+        job.id,
+    }
+    ann.job(job.id).share_with(ann.add_to_group("lab", "bob"))
+    assert np.array_equal(bob.job(job.id).result()[:], product(A, A))
+
+
+def test_a_restore_prints_the_administrators_token_and_how_to_let_the_others_in(site: Site) -> None:
+    site.add_user("ann")
+    site.back_up()
+    site.rebuild()
+    argv = ["restore", str(site.folder), "--config", str(site.cluster.dir / "cluster.toml")]
+    said = " ".join(CliRunner().invoke(app, argv, catch_exceptions=False).output.split())
+    assert f"KINMUL_TOKEN={site.cluster.token}" in said and "These had it: ann." in said
+    assert "`kinmul user token NAME`" in said and "`kinmul share`" in said
+
+
+@pytest.mark.parametrize("spoil", [rot, lambda path: path.write_bytes(b"")], ids=["flipped", "emptied"])
+def test_a_backup_mends_a_damaged_copy_or_names_it_as_lost(site: Site, spoil: Any) -> None:
+    cohort = site.cluster.connect().upload(A)
+    site.back_up()
+    chunk = max(objects(site.folder), key=lambda path: path.stat().st_size)
+    sound = chunk.read_bytes()
+    spoil(chunk)
+    mended = site.back_up("--keep", "1")
+    assert chunk.read_bytes() == sound
+    spoil(chunk)
+    empty_prefix(site.cluster, f"cohorts/{cohort.id}/")
+    assert site.run("backup", "--keep", "1")["lost"] == [f"cohorts/{cohort.id}/{chunk.name}"]
+    assert mended in site.snapshots()
+
+
+def test_a_damaged_manifest_stops_a_restore_only_if_it_may_be_the_latest(site: Site) -> None:
+    site.add_user("ann")
+    first, second, third = (site.folder / "snapshots" / site.back_up() for _ in range(3))
+    site.rebuild()
+    rot(first / "manifest.json"), rot(third / "manifest.json")
+    with pytest.raises(Corrupt, match=third.name):
+        site.run("restore")
+    shutil.rmtree(third)
+    assert site.run("restore")["snapshot"] == second.name
 
 
 def test_after_a_plain_restore_the_new_ledgers_snapshots_are_the_default(site: Site) -> None:
     site.add_user("ann")
     first = site.back_up()
     site.rebuild()
-    site.run("restore")
+    site.restore()
     second = site.back_up("--keep", "1")
     site.rebuild()
-    assert site.run("restore")["snapshot"] == second and first in site.snapshots()
+    assert site.restore()["snapshot"] == second and first in site.snapshots()
 
 
 def test_a_clock_that_was_ahead_decides_nothing(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -269,7 +357,7 @@ def test_a_clock_that_was_ahead_decides_nothing(site: Site, monkeypatch: pytest.
     site.add_user("bob")
     site.back_up()
     site.rebuild()
-    site.run("restore")
+    site.restore()
     assert site.users() == {"ann", "bob"}
     with monkeypatch.context() as patched:
         patched.setattr(archive, "datetime", Ahead)

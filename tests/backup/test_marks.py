@@ -177,7 +177,7 @@ async def test_no_table_from_before_an_accepted_loss_is_reused(
     if lost_by == "backup":  # the store has none of these tiles
         site.desk.server.sql("UPDATE cohorts SET state = 'deleted'")
         with (archive := Archive(tmp_path)).locked(writing=True):
-            assert (await transfer.back_up(site.config, archive, verify=False, progress=Mock())).lost
+            assert (await transfer.back_up(site.config, archive, progress=Mock())).lost
         await (site := copy).restore(archive)
         await site.desk.enrol_holders()
     else:
@@ -604,7 +604,7 @@ async def test_a_backup_promises_no_new_tile_for_one_on_which_the_store_is_silen
     if silent:
         monkeypatch.setattr(Store, "get_checked", AsyncMock(side_effect=Unavailable("no answer")))
     with (archive := Archive(tmp_path)).locked(writing=True):
-        report = await transfer.back_up(site.config, archive, verify=False, progress=Mock())
+        report = await transfer.back_up(site.config, archive, progress=Mock())
     with pytest.raises(typer.Exit) as ended:
         backup._conclude("wrote", report, json=False)
     said = " ".join("".join(capsys.readouterr()).split())

@@ -38,7 +38,7 @@ store_secret_key = "f"
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
     with running(workers=4) as started:
-        assert run(started, "restore", FOLDER)["copied"] == 6
+        assert run(started, "restore", FOLDER, "--keep-access")["copied"] == 6
         yield started
 
 

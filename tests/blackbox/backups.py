@@ -53,7 +53,7 @@ class Backups:
             with Cluster(folder, flags) as new, kinmul.connect(new.url, new.token, timeout=120) as admin:
                 until(lambda: sum(each.state == "live" for each in admin.workers()) == world.pool, 120)
                 until(new.role("store")[0].ready, 120)
-                done = self.command("restore", new.config, "--snapshot", snapshot)
+                done = self.command("restore", new.config, "--snapshot", snapshot, "--keep-access")
                 trial(32, "a restore succeeds", done.returncode == 0, done.stderr)
                 world.url, things = new.url, world.jobs | world.cohorts
                 earlier = {id for id in things if things[id]["confirmed"] < began}

@@ -50,7 +50,7 @@ def restore(history: History, recorder: Recorder, config: Path, folder: Path, wo
     for event in as_of_the_backup(history):
         recorder.write(event)
     since = next(call for call in history.of("backup") if call.ok).start
-    restored = command(recorder, "restore", folder, "--config", config, "--json")
+    restored = command(recorder, "restore", folder, "--config", config, "--keep-access", "--json")
     lost = dict.fromkeys(history.setting["workers"], "worker") | {"all ledgers": "ledger"}
     recorder.write(Fault("all is lost", lost, since, time.time()))
     recorder.call("new pool", "operator", {}, lambda: workers)

@@ -57,7 +57,7 @@ async def test_a_tile_whose_copies_have_all_rotted_does_not_stop_a_backup(
     kept, [(key, data)] = await fill(store, "kept", 5), (await fill(store, "rotten", 1)).items()
     assert all(stores.rot(name, data) for name in stores.names)
     with (archive := Archive(tmp_path / "backup")).locked(writing=True):
-        await _Fetcher(store, archive, verify=False)._fetch(min(kept))
-        fetcher = _Fetcher(Store(stores.config, deadline_s=3), archive, verify=False)
+        await _Fetcher(store, archive)._fetch(min(kept))
+        fetcher = _Fetcher(Store(stores.config, deadline_s=3), archive)
         await fetcher._fetch(key)
-        assert not fetcher.held and archive.has(min(kept))
+        assert not fetcher.held and archive.read(min(kept))

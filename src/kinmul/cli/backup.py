@@ -28,11 +28,9 @@ def backup(
     keep: Annotated[
         int | None, typer.Option(min=1, help="Afterwards, keep only this many of this ledger's snapshots.")
     ] = None,
-    # It finds and mends rot in the folder. It is off since it reads every earlier object again; that was
-    # measured only from the page cache, at 1.4 s against 1.3. Use it now and then. See journal/backups.md.
-    verify: Annotated[
-        bool, typer.Option("--verify", help="Recheck and repair the objects that were copied earlier.")
-    ] = False,
+    # It finds rot in what only earlier snapshots need. It is off since it reads all of those too, and the new
+    # snapshot is checked anyway. Use it now and then. See journal/backups.md.
+    verify: Annotated[bool, typer.Option("--verify", help="Also check the earlier snapshots.")] = False,
     json: Json = False,
 ) -> None:
     """Add a snapshot of a running cluster to a folder, copying only what is new."""
@@ -41,7 +39,7 @@ def backup(
 
     config, archive = load(config_file), Archive(folder)
     with archive.locked(writing=True), display.bar("backing up") as progress:
-        report = asyncio.run(transfer.back_up(config, archive, verify=verify, progress=progress))
+        report = asyncio.run(transfer.back_up(config, archive, progress=progress))
         others = transfer.prune(config, archive, keep) if keep and not report.lost else []
         report.damaged = archive.damaged(report.snapshot) if verify else []
     if others:
@@ -63,6 +61,12 @@ def restore(
     despite_damage: Annotated[
         bool, typer.Option("--despite-damage", help="Go on without objects that fail their hashes.")
     ] = False,
+    # It spares users new tokens and sharing again. It is off since it revives whatever was withdrawn after
+    # the last backup. Use it for a planned move. See journal/backups.md.
+    keep_access: Annotated[
+        bool,
+        typer.Option("--keep-access", help="Keep the snapshot's tokens and shares, as for a planned move."),
+    ] = False,
     json: Json = False,
 ) -> None:
     """Fill a fresh, running cluster from a snapshot."""
@@ -71,7 +75,14 @@ def restore(
 
     config, archive = load(config_file), Archive(folder)
     with archive.locked(writing=False), display.bar("restoring") as progress:
-        work = transfer.restore(config, archive, snapshot, despite_damage=despite_damage, progress=progress)
+        work = transfer.restore(
+            config,
+            archive,
+            snapshot,
+            despite_damage=despite_damage,
+            keep_access=keep_access,
+            progress=progress,
+        )
         report = asyncio.run(work)
     _conclude("restored", report, json, _of_access(report))
 
@@ -140,8 +151,21 @@ def _of_access(report: "TransferReport") -> str:
         )
     if report.unread:
         text += f"\nThese files are damaged, and may have told of more: {', '.join(report.unread)}."
+    text += (
+        "\nA restore cannot know what was done after the last backup into this folder. Whatever was deleted "
+        "or erased after the restored snapshot is back."
+    )
+    if not (ended := report.ended):
+        return text + (
+            " Tokens that were revoked or replaced since then WORK AGAIN, and what was unshared is shared "
+            "again, so repeat all that."
+        )
     return text + (
-        "\nA restore cannot know what was done after the last backup into this folder. Tokens that were "
-        "revoked or replaced since then WORK AGAIN, and what was unshared is shared again, so repeat all "
-        "that. Whatever was deleted or erased after the restored snapshot is back."
+        f" Any access may have been withdrawn, so {len(ended.tokens):,} tokens, {len(ended.shares):,} shares "
+        f"and {len(ended.members):,} places in groups were ended. The administrator's token is now:"
+        f"\n  export KINMUL_TOKEN={report.admin_token}"
+        "\nRun `kinmul user token NAME` for each user who should still have access. These had it: "
+        f"{', '.join(ended.tokens) or 'nobody'}."
+        "\nOwners see what was ended in `kinmul audit`, and grant it again with `kinmul share` and "
+        "`kinmul groups add`. Cohorts that were filtered from a colleague's must then be filtered again."
     )

@@ -188,11 +188,14 @@ def load(
     later: withdrawals.Withdrawals | None = None,
     restored: Collection[str] = (),
     lost: Collection[str] = (),
-) -> withdrawals.Withdrawn:
+    *,
+    keep_access: bool = False,
+) -> tuple[withdrawals.Withdrawn, withdrawals.Ended | None]:
     """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`.
 
     `left_over` are prefixes that an unfinished restore of another snapshot may have written to.
     `restored` and `lost` are the keys that the new store has and lacks.
+    Returns the access that it ended on the word of `later`, and all the rest unless that is to be kept.
     """
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
         _fill(connection, files, migrations)
@@ -207,7 +210,8 @@ def load(
         connection.execute(_RENEW_PERIODS)
         connection.execute(_DISCARD_UNKNOWN, [list(left_over)])
         _describe_the_new_store(connection, restored, lost)
-        return withdrawals.apply(connection, later or withdrawals.Withdrawals())
+        withdrawn = withdrawals.apply(connection, later or withdrawals.Withdrawals())
+        return withdrawn, None if keep_access else withdrawals.end_all_access(connection)
 
 
 def _describe_the_new_store(connection: Connection, restored: Collection[str], lost: Collection[str]) -> None:

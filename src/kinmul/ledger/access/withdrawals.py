@@ -1,4 +1,4 @@
-"""Access that was taken back after a snapshot, as later snapshots tell, and taking it back again.
+"""Ending access in a restored ledger: what later snapshots know to be withdrawn, and by default the rest too.
 
 Nothing is deleted: an earlier snapshot is often restored just because something was deleted by mistake.
 Nor is anything granted, which might be the very thing that the restore is to undo.
@@ -46,11 +46,19 @@ _REMOVE = f"""
 WITH ended AS (DELETE FROM group_members WHERE (group_name, user_name) IN {_PAIRS} RETURNING *)
 {LOG} SELECT NULL, 'remove-member', group_name, split_part(group_name, ':', 1), user_name FROM ended
 """
+_SHARES = (
+    "SELECT subject, recipient FROM shares UNION ALL SELECT id, '*' FROM cohorts WHERE shared ORDER BY 1, 2"
+)
+_MEMBERS = """
+SELECT group_name, user_name FROM group_members WHERE user_name <> split_part(group_name, ':', 1)
+ORDER BY 1, 2
+"""
+_HOLDERS = "SELECT name, token_hash FROM users WHERE token_hash IS NOT NULL ORDER BY name"
 
 
 class _Line(NamedTuple):
     entry: _Entry
-    at: datetime | None  # unless an earlier version dumped it in another style
+    at: datetime | str  # text, if an earlier version dumped it in another style
     actor: str
     owner: str
 
@@ -82,19 +90,21 @@ class Withdrawals:
         """The log of a ledger that parted from ours. What a restore did there is not its users' will.
 
         Nor does a withdrawal count against a grant that ours made later. Only the clocks order two branches.
+        Both number their entries from the fork on, so only one with the same time too is from before it.
         """
         ours, theirs = list(_entries(own)), list(_entries(file))
-        known, common = {line.entry for line in ours}, {(line.entry, line.at) for line in theirs}
+        common = set(ours) & set(theirs)
         granted = {
             line.access: line.at
             for line in sorted(ours, key=lambda line: line.entry)
-            if line.entry[1] in _GRANTS and (line.entry, line.at) not in common
+            if line.entry[1] in _GRANTS and line not in common
         }
 
-        def is_overruled(access: tuple[str, str], at: datetime | None) -> bool:
-            return bool(at and (again := granted.get(access)) and again > at)
+        def is_overruled(access: tuple[str, str], at: datetime | str) -> bool:
+            again = granted.get(access)
+            return isinstance(at, datetime) and isinstance(again, datetime) and again > at
 
-        since = [line for line in theirs if line.entry not in known and line.actor != r"\N"]
+        since = [line for line in theirs if line not in common and line.actor != r"\N"]
         self._follow(line.entry for line in since if not is_overruled(line.access, line.at))
         for line in since:
             _, action, user, _ = line.entry
@@ -121,9 +131,31 @@ class Withdrawn:
     erased: tuple[str, ...] = ()  # the users whose data is back all the same
 
 
+@dataclass(frozen=True)
+class Ended:
+    """Access that a restore has ended only because it may have been withdrawn since the last backup."""
+
+    tokens: list[str]  # by user
+    shares: list[tuple[str, str]]  # a cohort or a job, and its recipient; '*' is everyone
+    members: list[tuple[str, str]]  # a group and a user
+
+
+def end_all_access(connection: psycopg.Connection[Any]) -> Ended:
+    """Ends every token, share and place in a group, each with an entry in the audit log."""
+    ended = Ended(
+        tokens=[name for name, _ in connection.execute(_HOLDERS)],
+        shares=connection.execute(_SHARES).fetchall(),
+        members=connection.execute(_MEMBERS).fetchall(),
+    )
+    apply(
+        connection, Withdrawals({name: set() for name in ended.tokens}, ended={*ended.shares, *ended.members})
+    )
+    return ended
+
+
 def apply(connection: psycopg.Connection[Any], later: Withdrawals) -> Withdrawn:
     """In the transaction that loads the rows, so that what was withdrawn never works."""
-    holders = connection.execute("SELECT name, token_hash FROM users WHERE token_hash IS NOT NULL")
+    holders = connection.execute(_HOLDERS)
     ended, erased = list(later.ended), list(later.erased)
     spared = [access for each in later.erased.values() for access in each]
     values = {
@@ -147,11 +179,11 @@ def _entries(file: Path) -> Iterator[_Line]:
             yield _Line((int(number), action, subject, detail), _moment(at), actor, owner)
 
 
-def _moment(text: str) -> datetime | None:
+def _moment(text: str) -> datetime | str:
     try:
         return datetime.fromisoformat(text)
     except ValueError:
-        return None
+        return text
 
 
 def _rows(file: Path) -> Iterator[list[str]]:

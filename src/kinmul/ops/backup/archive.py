@@ -71,16 +71,13 @@ class Archive:
         finally:
             os.close(descriptor)
 
-    def has(self, key: str) -> bool:
-        return (self._objects / key).exists()
-
     def read(self, key: str) -> bytes | None:
         """None unless it is there and sound."""
         data = _bytes_of(self._objects / key)
         return data if data and holds(key, data, digest_of(key)) else None
 
     def write(self, key: str, data: bytes) -> None:
-        """It gets its name only once it is sound on disk, so that later backups can go by the name."""
+        """Stores an object. It gets its name only once it is sound on disk."""
         path = self._objects / key
         path.parent.mkdir(parents=True, exist_ok=True)
         draft = path.with_suffix(".draft")

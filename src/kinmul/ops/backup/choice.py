@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Set
 
-from kinmul.errors import Refused
+from kinmul.errors import Corrupt, Refused
 from kinmul.ops.backup.archive import Archive
 
 
@@ -13,7 +13,8 @@ def choose(archive: Archive, wanted: str | None) -> str:
         raise Refused("not-found", f"there is no such snapshot; the folder has {', '.join(names) or 'none'}")
     if wanted:
         return wanted
-    written = {name: set(archive.manifest(name).history) for name in names}
+    written = _histories(archive, names)
+    names = list(written)
     ancestors = {name: {other for other in names if descends(name, other, written)} for name in names}
     filled = {name for name in names if any(archive.counts(name))}
     if not filled:
@@ -31,6 +32,20 @@ def choose(archive: Archive, wanted: str | None) -> str:
     if name not in filled:
         raise _refusal(archive, sorted(relevant), f"the latest snapshot, {name}, is empty")
     return name
+
+
+def _histories(archive: Archive, names: list[str]) -> dict[str, set[str]]:
+    """What each sound snapshot descends from. A damaged one is passed over if it cannot be the latest."""
+    histories, damaged = {}, {}
+    for name in names:
+        try:
+            histories[name] = set(archive.manifest(name).history)
+        except Corrupt as error:
+            damaged[name] = error
+    for name, damage in damaged.items():
+        if not any(name in history for history in histories.values()):
+            raise damage
+    return histories
 
 
 def descends(name: str, other: str, histories: Mapping[str, Set[str]]) -> bool:

@@ -11,7 +11,7 @@ from kinmul.data.chunks import read_index
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.integrity import agreement, claims, marks
 from kinmul.ledger import Ledger, dump, schema
-from kinmul.ledger.access.withdrawals import Withdrawn
+from kinmul.ledger.access.withdrawals import Ended, Withdrawn
 from kinmul.ops.backup.archive import Archive, SnapshotManifest, new_name
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.backup.later import withdrawals_since
@@ -36,7 +36,9 @@ class TransferReport:
     unanswered: list[str] = field(default_factory=list)  # those of `lost` on which the store is silent
     unarchived: int = 0  # tiles of done tables that a restore would have to compute again
     withdrawn: Withdrawn = field(default_factory=Withdrawn)  # by a restore, on the word of later snapshots
-    unread: list[str] = field(default_factory=list)  # their files that are damaged
+    ended: Ended | None = None  # by a restore that keeps no access
+    admin_token: str | None = None  # the only token that works after such a restore
+    unread: list[str] = field(default_factory=list)  # damaged files of later snapshots
     damaged: list[str] = field(default_factory=list)  # other snapshots, as `--verify` found them
 
     def count(self, data: bytes) -> None:
@@ -44,13 +46,15 @@ class TransferReport:
         self.copied_bytes += len(data)
 
 
-async def back_up(config: Config, archive: Archive, *, verify: bool, progress: Progress) -> TransferReport:
+async def back_up(config: Config, archive: Archive, *, progress: Progress) -> TransferReport:
     """Waits for the done tables to reach the store, dumps the ledger, and fetches what the folder lacks.
+
+    The snapshot lists an object only if the folder's copy has just passed its hash.
 
     Whatever users delete meanwhile goes missing from the store. Then the ledger is dumped again, until all
     that is missing was missing the time before too, and so is truly lost.
     """
-    fetcher, name = _Fetcher(store := Store(config), archive, verify), new_name()
+    fetcher, name = _Fetcher(store := Store(config), archive), new_name()
     await agreement.despite_outages(partial(asyncio.to_thread, dump.begin_snapshot, config, name))
     await agreement.patiently(marks.compare, config, store)
     fetcher.report.unarchived = await agreement.despite_outages(
@@ -96,9 +100,8 @@ def prune(config: Config, archive: Archive, keep: int) -> list[str]:
 
 
 class _Fetcher:
-    def __init__(self, store: Store, archive: Archive, verify: bool) -> None:
+    def __init__(self, store: Store, archive: Archive) -> None:
         self._store, self._archive = store, archive
-        self._present = archive.read if verify else archive.has
         self.held: set[str] = set()
         self.unanswered: set[str] = set()  # at the last attempt
         self.report = TransferReport()
@@ -120,7 +123,7 @@ class _Fetcher:
         return wanted
 
     async def _fetch(self, key: str) -> None:
-        if await asyncio.to_thread(self._present, key) or await self._copy(key):
+        if await asyncio.to_thread(self._archive.read, key) or await self._copy(key):
             self.held.add(key)
 
     async def _copy(self, key: str) -> bytes | None:
@@ -140,7 +143,13 @@ class _Fetcher:
 
 
 async def restore(
-    config: Config, archive: Archive, snapshot: str | None, *, despite_damage: bool, progress: Progress
+    config: Config,
+    archive: Archive,
+    snapshot: str | None,
+    *,
+    despite_damage: bool,
+    keep_access: bool = False,
+    progress: Progress,
 ) -> TransferReport:
     """Objects go first and the ledger last, in one transaction, so that nobody sees half of it."""
     name = choose(archive, snapshot)
@@ -177,9 +186,19 @@ async def restore(
     report.lost = sorted(report.lost + manifest.lost)
     restored = set(manifest.objects).difference(report.lost)
     later, report.unread = await asyncio.to_thread(withdrawals_since, archive, name)
-    report.withdrawn = await asyncio.to_thread(
-        dump.load, config, rows, manifest.migrations, history, left_over, later, restored, report.lost
+    report.withdrawn, report.ended = await asyncio.to_thread(
+        dump.load,
+        config,
+        rows,
+        manifest.migrations,
+        history,
+        left_over,
+        later,
+        restored,
+        report.lost,
+        keep_access=keep_access,
     )
+    report.admin_token = None if keep_access else config.secrets.admin_token
     await _close(config, store)
     return report
 
