@@ -32,6 +32,6 @@ def relationships(
         variance = np.full_like(variance, variance[called > 0].mean())
     scale = np.sqrt(np.where(variance > 0, variance, np.inf))
     left, right = ((rows - 2 * frequency) * (rows < 3) / scale for rows in (a, b))
-    markers = product(a < 3, b < 3)
+    markers = product((a < 3) & ((variance > 0) | (method != "gcta")), b < 3)
     with np.errstate(invalid="ignore"):
         return left @ right.T / markers, markers

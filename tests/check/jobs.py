@@ -179,7 +179,7 @@ class Rig:
         data = terms.pack_counts(counts)
         if keep_counts:
             await self.equipment.inputs.keep(chunks.digest(data), data)
-        return terms.choose_rounding(BY_KIND["grm"]().terms(counts), chunks.digest(data))
+        return BY_KIND["grm"]().rounding(counts, chunks.digest(data))
 
     async def _keep(self, codes: np.ndarray) -> CohortFacts:
         (samples, markers), step = codes.shape, chunks.chunk_rows(codes.shape[1])

@@ -2,12 +2,15 @@ import json
 import os
 import subprocess
 from dataclasses import replace
+from itertools import product
 from pathlib import Path
 
 import numpy as np
+import psycopg
 import pytest
 
 import kinmul
+from kinmul.ledger import connect
 from kinmul.protocol import models
 from tests import matrices, needs
 from tests.cli.test_kinship import europeans, load  # noqa: F401 (a fixture)
@@ -71,13 +74,13 @@ def assert_as_plink2(run, data, cutoff):
     subprocess.run(
         ["plink2", "--bfile", "a", "--make-grm-bin", "--threads", "2", "--out", "theirs"], check=True
     )
-    run("grm a.bed --missing pairwise --out ours")
+    run("grm a.bed --missing pairwise --method plink2 --out ours")
     ours, theirs = triangle("ours.grm.bin"), triangle("theirs.grm.bin")
     np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-6)
     for ending in ("N.bin", "id"):
         assert Path(f"ours.grm.{ending}").read_bytes() == Path(f"theirs.grm.{ending}").read_bytes()
 
-    run(f"grm a.bed --missing pairwise --out ours --sparse {cutoff}")
+    run(f"grm a.bed --missing pairwise --method plink2 --out ours --sparse {cutoff}")
     rows, columns = np.tril_indices(len(data.calls))
     kept = (theirs >= cutoff) | (rows == columns)
     sparse = np.loadtxt("ours.grm.sp")
@@ -94,6 +97,62 @@ def test_real_people_with_calls_blanked_have_plink2s_matrix(run, europeans):  # 
 @pytest.mark.parametrize("missing", [0, 0.05])
 def test_rare_and_monomorphic_markers_give_plink2s_matrix(run, missing):
     assert_as_plink2(run, with_rare_markers(900, 3001, missing), 0.1)
+
+
+@needs.program("plink2")
+@pytest.mark.parametrize("missing", [0, 0.05])
+def test_the_default_leaves_out_monomorphic_markers_as_gcta_does(run, client, missing):
+    data = with_rare_markers(300, 2001, missing)
+    write(data, Path("a.bed"))
+    subprocess.run(["plink2", "--bfile", "a", "--mac", "1", "--make-grm-bin", "--threads", "2", "--out", "theirs"], check=True)
+    run("grm a.bed --missing pairwise --method plink2 --out all")
+    assert "do not have two alleles" in " ".join(
+        run("grm a.bed --missing pairwise --out ours").stderr.split()
+    )
+    np.testing.assert_allclose(triangle("ours.grm.bin"), triangle("theirs.grm.bin"), rtol=0, atol=1e-6)
+    assert np.array_equal(markers := triangle("ours.grm.N.bin"), triangle("theirs.grm.N.bin"))
+    assert markers.max() < triangle("all.grm.N.bin").max() - 50
+    found = kinmul.grm("a.bed", client, missing="pairwise", sparse=0.1).read()
+    at = found["row"] * (found["row"] + 1) // 2 + found["column"]
+    assert len(found) > 310 and np.array_equal(found["markers"], markers[at])
+    np.testing.assert_allclose(found["value"], triangle("theirs.grm.bin")[at], rtol=0, atol=1e-6)
+
+    for name, other in ("ours", "all"), ("all", "ours"):
+        kinmul.verify(f"{name}.grm.bin", "a.bed", missing="pairwise")
+        for ending in ("bin", "N.bin", "id"):
+            Path(f"{name}2.grm.{ending}").write_bytes(Path(f"{name}.grm.{ending}").read_bytes())
+        kinmul.verify(f"{name}2.grm.bin", "a.bed", missing="pairwise")  # no notes say which it is
+        Path(f"{name}2.grm.json").write_text(Path(f"{other}.grm.json").read_text())
+        with pytest.raises(kinmul.Corrupt):
+            kinmul.verify(f"{name}2.grm.bin", "a.bed", missing="pairwise")
+
+
+def test_what_earlier_versions_stored_as_gcta_is_plink2s_matrix_and_is_not_reused(run, cluster, client):
+    write(data := with_rare_markers(200, 1001, 0), Path("a.bed"))
+    run("grm a.bed --method plink2 --out old")
+    run("grm a.bed --out new")
+    old, new = (json.loads(Path(f"{name}.grm.json").read_text()) for name in ("old", "new"))
+    ids = {"old": old["provenance"]["job"], "new": new["provenance"]["job"]}
+    as_stored = """UPDATE jobs SET content = (SELECT content FROM jobs WHERE id = %(new)s),
+        plan = jsonb_set(plan::jsonb, '{reducer,method}', '"gcta"') #- '{rounding,markers}'
+        WHERE id = %(old)s"""
+    with psycopg.connect(connect.dsn(cluster.config)) as ledger:
+        ledger.execute(as_stored, ids)
+    client.job(ids["new"]).delete()
+
+    run(f"fetch {ids['old']} --out fetched")
+    assert json.loads(Path("fetched.grm.json").read_text())["method"] == "plink2"
+    run("grm a.bed --out again")
+    for ending, (first, second) in product(("bin", "N.bin"), [("old", "fetched"), ("new", "again")]):
+        assert Path(f"{first}.grm.{ending}").read_bytes() == Path(f"{second}.grm.{ending}").read_bytes()
+    assert triangle("again.grm.N.bin")[0] < triangle("fetched.grm.N.bin")[0] == data.calls.shape[1]
+
+    del old["provenance"]["rounding"]["markers"]
+    Path("old.grm.json").write_text(json.dumps(old | {"method": "gcta"}))
+    run("verify old.grm.bin a.bed")
+    assert "another matrix" in run("grm a.bed --sparse 0.1 --out old", succeeds=False).stderr
+    run("grm a.bed --method plink2 --sparse 0.1 --out old")
+    run("verify old.grm.bin a.bed")
 
 
 def test_the_dense_files_hold_the_lower_triangle_and_say_what_it_is(run):
@@ -126,7 +185,7 @@ def test_missing_calls_are_refused_unless_asked_for(run, tmp_path):
     assert not list(tmp_path.glob("out*"))
 
 
-@pytest.mark.parametrize("method", ["gcta", "vanraden"])
+@pytest.mark.parametrize("method", ["gcta", "plink2", "vanraden"])
 @pytest.mark.parametrize("code", [{}, {"p": 1, "q": 3, "basis": "monomial"}, {"scheme": "uncoded"}], ids=str)
 def test_every_entry_is_within_the_error_that_the_provenance_declares(client, method, code):
     calls = with_rare_markers(300, 2001, 0.05).calls

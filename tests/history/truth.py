@@ -101,7 +101,7 @@ class Matrix(NamedTuple):
         if self.method == "vanraden":
             variance = np.full_like(p, variance[called.any(axis=0)].mean())
         scaled = np.where(called, calls - 2 * p, 0) / np.sqrt(np.where(variance > 0, variance, 1))
-        markers = product(called, called)
+        markers = product(called & ((variance > 0) | (self.method != "gcta")), called)
         return scaled @ scaled.T / markers, markers
 
     def error(self, got: np.ndarray) -> float:

@@ -48,6 +48,13 @@ async def test_counts_other_than_the_plans_are_never_used(rig):
         await rig.make_tiles()
 
 
+async def test_a_wrong_number_of_markers_that_count_is_never_used(rig):
+    rounding = msgspec.structs.replace(rig.plan.rounding, markers=rig.plan.rounding.markers - 1)
+    rig.context.plan = msgspec.structs.replace(rig.plan, rounding=rounding)
+    with pytest.raises(KinmulError, match="weights do not follow"):
+        await rig.make_tiles()
+
+
 async def added_up(rig, parts):
     """The counts and the checksum that a coordinator makes of the workers' answers for these samples."""
     counter = deriving.Derivations(rig.equipment)

@@ -3,7 +3,8 @@
 At a marker whose allele frequency is p, two samples with a and b copies have the term (a − 2p)(b − 2p) / v.
 An entry is the mean of the terms over the markers called in both samples. The method decides what v is:
 
-    gcta       the marker's own variance 2p(1 − p), as in GCTA and plink2 by default (Yang et al. 2011)
+    gcta       the marker's own variance 2p(1 − p) (Yang et al. 2011); markers with one allele are left out
+    plink2     the same, but a marker with one allele counts, with a term of 0
     vanraden   the mean of all markers' variances (VanRaden 2008)
 """
 
@@ -16,11 +17,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.interface import ExactTile, Reducer
-from kinmul.analyses.terms import Counts, RealTerms
+from kinmul.analyses.terms import Counts, RealTerms, Rounding, choose_rounding
 from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, GenotypeCoding
 from kinmul.errors import Refused
 
-Method = Literal["gcta", "vanraden"]
+Method = Literal["gcta", "plink2", "vanraden"]
 
 # An entry of a sparse matrix, with row ≥ column. `markers` were called in both samples.
 RELATIONSHIP = np.dtype([("row", "<i4"), ("column", "<i4"), ("markers", "<i4"), ("value", "<f8")])
@@ -77,6 +78,9 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         products /= np.where(varies, divisors, 1)[:, None, None]
         return np.asarray(products, np.float64)
 
+    def rounding(self, counts: Counts, digest: str) -> Rounding:
+        return choose_rounding(self.terms(counts), digest, skip_zeros=self.method == "gcta")
+
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         if self.centres(has_missing=has_missing):
             return [(DOSAGE, DOSAGE)]
@@ -89,7 +93,7 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         """
         products = tile.products if self.minimum is None else tile.unpadded
         shared = products[len(tile.rounding.bounds) :] if tile.rounding else []
-        markers = shared[0] if shared else tile.markers
+        markers = shared[0] if shared else (tile.rounding and tile.rounding.markers) or tile.markers
         if tile.rounding:
             values = tile.rounding.mean(products[: len(tile.rounding.bounds)], markers)
         else:
@@ -101,8 +105,10 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
 
     def describe_reduction(self) -> str:
         scaling = {
-            "gcta": "each marker was standardised by its own variance, as GCTA and plink2 do by default "
-            "(Yang et al. 2011)",
+            "gcta": "each marker was standardised by its own variance (Yang et al. 2011). Monomorphic "
+            "markers were left out, as GCTA does",
+            "plink2": "each marker was standardised by its own variance (Yang et al. 2011). Monomorphic "
+            "markers were counted in the number of markers, as plink2 does",
             "vanraden": "all markers were scaled by their mean variance, which gives VanRaden's (2008) first "
             "matrix and not GCTA's default",
         }[self.method]

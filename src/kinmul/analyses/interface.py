@@ -91,6 +91,10 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
         """
         raise NotImplementedError
 
+    def rounding(self, counts: Counts, digest: str) -> Rounding:
+        """How those terms become integers. `digest` is that of the packed counts."""
+        raise NotImplementedError
+
     def reduce(self, tile: ExactTile) -> NDArray[np.generic]:
         """What is stored: an array of the products' shape, or records whose fields have 4 or 8 bytes.
 

@@ -36,9 +36,19 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
     bounds: tuple[int, ...]  # on the size of each limb's sums, the lowest limb first
     error: float  # a proven bound on the absolute error of what `mean` returns
     mean_bits: int | None = None  # to which that is rounded. Early plans have none, and use `fraction_bits`
+    # If set, a marker whose terms are all zero does not count towards a mean, and so many others do.
+    markers: int | None = None
 
     def limbs(self, terms: RealTerms) -> list[NDArray[np.int32]]:
-        return list(_cut(terms, self.fraction_bits, self.limb_bits, len(self.bounds)))
+        """The terms' limbs. If some markers do not count, a last one has a 1 for each marker that does."""
+        limbs = list(_cut(terms, self.fraction_bits, self.limb_bits, len(self.bounds)))
+        if self.leaves_out_some(len(terms)):
+            limbs.append(np.broadcast_to(terms.any(axis=(1, 2), keepdims=True).astype(np.int32), terms.shape))
+        return limbs
+
+    def leaves_out_some(self, markers: int) -> bool:
+        """Whether fewer than all of the cohort's `markers` count."""
+        return self.markers not in (None, markers)
 
     def mean(
         self, sums: Sequence[NDArray[np.signedinteger]], markers: NDArray[np.signedinteger] | int
@@ -61,7 +71,7 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
         )
 
 
-def choose_rounding(terms: RealTerms, counts: str) -> Rounding:
+def choose_rounding(terms: RealTerms, counts: str, *, skip_zeros: bool = False) -> Rounding:
     """The longest limbs whose sums stay within LARGEST_SUM, and as few of them as the largest term needs."""
     largest = np.abs(terms).max(axis=(1, 2))
     total, most = math.fsum(largest), float(largest.max())
@@ -84,6 +94,7 @@ def choose_rounding(terms: RealTerms, counts: str) -> Rounding:
         limb_bits=limb_bits,
         bounds=tuple(int(np.abs(limb).max(axis=(1, 2)).sum()) for limb in cut),
         error=error,
+        markers=int(np.count_nonzero(largest)) if skip_zeros else None,
     )
 
 

@@ -28,7 +28,7 @@ def of_relationship(
     if method == "vanraden":
         squares = np.square(samples[samples > 0])
         divisor[samples > 0] = squares * (math.fsum(divisor[samples > 0] / squares) / len(squares))
-    elif method != "gcta":
+    elif method not in ("gcta", "plink2"):
         raise ValueError(f"the check does not know the method {method!r}")
     divisor[(counted == 0) | (other == 0)] = np.inf
     found = np.empty((3, 3, len(divisor)), np.int32)
@@ -40,6 +40,13 @@ def of_relationship(
         if not np.array_equal(found[:, :, span], digits):
             raise ValueError("terms of over 32 bits could overflow the check")
     return found
+
+
+def of_marker_count(counts: bytes, method: str) -> NDArray[np.int32]:
+    """The terms, as (3, 3, markers), whose sum is a pair's number of markers: 1, or 0 for one left out."""
+    none, one, two, _ = np.frombuffer(counts, "<i4").reshape(-1, 4).T
+    both_alleles = (one > 0) | ((none > 0) & (two > 0))
+    return np.broadcast_to((both_alleles | (method != "gcta")).astype(np.int32), (3, 3, len(one)))
 
 
 def digit(terms: NDArray[np.int64], *, place: int, places: int, bits: int) -> NDArray[np.int64]:

@@ -22,7 +22,8 @@ _FILES = typer.Argument(help="A genotype file, one for each chromosome, or a sto
 _OUT = typer.Option("--out", "-o", metavar="PREFIX", help="Write PREFIX.grm.bin, .grm.N.bin and .grm.id.")
 _SPARSE = typer.Option(metavar="CUTOFF", help="Write .grm.sp: the diagonal and the entries from CUTOFF up.")
 _METHOD = typer.Option(
-    help="gcta standardises each marker, as GCTA and plink2 do. vanraden is VanRaden's first."
+    help="gcta standardises each marker, and leaves out those with one allele. plink2 counts those too. "
+    "vanraden is VanRaden's first."
 )
 _FORMAT = typer.Option(help="gemma writes the whole square as text to PREFIX.grm.txt, for gemma -k.")
 

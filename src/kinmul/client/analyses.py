@@ -312,7 +312,8 @@ def grm(
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
             or a stored cohort, its ID or its name. A string that names both files and a cohort is refused.
         client: By default `kinmul.connect()`.
-        method: "gcta" standardises each marker by its own variance, as GCTA and plink2 do by default.
+        method: "gcta" standardises each marker by its own variance, and leaves out markers with one allele,
+            as GCTA does. "plink2" counts those in the number of markers, as plink2 does.
             "vanraden" divides all by their mean variance, which gives VanRaden's first matrix.
         sparse: Keeps only the diagonal and the entries of at least this value.
         missing: "pairwise" averages over the markers called in both samples. Otherwise any missing call

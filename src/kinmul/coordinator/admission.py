@@ -212,7 +212,7 @@ async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Requ
         if request.reducer.centres(has_missing=request.a.missing > 0):
             Centring.of(counts)  # which refuses a cohort that cannot be centred
             return msgspec.structs.replace(request, centred_by=digest(packed)), bytes(compress(packed))
-        rounding = terms.choose_rounding(request.reducer.terms(counts), digest(packed))
+        rounding = request.reducer.rounding(counts, digest(packed))
         return msgspec.structs.replace(request, rounding=rounding), bytes(compress(packed))
 
     return await service.aside(round_terms)

@@ -16,6 +16,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import AnyReducer
 from kinmul.analyses.table import TableReducer
 from kinmul.analyses.terms import Rounding
@@ -107,6 +108,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def __post_init__(self) -> None:
         if self.scheme == "uncoded" and self.stripe_bands != (1, 1):  # as commit 3f03ce4 planned it
             msgspec.structs.force_setattr(self, "stripe_bands", (1, 1))
+        # Earlier versions stored plink2's matrix, in which every marker counts, under the name "gcta".
+        counts_all = self.rounding and self.rounding.markers is None
+        if counts_all and isinstance(self.reducer, GrmReducer) and self.reducer.method == "gcta":
+            msgspec.structs.force_setattr(self, "reducer", self.reducer.with_method("plink2"))
 
     @cached_property
     def digest(self) -> str:

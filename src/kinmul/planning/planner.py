@@ -100,6 +100,8 @@ def products_of(request: Request) -> tuple[Product, ...]:
     codings = request.reducer.codings(has_missing=bool(request.a.missing or request.b.missing))
     bounds = request.rounding.bounds if request.rounding else ()
     products = [Product(CALLED, CALLED, -bound, bound, limb) for limb, bound in enumerate(bounds)]
+    if codings and (rounding := request.rounding) and rounding.leaves_out_some(request.a.markers):
+        return (*products, Product(CALLED, CALLED, 0, request.a.markers, len(bounds)))  # the pairs' markers
     for left, right in codings:
         bound = math.isqrt(_square_norm(request.a, left) * _square_norm(request.b, right))  # Cauchy-Schwarz
         products.append(Product(left, right, -bound if min(*left, *right) < 0 else 0, bound))

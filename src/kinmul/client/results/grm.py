@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import cycle, groupby, islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal, Self
+from typing import TYPE_CHECKING, Literal, Self, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,7 @@ from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.tiles.tiled import TiledMatrix
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
+from kinmul.client.verify.grm_verification import method_in
 from kinmul.data.labels import refuse_control_characters
 from kinmul.errors import Refused
 from kinmul.protocol import models
@@ -103,7 +104,7 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
         side, numbers = self.tile_shape[0], _by_column(self.manifest)
         tiles = self.each_tile(numbers, lambda _, data: self._layers(data).mT.astype("<f4", "C"), progress)
         step = max(1, _BLOCK_ENTRIES // side**2)
-        every_marker = np.full((1, side), self.manifest.markers, "<f4")
+        every_marker = np.full((1, side), _markers(self), "<f4")
         with _Triangle(paths[0]) as entries, _Triangle(paths[1]) as markers:
             for band in range(self.manifest.grid[1]):
                 rows = range(band * side, min((band + 1) * side, len(self)))
@@ -126,9 +127,7 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
             bands, side = divmod(number, self.manifest.grid[1]), self.tile_shape[0]
             rows, columns = (range(band * side, min((band + 1) * side, len(self))) for band in bands)
             values, *shared = self._layers(data)[:, : len(rows), : len(columns)]
-            return number, grm.select(
-                values, shared[0] if shared else self.manifest.markers, rows, columns, cutoff
-            )
+            return number, grm.select(values, shared[0] if shared else _markers(self), rows, columns, cutoff)
 
         return _in_order(self.manifest, self.each_tile(_by_column(self.manifest), select, progress))
 
@@ -204,22 +203,33 @@ def files(prefix: Path, *, sparse: bool, format: Format = "gcta") -> list[Path]:
 
 
 def method_of(result: StoredResult) -> grm.Method:
-    reducer = result.provenance["plan"]["reducer"]
-    return "vanraden" if isinstance(reducer, dict) and reducer["method"] == "vanraden" else "gcta"
+    return cast(grm.Method, result.manifest.provenance["plan"]["reducer"]["method"])
+
+
+def _markers(result: StoredResult) -> int:
+    """How many markers count for a pair of samples that has no missing call."""
+    return int((result.manifest.provenance.get("rounding") or {}).get("markers") or result.manifest.markers)
 
 
 def statement(result: StoredResult) -> str:
-    """Which matrix this is, since the two are easily mistaken for each other."""
+    """Says which matrix this is, since they are easily mistaken for each other."""
+    method, left_out = method_of(result), result.manifest.markers - _markers(result)
     over = (
-        f"over {result.manifest.markers:,} markers, with the allele frequencies of its own "
+        f"over {_markers(result):,} markers, with the allele frequencies of its own "
         f"{result.shape[0]:,} samples"
     )
-    if method_of(result) == "gcta":
-        return f"This is the standardised matrix that GCTA and plink2 give by default, {over}."
+    if method == "gcta":
+        rest = f" Left out, since they do not have two alleles: {left_out:,} markers." if left_out else ""
+        return f"This is the standardised matrix that GCTA gives by default, {over}.{rest}"
+    if method == "plink2":
+        return (
+            f"This is the standardised matrix that plink2 gives by default, {over}. Markers with one allele "
+            "count among those, which GCTA would leave out."
+        )
     return (
-        f"This is VanRaden's (2008) first matrix {over}. GCTA calls it --make-grm-alg 1. GCTA's default and "
-        "plink2's --make-rel standardise each marker by itself, which weights rare alleles more, so their "
-        "entries differ."
+        f"This is VanRaden's (2008) first matrix {over}. GCTA calls it --make-grm-alg 1, but leaves out "
+        "markers with one allele. GCTA's default and plink2's --make-rel standardise each marker by itself, "
+        "which weights rare alleles more, so their entries differ."
     )
 
 
@@ -238,7 +248,7 @@ def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> d
         return {}
     with suppress(OSError, ValueError, LookupError, TypeError):
         told = json.loads(notes.read_text())
-        made_of = told["provenance"]["inputs"][0]["digest"], told["method"], listed.read_text("utf-8")
+        made_of = told["provenance"]["inputs"][0]["digest"], method_in(told), listed.read_text("utf-8")
         if made_of == (digest, method, ids) and _OWN_ENDINGS.issuperset(others):
             return {
                 ending: told.get("other_formats", {}).get(ending, told["provenance"]) for ending in others

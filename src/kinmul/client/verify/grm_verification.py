@@ -4,6 +4,7 @@ import json
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +45,16 @@ def notes_of(path: Path) -> dict[str, Any]:
         raise Corrupt(f"{notes} is damaged: {error}") from None
 
 
+def method_in(notes: dict[str, Any]) -> str:
+    """The method of the matrix that has this .grm.json, by today's names.
+
+    The first version had only VanRaden's, and named none. Later ones called plink2's matrix "gcta", and
+    their `rounding` has no `markers`.
+    """
+    method, rounding = notes.get("method", "vanraden"), notes.get("provenance", {}).get("rounding")
+    return "plink2" if method == "gcta" and rounding and "markers" not in rounding else str(method)
+
+
 def ids_of(path: Path, samples: int) -> tuple[list[str], list[str]] | None:
     """The sample IDs and family IDs in the .grm.id beside a matrix, if there is one."""
     if not (listed := _beside(path, ".id")).exists():
@@ -60,7 +71,7 @@ def ids_of(path: Path, samples: int) -> tuple[list[str], list[str]] | None:
 def compare(
     path: Path, notes: dict[str, Any], source: Source, asked: float | None, progress: Progress | None
 ) -> None:
-    """Raises `Corrupt` at the first wrong entry. A matrix without notes is taken to be GCTA's default."""
+    """Raises `Corrupt` at the first wrong entry. A matrix without notes may be GCTA's or plink2's."""
     if not path.is_file():
         raise Refused("bad-input", f"there is no file {path}")
     if notes and path.suffix == ".bin" and not (counts := path.with_suffix(".N.bin")).exists():
@@ -76,10 +87,8 @@ def compare(
         lambda span: recheck_grm.totals(source.packed(*span), source.markers), list(source.spans())
     )
     totals = sum(parts, start=np.zeros((2, source.markers), np.int64))
-    # Notes that name no method are from commit 3f03ce4, which had only VanRaden's.
-    scaling = recheck_grm.standardisation(totals, notes.get("method", "vanraden") if notes else "gcta")
 
-    def check(block: tuple[range, range]) -> None:
+    def check(scaling: Floats, block: tuple[range, range]) -> None:
         rows, columns = (source.packed(span.start, span.stop) for span in block)
         if problem := _problem(
             read(*block), *recheck_grm.relationships(rows, columns, scaling), block, cutoff
@@ -89,11 +98,15 @@ def compare(
             )
 
     bands = [range(top, min(top + SIDE, source.samples)) for top in range(0, source.samples, SIDE)]
-    list(
-        in_parallel(
-            check, [(rows, each) for at, rows in enumerate(bands) for each in bands[: at + 1]], progress
-        )
-    )
+    blocks, failures = [(rows, each) for at, rows in enumerate(bands) for each in bands[: at + 1]], []
+    for method in [method_in(notes)] if notes else ["gcta", "plink2"]:
+        try:
+            list(in_parallel(partial(check, recheck_grm.standardisation(totals, method)), blocks, progress))
+        except Corrupt as failure:
+            failures.append(failure)
+        else:
+            return
+    raise failures[0]
 
 
 def _beside(path: Path, suffix: str) -> Path:

@@ -20,13 +20,14 @@ def totals(packed: NDArray[np.uint8], markers: int) -> NDArray[np.int64]:
 
 
 def standardisation(totals: NDArray[np.int64], method: str) -> NDArray[np.float64]:
-    """For each marker, the mean to take from its genotypes, and the factor to multiply them by."""
+    """For each marker, the mean to take from its genotypes, their factor, and 1 if the marker counts."""
     called, copies = totals
     frequency = copies / np.maximum(2 * called, 1)
     variance = 2 * frequency * ((2 * called - copies) / np.maximum(2 * called, 1))
     if method == "vanraden":
         variance = np.full_like(variance, variance.sum() / max(1, np.count_nonzero(called)))
-    return np.stack([2 * frequency, 1 / np.sqrt(np.where(variance > 0, variance, np.inf))])
+    counts = variance > 0 if method == "gcta" else np.ones(len(called))
+    return np.stack([2 * frequency, 1 / np.sqrt(np.where(variance > 0, variance, np.inf)), counts])
 
 
 def relationships(
@@ -35,9 +36,9 @@ def relationships(
     """The entries between two sets of packed samples, and how many markers are called in both."""
     sums, shared = np.zeros((2, len(rows), len(columns)))
     for at in range(0, rows.shape[1], _SLAB_BYTES):
-        mean, factor = standardisation[:, 4 * at : 4 * (at + _SLAB_BYTES)]
+        mean, factor, counts = standardisation[:, 4 * at : 4 * (at + _SLAB_BYTES)]
         a, b = (_codes(side[:, at : at + _SLAB_BYTES])[:, : len(mean)] for side in (rows, columns))
-        in_a, in_b = a != _NO_CALL, b != _NO_CALL
+        in_a, in_b = (a != _NO_CALL) & (counts > 0), (b != _NO_CALL) & (counts > 0)
         sums += ((a - mean) * factor * in_a) @ ((b - mean) * factor * in_b).T
         shared += len(mean) if in_a.all() and in_b.all() else in_a.astype("f4") @ in_b.astype("f4").T
     with np.errstate(invalid="ignore"):

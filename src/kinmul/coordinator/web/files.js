@@ -16,13 +16,14 @@ const json = (value) => [JSON.stringify(value, null, 1)];
 async function dense(manifest, Entries, length, index, layer, options) {
   if (length * Entries.BYTES_PER_ELEMENT > MOST_BYTES) throw new Error(TOO_LARGE);
   const [[rows, columns], whole] = [shapeOf(manifest), new Entries(length)];
+  const markers = manifest.provenance.rounding?.markers ?? manifest.markers;
   const use = (tile, entries) => {
     for (const { top, left, tall, wide, down, across } of placesOf(manifest, tile)) {
       const values = entries.subarray(layer * tall * wide);
       for (let row = top; row < Math.min(rows, top + tall); row++) {
         for (let column = left; column < Math.min(columns, left + wide); column++) {
           const at = index(row, column);
-          if (at >= 0) whole[at] = values.length ? values[(row - top) * down + (column - left) * across] : manifest.markers;
+          if (at >= 0) whole[at] = values.length ? values[(row - top) * down + (column - left) * across] : markers;
         }
       }
     }

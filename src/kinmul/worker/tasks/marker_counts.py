@@ -11,7 +11,9 @@ from functools import partial
 
 import numpy as np
 
+from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.terms import MOST_ERROR, pack_counts
+from kinmul.check import terms
 from kinmul.data import chunks
 from kinmul.data.packing import count_by_marker
 from kinmul.errors import Corrupt, KinmulError
@@ -40,6 +42,9 @@ def _test(plan: Plan, packed: bytes) -> None:
     sound = plan.counts_checksum in (None, checksum) and bool((counts.sum(axis=1) == cohort.samples).all())
     if rounding and rounding.mean_bits is not None:
         sound &= 2.0**-rounding.fraction_bits / 2 + 2.0**-rounding.mean_bits / 2 < MOST_ERROR
+    if rounding and isinstance(plan.reducer, GrmReducer):
+        counted = terms.of_marker_count(packed, plan.reducer.method)[0, 0].sum()
+        sound &= bool(counted == (rounding.markers or plan.markers))
     if not sound:
         raise KinmulError(
             f"the job's weights do not follow from the genotypes of cohort {cohort.id}; submit it again, "

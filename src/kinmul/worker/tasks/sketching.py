@@ -47,7 +47,10 @@ async def required(context: JobContext, effort: Effort) -> list[Required]:
     ordinary = [Required(((left,), (right,)), freivalds.expected) for left, right in pairs]
     if not (isinstance(reducer := plan.reducer, GrmReducer) and (rounding := plan.rounding)):
         return ordinary
-    counts = await marker_counts.fetch(context, effort)
+    counts = await marker_counts.fetch(context, effort)  # which tests `rounding.markers` too
+    if has_missing and rounding.markers not in (None, plan.markers):
+        ones = terms.of_marker_count(counts, reducer.method)
+        ordinary = [Required((each, each), partial(terms.expected, terms=ones))]
 
     def expected(limb: int, left: Sketch, right: Sketch) -> list[int]:
         key, kept = LimbKey(context.job, plan.digest, limb), context.equipment.sketches
