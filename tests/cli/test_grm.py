@@ -104,7 +104,10 @@ def test_rare_and_monomorphic_markers_give_plink2s_matrix(run, missing):
 def test_the_default_leaves_out_monomorphic_markers_as_gcta_does(run, client, missing):
     data = with_rare_markers(300, 2001, missing)
     write(data, Path("a.bed"))
-    subprocess.run(["plink2", "--bfile", "a", "--mac", "1", "--make-grm-bin", "--threads", "2", "--out", "theirs"], check=True)
+    subprocess.run(
+        ["plink2", "--bfile", "a", "--mac", "1", "--make-grm-bin", "--threads", "2", "--out", "theirs"],
+        check=True,
+    )
     run("grm a.bed --missing pairwise --method plink2 --out all")
     assert "do not have two alleles" in " ".join(
         run("grm a.bed --missing pairwise --out ours").stderr.split()

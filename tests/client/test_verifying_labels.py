@@ -12,7 +12,7 @@ from tests.genotypes.writers import study, write
 
 DATA = study(9, 40)
 FAMILIES = [f"f{sample}" for sample in DATA.samples]
-MATRIX = matrices.relationships(DATA.calls, DATA.calls, DATA.calls)[0]
+MATRIX, MARKERS = matrices.relationships(DATA.calls, DATA.calls, DATA.calls)
 
 
 @pytest.fixture(autouse=True)
@@ -66,7 +66,7 @@ def test_a_sparse_matrix_without_provenance_is_held_to_the_cutoff_that_is_given(
 def test_a_matrix_that_has_lost_its_ids_does_not_pass():
     side = {"digest": kinmul.verify(save_matrix(FAMILIES), "a.bed").digests[0], "sources": ["a.bed"]}
     Path("m.grm.json").write_text(json.dumps({"method": "gcta", "provenance": {"inputs": [side]}}))
-    np.full(9 * 10 // 2, len(DATA.markers), "<f4").tofile("m.grm.N.bin")
+    MARKERS[np.tril_indices(9)].astype("<f4").tofile("m.grm.N.bin")
     assert kinmul.verify("m.grm.bin", "a.bed").provenance_compared
     Path("m.grm.id").unlink()
     with pytest.raises(kinmul.Refused, match=r"grm\.id"):

@@ -65,7 +65,8 @@ class Capacity:
     threads: int
     core_rate: float
     byte_price: float  # only VNNI multiplies bytes exactly; other kernels widen them to words
-    memory_bytes: int
+    memory_bytes: int  # a worker with less for each core runs fewer tasks at once
+    least_memory_bytes: int  # of any worker, whatever its cores
     link_bytes_s: float
 
     @classmethod
@@ -78,7 +79,8 @@ class Capacity:
             threads=threads,
             core_rate=2.0 ** (round(2 * math.log2(rate)) / 2),  # so that a restart does not change the plans
             byte_price=statistics.median_high(BYTES if w.kernel == VNNI else WORDS for w in pool),
-            memory_bytes=min(worker.memory_bytes * threads // worker.threads for worker in pool),
+            memory_bytes=statistics.median_low(w.memory_bytes * threads // w.threads for w in pool),
+            least_memory_bytes=min(worker.memory_bytes for worker in pool),
             link_bytes_s=pool[0].link_bytes_s,
         )
 

@@ -25,13 +25,26 @@ ROUNDS = 12  # tasks for each thread, so that the ragged end is a small part of 
 
 
 def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
-    """Good ways to cut this plan that fit the workers' memory, if need be with fewer tasks at once."""
-    cuts, threads = _grid_cuts if draft.systematic else _textbook_cuts, capacity.threads
-    while threads and not (
-        found := list(cuts(draft, capacity, MemoryBudget(capacity.memory_bytes, threads)))
-    ):
-        threads //= 2
-    return found
+    """Good ways to cut this plan that fit the workers' memory.
+
+    If none has few enough tiles, the tasks grow, and the workers run fewer of them at once.
+    """
+    cuts = _grid_cuts if draft.systematic else _textbook_cuts
+    for halvings in range(capacity.threads.bit_length()):
+        found = list(cuts(draft, capacity, _budget(capacity, capacity.threads >> halvings)))
+        if any(costs.tile_count(cut) <= MAX_TILES for cut in found):
+            return found
+    return list(cuts(draft, capacity, MemoryBudget(capacity.least_memory_bytes, 1)))
+
+
+def has_room(plan: Plan, memory_bytes: int) -> bool:
+    """Whether a worker with so much memory can run the plan's tasks, if only one at a time."""
+    return _fits(plan, MemoryBudget(memory_bytes, 1))
+
+
+def _budget(capacity: Capacity, threads: int) -> MemoryBudget:
+    """A typical worker's, but with no task that is too large for the smallest worker."""
+    return MemoryBudget(min(capacity.memory_bytes, capacity.least_memory_bytes * (threads + 1) // 2), threads)
 
 
 def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterator[Plan]:

@@ -1,7 +1,9 @@
 """Choosing a job's code, fields and cuts: the candidate that the cost model likes best."""
 
 import math
-from collections.abc import Iterator, Sequence
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import cache
 
 from msgspec.structs import replace
@@ -39,9 +41,50 @@ def plan(request: Request, pool: Sequence[WorkerView]) -> Plan:
 
 
 def plan_for(request: Request, pool: Census) -> Plan:
-    """Raises `Refused` if there is no such code, or if this pool could never run it."""
+    """The best plan for this pool. Raises `Refused` if no part of the pool could run the job."""
     _check_request(request, len(pool.workers))
-    capacity = _usable(request, pool)
+    try:
+        return _best(request, capacity := _usable(request, pool), _codes(request, capacity.workers))
+    except Refused:
+        if found := _for_a_part(request, pool.workers):
+            return found
+        raise
+
+
+def _for_a_part(request: Request, pool: Sequence[WorkerView]) -> Plan | None:
+    """A plan without the workers that have least memory, and if need be with the code of a smaller pool.
+
+    Whatever a part of the pool could run is tried here, so a worker that joins never gets a job refused.
+    """
+    ranked, tried = sorted(pool, key=lambda worker: -worker.memory_bytes), []
+    for size in range(len(ranked), (request.workers or _fewest_workers(request)) - 1, -1):
+        if (sizes := _sizes(request, size)) not in tried:
+            tried.append(sizes)
+            with suppress(Refused):
+                for code in _codes(request, size):
+                    if found := _on_the_roomiest(request, code, ranked):
+                        return found
+    return None
+
+
+def _on_the_roomiest(request: Request, code: Plan, ranked: Sequence[WorkerView]) -> Plan | None:
+    """A plan with this code for as many workers as have room for it. They are `ranked` by their memory."""
+
+    @cache
+    def attempt(count: int) -> Plan | None:
+        with suppress(Refused):
+            return _best(request, Capacity.of(ranked[:count]), [code])
+        return None
+
+    fewest = _fewest_workers(request) if request.workers else code.workers  # a named size cannot shrink
+    if not attempt(fewest):
+        return None
+    more = range(fewest + 1, len(ranked) + 1)
+    return attempt(fewest + bisect_left(more, True, key=lambda count: not attempt(count)))
+
+
+def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
+    """The cut and the number of groups, of any of these codes, that the cost model likes best."""
 
     def badness(candidate: Plan) -> float:
         forecast = costs.predict(candidate, capacity)
@@ -50,7 +93,7 @@ def plan_for(request: Request, pool: Census) -> Plan:
         )
         return forecast.seconds + SHARING * forecast.cpu_s / capacity.cores + odd * FULL_POOL_GAIN_S
 
-    codes = list(_codes(request, capacity))
+    codes = list(drafts)
     if not codes:
         raise Refused(
             "bad-input", "no primes of the size asked for serve this code; leave the choice to the planner"
@@ -74,7 +117,7 @@ def plan_for(request: Request, pool: Census) -> Plan:
     if best is None:
         raise Refused(
             "no-room",
-            f"no task with {request.a.markers:,} markers fits the {capacity.memory_bytes:,} bytes "
+            f"no task with {request.a.markers:,} markers fits the {capacity.least_memory_bytes:,} bytes "
             "that the smallest worker has; use fewer markers or blocks, or raise worker.memory_bytes",
         )
     return best
@@ -169,8 +212,8 @@ def _fewest_workers(request: Request) -> int:
     return max(2, _fewest_blocks(request))
 
 
-def _codes(request: Request, capacity: Capacity) -> Iterator[Plan]:
-    """Plans with their codes chosen, and their cuts and groups not yet."""
+def _codes(request: Request, pool: int) -> Iterator[Plan]:
+    """Plans with their codes chosen for a pool of this size, and their cuts and groups not yet."""
     products = products_of(request)
     span = max(product.high - product.low + 1 for product in products)
     same = request.a.digest == request.b.digest
@@ -193,15 +236,11 @@ def _codes(request: Request, capacity: Capacity) -> Iterator[Plan]:
         symmetric=request.reducer.is_symmetric(same_genotypes=same),
         pinned=(request.p, request.q, request.workers) != (None, None, None),
     )
-    if request.scheme != "polynomial":
-        total = request.workers or capacity.workers
-        yield replace(draft, workers=total if total < 2 * BASELINE_SIZE else BASELINE_SIZE)
-        return
-    for p, q, workers in (
-        _named_sizes(request, capacity) if draft.pinned else _default_sizes(request, capacity)
-    ):
+    for p, q, workers in _sizes(request, pool):
         on_grid = workers - p * q <= len(grid.spare_weights(p, q))
-        if on_grid and request.basis in (None, "grid") and not request.prime_bits:
+        if request.scheme != "polynomial":
+            yield replace(draft, workers=workers)
+        elif on_grid and request.basis in (None, "grid") and not request.prime_bits:
             yield replace(draft, p=p, q=q, workers=workers)
         elif request.basis == "grid":
             raise Refused(
@@ -228,9 +267,16 @@ def _textbook_families(request: Request, p: int, q: int) -> list[tuple[Basis, in
     return sorted({(request.basis or basis, request.prime_bits or bits) for basis, bits in families})
 
 
-def _default_sizes(request: Request, capacity: Capacity) -> list[tuple[int, int, int]]:
-    """Candidates for (p, q, N). Both inputs are split unless the pool or a cohort is too small for that."""
-    pool = capacity.workers
+def _sizes(request: Request, pool: int) -> list[tuple[int, int, int]]:
+    """Candidates for (p, q, N) on a pool of this size."""
+    if request.scheme != "polynomial":
+        total = request.workers or pool
+        return [(1, 1, total if total < 2 * BASELINE_SIZE else BASELINE_SIZE)]
+    return (_named_sizes if request.p or request.q or request.workers else _default_sizes)(request, pool)
+
+
+def _default_sizes(request: Request, pool: int) -> list[tuple[int, int, int]]:
+    """Both inputs are split unless the pool or a cohort is too small for that."""
     p, q = (2 if request.split_both or cohort.samples > SIDES[-1] else 1 for cohort in (request.a, request.b))
     if p * q >= pool and not request.split_both:
         p, q = (1, 1) if pool == 2 else (1, 2) if request.a.samples <= request.b.samples else (2, 1)
@@ -238,10 +284,10 @@ def _default_sizes(request: Request, capacity: Capacity) -> list[tuple[int, int,
     return [(p, q, size) for size in sorted({min(most, p * q + size - 4) for size in DEFAULT_SIZES})]
 
 
-def _named_sizes(request: Request, capacity: Capacity) -> list[tuple[int, int, int]]:
+def _named_sizes(request: Request, pool: int) -> list[tuple[int, int, int]]:
     """As many blocks as leave enough workers spare, on whichever sides the request leaves open."""
     p, q, least = request.p, request.q, _fewest_on_each_side(request)
-    workers = request.workers or min(capacity.workers, workers_for((p or 2) * (q or 2)))
+    workers = request.workers or min(pool, workers_for((p or 2) * (q or 2)))
     most = max(workers - spares(workers), _fewest_blocks(request))
     if not p:
         p = max(least, most // q) if q else max(least, math.isqrt(most))

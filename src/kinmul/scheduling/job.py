@@ -7,8 +7,12 @@ workers that it touched. `products` and `tiles` then give them whatever tasks th
 import math
 from collections import Counter
 from collections.abc import Collection, Iterable
+from functools import cache, partial
+
+from msgspec.structs import replace
 
 from kinmul.planning import costs
+from kinmul.planning.layout import has_room
 from kinmul.planning.memory import replies_held
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
@@ -86,7 +90,9 @@ class JobScheduler:
         self._links = Links(state)
         self._probing = Probing(state)
         self._judging = Judging(state, self._tiles, self._links, {} if misheard is None else misheard)
-        self._groups.form(pool)
+        self._has_room = cache(partial(has_room, plan))
+        roomy = [worker for worker in pool if self._has_room(worker.memory_bytes)]
+        self._groups.form(roomy if any(worker.live for worker in roomy) else pool)
         self._see(pool, machines)
 
     def handle(self, events: Iterable[Event], now: float) -> Instructions:
@@ -180,7 +186,9 @@ class JobScheduler:
         return self.state.obstacle or self._trouble
 
     def _see(self, pool: Iterable[WorkerView], remembered: Collection[str]) -> None:
-        state, pool = self.state, list(pool)
+        state = self.state
+        # A worker with too little memory for this job is called last, as a slow one is.
+        pool = [each if self._has_room(each.memory_bytes) else replace(each, slow=True) for each in pool]
         # A slot keeps its place for ever, but its machine stops counting when an administrator forgets it.
         slots = (slot for slot in state.slots if slot.answers or not remembered)
         machines = {*remembered, *(worker.machine for worker in pool), *(slot.machine for slot in slots)}

@@ -15,11 +15,11 @@ from numpy.typing import NDArray
 from kinmul.analyses import grm, storage
 from kinmul.client import facts
 from kinmul.client.export.destinations import check_file, open_text, together
+from kinmul.client.export.grm_notes import method_in
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.tiles.tiled import TiledMatrix
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
-from kinmul.client.verify.grm_verification import method_in
 from kinmul.data.labels import refuse_control_characters
 from kinmul.errors import Refused
 from kinmul.protocol import models
@@ -203,12 +203,13 @@ def files(prefix: Path, *, sparse: bool, format: Format = "gcta") -> list[Path]:
 
 
 def method_of(result: StoredResult) -> grm.Method:
-    return cast(grm.Method, result.manifest.provenance["plan"]["reducer"]["method"])
+    return cast(dict[str, grm.Method], result.provenance["plan"]["reducer"])["method"]
 
 
 def _markers(result: StoredResult) -> int:
     """How many markers count for a pair of samples that has no missing call."""
-    return int((result.manifest.provenance.get("rounding") or {}).get("markers") or result.manifest.markers)
+    rounding = cast(dict[str, int], result.provenance.get("rounding") or {})
+    return rounding.get("markers") or result.manifest.markers
 
 
 def statement(result: StoredResult) -> str:

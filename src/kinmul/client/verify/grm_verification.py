@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.client.export.grm_notes import method_in
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import recheck_grm
 from kinmul.data.cohorts.sources import Source
@@ -43,16 +44,6 @@ def notes_of(path: Path) -> dict[str, Any]:
         return dict(json.loads(notes.read_text())) if notes.exists() else {}
     except (ValueError, TypeError) as error:
         raise Corrupt(f"{notes} is damaged: {error}") from None
-
-
-def method_in(notes: dict[str, Any]) -> str:
-    """The method of the matrix that has this .grm.json, by today's names.
-
-    The first version had only VanRaden's, and named none. Later ones called plink2's matrix "gcta", and
-    their `rounding` has no `markers`.
-    """
-    method, rounding = notes.get("method", "vanraden"), notes.get("provenance", {}).get("rounding")
-    return "plink2" if method == "gcta" and rounding and "markers" not in rounding else str(method)
 
 
 def ids_of(path: Path, samples: int) -> tuple[list[str], list[str]] | None:

@@ -13,7 +13,6 @@ import numpy as np
 
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.terms import MOST_ERROR, pack_counts
-from kinmul.check import terms
 from kinmul.data import chunks
 from kinmul.data.packing import count_by_marker
 from kinmul.errors import Corrupt, KinmulError
@@ -43,7 +42,8 @@ def _test(plan: Plan, packed: bytes) -> None:
     if rounding and rounding.mean_bits is not None:
         sound &= 2.0**-rounding.fraction_bits / 2 + 2.0**-rounding.mean_bits / 2 < MOST_ERROR
     if rounding and isinstance(plan.reducer, GrmReducer):
-        counted = terms.of_marker_count(packed, plan.reducer.method)[0, 0].sum()
+        varies = counts[:, :2].any(axis=1) & counts[:, 1:3].any(axis=1)
+        counted = varies.sum() if plan.reducer.method == "gcta" else plan.markers
         sound &= bool(counted == (rounding.markers or plan.markers))
     if not sound:
         raise KinmulError(
