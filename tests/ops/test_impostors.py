@@ -19,6 +19,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.net import owners, proof, tls
 from kinmul.ops import layout
 from kinmul.ops.nodes.ray_node import Drivers
+from kinmul.protocol import models
 from tests.client.relay import relay
 from tests.cluster import running, wait_until
 
@@ -206,8 +207,15 @@ def test_a_proxy_may_put_the_service_under_any_path(cluster, token, root):
 
 @pytest.mark.parametrize(
     ("status", "body"),
-    [(404, b"<html>"), (302, b""), (200, b'{"a":' + b"[" * 60_000)],
-    ids=["404", "302", "deep"],
+    [
+        (404, b"<html>"),
+        (302, b""),
+        (200, b'{"a":' + b"[" * 60_000),
+        (400, b""),
+        (401, b"<html>"),
+        (403, b'{"reason": "Forbidden", "message": "no"}'),
+    ],
+    ids=["404", "302", "deep", "400", "401", "403"],
 )
 def test_a_web_server_among_the_addresses_is_passed_by(cluster, token, status, body):
     def talk(connection: socket.socket) -> None:
@@ -220,6 +228,21 @@ def test_a_web_server_among_the_addresses_is_passed_by(cluster, token, status, b
         assert service.call(object, "GET", "/me")
         with pytest.raises(Refused, match="KINMUL_URL"):
             ask(url, token)
+
+
+@pytest.mark.parametrize("page", [b"<html>", b"{}", None])
+def test_so_is_one_behind_tls(monkeypatch, page):
+    """N368. There no challenge comes first. None is a certificate that is not trusted."""
+    service = ServiceConnection("https://web.invalid,https://kinmul.invalid", "token", ca=None, timeout_s=60)
+    service._urls.sort(reverse=True)
+
+    def answer(method, url, **_):
+        if (body := page if "web" in url else b'{"key": "ours"}') is None:
+            raise httpx.ConnectError("CERTIFICATE_VERIFY_FAILED")
+        return httpx.Response(200, content=body, request=httpx.Request(method, url))
+
+    monkeypatch.setattr(service.http, "request", answer)
+    assert service.call(models.IssuedKey, "POST", "/keys").key == "ours"
 
 
 def test_an_address_that_once_answered_404_is_tried_again(monkeypatch):

@@ -32,6 +32,10 @@ class RefusedOnRepeat(Refused):
     """A retry was refused. The earlier try went unanswered, so it may have taken effect."""
 
 
+class _NotKinmul(Refused):
+    """What answered at an address is not known to be our service. Another address may be."""
+
+
 def validated(model: type[Asked], **fields: object) -> Asked:
     """A request's body, refused here as the service would refuse it."""
     try:
@@ -44,7 +48,7 @@ def validated(model: type[Asked], **fields: object) -> Asked:
 
 
 def earlier_version(lacking: str) -> Refused:
-    return Refused(
+    return _NotKinmul(
         "bad-input",
         f"the service's answer has no {lacking!r}, which this client needs, so it probably runs an earlier "
         "version of kinmul; ask its operator to upgrade it, or use a client of its version",
@@ -69,7 +73,7 @@ def translating(url: str) -> Iterator[None]:
         yield
     except httpx.RequestError as error:
         if "CERTIFICATE_VERIFY_FAILED" in str(error):
-            raise Refused(
+            raise _NotKinmul(
                 "unauthorized",
                 f"the certificate of {address(url)} is not trusted ({error}); "
                 "set KINMUL_CA to the file that holds the cluster's authority",
@@ -158,17 +162,17 @@ class ServiceConnection:
 
         def send(attempt: Attempt) -> T:
             tries.append(url := attempt.endpoint)
-            with translating(url):
-                response = self._request(method, url, path, options, possible)
-            if not response.is_success:
-                raise _error(response, RefusedOnRepeat if len(tries) > 1 else Refused)
             try:
-                return cast(T, _reader(cast(Any, answer)).validate_json(response.content or b"null"))
-            except ValidationError as error:
-                if missing := [each["loc"][-1] for each in error.errors() if each["type"] == "missing"]:
-                    raise earlier_version(str(missing[0])) from None
-                message = f"{address(url)} does not answer as kinmul does; is KINMUL_URL right?"
-                raise Refused("bad-input", message) from error
+                with translating(url):
+                    response = self._request(method, url, path, options, possible)
+                found = _read(answer, response, RefusedOnRepeat if len(tries) > 1 else Refused)
+            except _NotKinmul as refusal:
+                possible.discard(url)
+                if possible:
+                    raise Unreachable(refusal.message) from None
+                raise Refused(refusal.reason, refusal.message) from None
+            self._was_reached = True
+            return found
 
         timeout_s = min(timeout_s, self.timeout_s + 4 * work_s)
         return self.connections.calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s)
@@ -185,13 +189,7 @@ class ServiceConnection:
             if possible or self._was_reached:
                 raise
             raise Refused("bad-input", f"{address(url)} does not answer as kinmul does: {error}") from None
-        if not _is_a_web_servers(response):
-            possible.add(url)
-            self._was_reached = True
-            return response
-        possible.discard(url)
-        if possible:
-            raise Unreachable(f"HTTP {response.status_code} from another program")
+        possible.add(url)
         return response
 
     def delete(self, path: str) -> None:
@@ -272,11 +270,17 @@ def _trust(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
     return context
 
 
-def _is_a_web_servers(response: httpx.Response) -> bool:
-    """Whether it redirects, or knows no such path and does not say so as kinmul would."""
-    return response.is_redirect or (
-        response.status_code in (404, 405) and b'"reason"' not in response.content
-    )
+def _read(answer: type[T], response: httpx.Response, refusal: type[Refused]) -> T:
+    """The body of a success. Anything else is raised."""
+    if not response.is_success:
+        raise _error(response, refusal)
+    try:
+        return cast(T, _reader(cast(Any, answer)).validate_json(response.content or b"null"))
+    except ValidationError as error:
+        if missing := [each["loc"][-1] for each in error.errors() if each["type"] == "missing"]:
+            raise earlier_version(str(missing[0])) from None
+        message = f"{address(str(response.url))} does not answer as kinmul does; is KINMUL_URL right?"
+        raise _NotKinmul("bad-input", message) from error
 
 
 def _error(response: httpx.Response, refusal: type[Refused]) -> Exception:
@@ -286,7 +290,9 @@ def _error(response: httpx.Response, refusal: type[Refused]) -> Exception:
         status = f"HTTP {response.status_code} {response.reason_phrase}"
         if response.is_server_error or response.status_code in (408, 429):
             return TryAgain(status)
-        return Refused("bad-input", f"{address(str(response.url))} answered {status}; is KINMUL_URL right?")
+        return _NotKinmul(
+            "bad-input", f"{address(str(response.url))} answered {status}; is KINMUL_URL right?"
+        )
     if problem.reason == "unavailable":
         return (Busy if models.QUEUED_HEADER in response.headers else TryAgain)(problem.message)
     return refusal(problem.reason, problem.message)
