@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import os
 import random
+import re
 import secrets
 import time
 from collections import deque
@@ -24,6 +25,7 @@ from obstore.store import S3Store
 from kinmul.config import MIB, Config
 from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.net import s3_errors
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import signatures
 from kinmul.store.connection import connect
@@ -52,6 +54,7 @@ LAST_TRY_SHARE = 1 / 3  # of the deadline, for an object that could not be read 
 LOOKUPS, LOOKUPS_S = 128, 5.0
 GIVEN_UP_S = 30.0  # for which an input chunk is not tried again, so that its job hears the same from all
 _PROBE = f"{PROBES}health"
+_STATUS = re.compile(r"status code: (\d{3}) ")
 _BROKEN = ("<Code>InternalError<", "500 Internal Server Error", "IncompleteBody")
 # An uploader can add unsigned headers, such as an encryption key of their own. No retry gets past those.
 _UNREADABLE_UPLOAD = (
@@ -448,9 +451,11 @@ def _translating(key: str, *, seaweed: bool = False) -> Iterator[None]:
     except BaseError as error:
         text, summary = str(error), str(error).partition("\n")[0][:300]
         denied = seaweed and "performing PUT" in text and "<Code>AccessDenied<" in text
-        if denied or "<Code>QuotaExceeded<" in text or "507 Insufficient Storage" in text:
-            advice = "delete cohorts or tables, or ask the operator for more space"
-            raise Refused("no-room", f"the store is full and has no room for {key}; {advice}") from error
+        status = int(found[1]) if (found := _STATUS.search(text)) else 0
+        if denied or s3_errors.is_full(status, text):
+            raise s3_errors.no_room(key) from error
+        if 300 <= status < 500:
+            summary = f"{key}: {s3_errors.describe(status, text)}"
         if is_staged(key) and not key.endswith("/") and any(sign in text for sign in _UNREADABLE_UPLOAD):
             raise Corrupt(f"{key} was uploaded with headers that make it unreadable") from error
         if "kind: Connect" in text:

@@ -9,7 +9,8 @@ import time
 import httpx
 
 from kinmul.config import Config
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import Unavailable
+from kinmul.net import s3_errors
 from kinmul.net.policy import TryAgain
 from kinmul.store import connection, signatures, versions
 from kinmul.store.keys import PROBES
@@ -52,7 +53,7 @@ async def _copies(http: httpx.AsyncClient, config: Config, endpoint: str) -> boo
         config, endpoint, [(_SOURCE, 1), (_TARGET, 1)], connection.PROBE_URL_LIFE_S
     )
     if not (plain := await _put(http, source, {})).is_success:
-        raise TryAgain(f"HTTP {plain.status_code} for a signed upload")
+        raise TryAgain(f"a signed upload got {s3_errors.describe(plain.status_code, plain.text)}")
     copy = await _put(http, target, {"x-amz-copy-source": f"/{config.bucket}/{_SOURCE}"})
     if not copy.is_success and copy.status_code not in (400, 403, 501):
         raise TryAgain(f"HTTP {copy.status_code} for a signed upload")
@@ -61,6 +62,6 @@ async def _copies(http: httpx.AsyncClient, config: Config, endpoint: str) -> boo
 
 async def _put(http: httpx.AsyncClient, url: str, headers: dict[str, str]) -> httpx.Response:
     answer = await http.put(url, headers=headers, content=b"?")
-    if answer.status_code == httpx.codes.INSUFFICIENT_STORAGE or "<Code>QuotaExceeded<" in answer.text:
-        raise Refused("no-room", "the store is full; delete cohorts or tables that are no longer needed")
+    if s3_errors.is_full(answer.status_code, answer.text):
+        raise s3_errors.no_room("uploads")
     return answer

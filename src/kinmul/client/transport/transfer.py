@@ -16,6 +16,7 @@ import httpx
 from kinmul.client.transport.service import ServiceConnection, address, translating
 from kinmul.data import chunks
 from kinmul.errors import Refused
+from kinmul.net import s3_errors
 from kinmul.net.policy import Attempt, TryAgain
 from kinmul.protocol import models
 
@@ -28,7 +29,6 @@ STREAMS = 16  # a stream idles for a round trip and the store's own delay before
 BATCH = 128  # chunks signed at once
 SIGNED_PER_STREAM = 16  # at most, since tiles that are not archived yet are hurried once they are asked for
 PART = 1 << 18  # bytes, after each of which a transfer reports progress and asks if it is still wanted
-_FULL = (b"<Code>AccessDenied</Code>", b"<Code>QuotaExceeded</Code>")
 
 # httpx logs every URL, and a signed one opens a chunk to whoever reads the log.
 logging.getLogger("httpx").addFilter(lambda record: "X-Amz-Signature" not in record.getMessage())
@@ -114,12 +114,13 @@ class Transfer:
 
     def put(self, chunk: int, data: bytes) -> None:
         def judge(status: int, body: bytes) -> None:
-            if status == httpx.codes.INSUFFICIENT_STORAGE or any(sign in body for sign in _FULL):
-                raise Refused(
-                    "no-room", "the store is full; delete cohorts or tables that are no longer needed"
-                )
+            if s3_errors.is_full(status, _text(body)):
+                raise s3_errors.no_room("this upload")
+            if s3_errors.code(_text(body)) == "AccessDenied":
+                advice = "ask the operator to check the bucket's policy, and to run `kinmul doctor`"
+                raise Refused("unauthorized", f"the store denied the upload (AccessDenied); {advice}")
             if not httpx.codes.is_success(status):
-                raise TryAgain(f"HTTP {status}")
+                raise TryAgain(s3_errors.describe(status, _text(body)))
 
         self._sizes[chunk], self._unsigned[chunk] = len(data), None
         self._request(chunk, data, judge)
@@ -133,7 +134,7 @@ class Transfer:
             if status == httpx.codes.INTERNAL_SERVER_ERROR:
                 raise _Broken("is missing (HTTP 500)")
             if not httpx.codes.is_success(status):
-                raise TryAgain(f"HTTP {status}")
+                raise TryAgain(s3_errors.describe(status, _text(body)))
             if not intact(body, digest):
                 raise Unreadable("fails its hash")
             return body
@@ -226,11 +227,18 @@ def _exchange(
         http.stream(method, url, content=content, headers=headers, timeout=timeout_s) as reply,
     ):
         try:
-            return reply.status_code, b"".join(_watched(reply.iter_bytes(), attempt))
+            body = b"".join(_watched(reply.iter_bytes(), attempt))
         except httpx.RemoteProtocolError:  # a store that notices rot after the headers can only hang up
             if data is None:
                 raise _Broken("is cut short") from None
             raise
+    if data is not None and "SeaweedFS" in reply.headers.get("server", "") and b"expired" not in body:
+        body = body.replace(b">AccessDenied<", b">QuotaExceeded<")  # the bundled one says so when it is full
+    return reply.status_code, body
+
+
+def _text(body: bytes) -> str:
+    return body.decode(errors="replace")
 
 
 def _watched(parts: Iterable[bytes], attempt: Attempt) -> Iterator[bytes]:
