@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** Kinship now refuses a human cohort that calls X both 23 and X, and says how to give them one name. A file that shows none of these signs, such as sheep's autosomes alone in a `.bed`, cannot be told from people's. It is read as plink2 reads it without a species, and needs `--all-chromosomes`. In sheep, a variant on 23 and one on X with the same name, position and alleles are still refused, since they may be a copy in people.
 
-**Test.** `test_nor_from_sheep_in_one_file_or_in_several` and the next three tests in `tests/genotypes/test_unread_labels.py`.
+**Test.** `test_autosomes_are_not_chosen_from_undeclared_sheep_in_one_file_or_in_several` and the next three tests in `tests/genotypes/test_unread_labels.py`.

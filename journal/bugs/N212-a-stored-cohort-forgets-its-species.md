@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** One more step in the provenance of such cohorts. A cohort that an earlier client stored has no record of its species, and must be uploaded again or be given `--all-chromosomes`.
 
-**Test.** `test_nor_from_what_was_stored_of_such_a_file` in `tests/genotypes/test_unread_labels.py`.
+**Test.** `test_a_stored_cohort_remembers_the_declaration` in `tests/genotypes/test_unread_labels.py`.

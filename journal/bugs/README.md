@@ -288,5 +288,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
 | N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a tester |
 | N282 | [A colleague's job keeps an erased user's genotypes](N282-a-colleagues-job-keeps-erased-genotypes.md) | a tester |
+| N365 | [The service calls a sheep's autosomes X, Y and MT](N365-sheeps-autosomes-are-called-x.md) | a tester |
 | N366 | [Variables in a node's environment decide where genotypes go](N366-the-environment-redirects-the-store.md) | the review |
 | N367 | [A bucket with versions keeps every deleted genotype](N367-a-bucket-with-versions-erases-nothing.md) | the review |
+| N368 | [A web server that answers 400, 401 or 403 ends a client's failover](N368-a-web-servers-refusal-ends-a-failover.md) | a tester |

@@ -130,21 +130,20 @@ def test_autosomes_are_not_chosen_from_more_chromosomes_than_people_have(tmp_pat
 
 
 @pytest.mark.parametrize("ending", [".pvar", ".pvar.zst", ".vcf", ".vcf.gz"])
-def test_nor_from_a_file_that_declares_another_species(tmp_path, ending):
-    plain = (path := write(DATA, tmp_path / ("a.pgen" if "pvar" in ending else "a.vcf"))).with_suffix(
-        ending[:5].rstrip(".")
-    )
+def test_a_files_declaration_tells_its_autosomes(tmp_path, ending):
+    plain = (
+        path := write(on(*range(12, 22)), tmp_path / ("a.pgen" if "pvar" in ending else "a.vcf"))
+    ).with_suffix(ending[:5].rstrip("."))
     text = plain.read_bytes().replace(b"#CHROM", b"##chrSet=<autosomePairCt=19>\n#CHROM")
     plain.unlink()
     pack = {"zst": zstandard.compress, "gz": gzip.compress}.get(ending.rpartition(".")[2], bytes)
     (file := tmp_path / f"a{ending}").write_bytes(pack(text))
     path = path if "pvar" in ending else file
     assert open_source(path).markers == 10
-    with pytest.raises(Refused, match="19 autosomes"):
-        open_source(path, autosomes_if_known=True)
+    assert open_source(path, autosomes_if_known=True).markers == 8
 
 
-def test_nor_from_what_was_stored_of_such_a_file(tmp_path):
+def test_a_stored_cohort_remembers_the_declaration(tmp_path):
     path = write(on(*range(11, 21)), tmp_path / "pigs.pgen")
     contigs = "".join(f"##contig=<ID=scaffold{number}>\n" for number in range(60_000))
     pvar = path.with_suffix(".pvar")
@@ -156,12 +155,11 @@ def test_nor_from_what_was_stored_of_such_a_file(tmp_path):
     stored = open_stored(service, info, "refuse")
     assert read_source(stored, Reading(extract=["rs1", "rs2"])).markers == 2
     for option in "autosomes", "autosomes_if_known":
-        with pytest.raises(Refused, match="18 autosomes"):
-            read_source(stored, Reading(**{option: True}))
+        assert read_source(stored, Reading(**{option: True})).markers == 8
 
 
 @pytest.mark.parametrize("ending", [".bed", ".vcf"])
-def test_nor_from_sheep_in_one_file_or_in_several(tmp_path, ending):
+def test_autosomes_are_not_chosen_from_undeclared_sheep_in_one_file_or_in_several(tmp_path, ending):
     flock = on(1, 20, 21, 22, 23, 24, 25, 26, "X", "X")
     parts = [write(flock.take(columns=slice(n, n + 2)), tmp_path / f"{n}{ending}") for n in range(0, 10, 2)]
     for given in write(flock, tmp_path / f"flock{ending}"), parts:
@@ -220,8 +218,7 @@ def test_a_vcf_that_plink2_wrote_for_sheep_is_not_damaged(tmp_path, packed):
         gzip.compress(text) if packed else text
     )
     assert np.array_equal(codes(open_source(path)), DATA.calls)
-    with pytest.raises(Refused, match="26 autosomes"):
-        open_source(path, autosomes_if_known=True)
+    assert open_source(path, autosomes_if_known=True).steps[1][:2] == ("chr-set", 26)
 
 
 def test_dosages_of_sheep_are_not_taken_for_those_of_x(tmp_path):

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -10,11 +11,12 @@ from kinmul.errors import Refused
 
 UNKNOWN_ALLELE = "."
 UNNAMED = "."  # as VCF writes it
-DECLARED = "chr-set"  # the step that records a file's number of autosomes, unless that is 22
+DECLARED = "chr-set"  # the step that records how many autosomes a file declares
 ABSENT = "absent"  # the step that records what --absent said of a file that has only variant sites
 COUNTS_FIRST = "counted-allele"  # the step that records that a frame names the allele which it counts
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
-_CHROMOSOMES = {"23": "X", "24": "Y", "25": "XY", "26": "MT"}  # PLINK 1 writes numbers
+HUMAN_AUTOSOMES = 22
+_AFTER_AUTOSOMES = {1: "X", 2: "Y", 3: "XY", 4: "MT"}  # PLINK 1 numbers them on from the last autosome
 # Human X, Y and MT in RefSeq and in GenBank: of GRCh37 and GRCh38, and then of T2T-CHM13.
 _OTHER_ACCESSIONS = {
     *("NC_000023", "NC_000024", "NC_012920", "NC_001807", "CM000685", "CM000686", "J01415"),
@@ -98,18 +100,24 @@ def refuse_control_characters(*lists: Iterable[str] | None) -> None:
             )
 
 
-def is_autosome(chromosome: str) -> bool:
-    """Every chromosome but X, Y, MT and a bird's Z and W is an autosome, as plink2 assumes for humans."""
-    bare = _normalised(chromosome)
-    return bare not in ("X", "Y", "MT", "Z", "W") and bare.partition(".")[0] not in _OTHER_ACCESSIONS
+def is_autosome(chromosome: str, autosomes: int | None = None) -> bool:
+    """Whether kinship counts a chromosome, in a species that has declared this many autosomes, or in people.
+
+    As in plink2, the pseudo-autosomal XY, the unplaced 0 and contigs with other names count.
+    """
+    name = _normalised(chromosome, autosomes)
+    other = name in ("X", "Y", "MT", "Z", "W") or name.partition(".")[0] in _OTHER_ACCESSIONS
+    return not (other or is_beyond(name, autosomes))
 
 
-def marker_differences(a: Iterable[Marker] | None, b: Iterable[Marker] | None, limit: int = 3) -> str | None:
+def marker_differences(
+    a: Iterable[Marker] | None, b: Iterable[Marker] | None, limit: int = 3, *, autosomes: int | None = None
+) -> str | None:
     """Why two equally long lists of markers cannot be multiplied as they are, or None if they can."""
     if a is None or b is None:
         return None
     pairs = enumerate(zip(a, b, strict=True))
-    differing = [(number, x, y) for number, (x, y) in pairs if x != y and not _same(x, y)]
+    differing = [(number, x, y) for number, (x, y) in pairs if x != y and not _same(x, y, autosomes)]
     if not differing:
         return None
     first = "; ".join(f"marker {n + 1:,} is {x} in one and {y} in the other" for n, x, y in differing[:limit])
@@ -182,11 +190,11 @@ def same_alleles(a: tuple[str, str], b: tuple[str, str]) -> bool:
 
 def is_not_human(chromosome: str) -> bool:
     """Whether it is a bird's Z or W, or its number is beyond 28, PLINK's last for people."""
-    return _bare(chromosome) in ("Z", "W") or is_beyond(chromosome, 28)
+    return bare_name(chromosome) in ("Z", "W") or is_beyond(chromosome, 28)
 
 
 def is_beyond(chromosome: str, last: int | None) -> bool:
-    bare = _bare(chromosome)
+    bare = bare_name(chromosome)
     return last is not None and bare.isdecimal() and len(bare) < 10 and int(bare) > last
 
 
@@ -198,38 +206,45 @@ def recorded_autosomes(steps: Iterable[Step]) -> int | None:
 
 def numbered_past_22(chromosomes: Iterable[str]) -> bool:
     """Whether 23 follows 22 although X has its letter, as in sheep."""
-    return {"22", "23", "X"} <= set(map(_bare, chromosomes))
+    return {"22", "23", "X"} <= set(map(bare_name, chromosomes))
 
 
-def spelling(markers: Iterable[Marker]) -> Callable[[str], str]:
+def spelling(markers: Iterable[Marker], autosomes: int | None) -> Callable[[str], str]:
     """What normalises one cohort's chromosomes. 23 beside X is X, unless the cohort cannot be of people."""
-    return _bare if any(map(is_not_human, {marker.chromosome for marker in markers})) else _normalised
+    if autosomes:
+        return partial(_normalised, autosomes=autosomes)
+    return bare_name if any(map(is_not_human, {marker.chromosome for marker in markers})) else _normalised
 
 
-def places(*sides: Sequence[Marker]) -> list[list[tuple[str, int | str]]]:
-    """Of each cohort's markers. 23 is not X if a cohort has both, or more chromosomes than people have."""
-    name = naming(*({marker.chromosome for marker in side} for side in sides))
+def places(*sides: Sequence[Marker], autosomes: int | None) -> list[list[tuple[str, int | str]]]:
+    """The normalised chromosome and the position of each cohort's markers."""
+    name = naming(sides, autosomes)
     return [[(name(marker.chromosome), marker.position or marker.name) for marker in side] for side in sides]
 
 
-def naming(*chromosomes: Iterable[str]) -> Callable[[str], str]:
-    """What normalises the chromosomes of these cohorts."""
-    written = [set(map(_bare, side)) for side in chromosomes]
+def naming(sides: Iterable[Sequence[Marker]], autosomes: int | None) -> Callable[[str], str]:
+    """As `spelling`, for several cohorts. Nor is 23 taken for X if one of them has both."""
+    if autosomes:
+        return partial(_normalised, autosomes=autosomes)
+    written = [set(map(bare_name, {marker.chromosome for marker in side})) for side in sides]
     twice = any(len(set(map(_normalised, side))) < len(side) for side in written)
-    return _bare if twice or any(map(is_not_human, chain(*written))) else _normalised
+    return bare_name if twice or any(map(is_not_human, chain(*written))) else _normalised
 
 
-def _normalised(chromosome: str) -> str:
-    return _CHROMOSOMES.get(bare := _bare(chromosome), bare)
+def _normalised(chromosome: str, autosomes: int | None = None) -> str:
+    bare, last = bare_name(chromosome), autosomes or HUMAN_AUTOSOMES
+    return _AFTER_AUTOSOMES.get(int(bare) - last, bare) if bare.isdecimal() and len(bare) < 10 else bare
 
 
-def _bare(chromosome: str) -> str:
+def bare_name(chromosome: str) -> str:
+    """A chromosome's name without its prefix. A number stays a number."""
     bare = chromosome.upper().removeprefix("CHR")
     if len(bare) == 2:  # `plink2 --output-chr 0M` writes 01, 0X and 0M
         bare = bare.removeprefix("0")
     return "MT" if bare == "M" else bare
 
 
-def _same(a: Marker, b: Marker) -> bool:
+def _same(a: Marker, b: Marker, autosomes: int | None) -> bool:
     same_name = a.name == b.name or UNNAMED in (a.name, b.name)
-    return same_name and a.place == b.place and same_alleles(a.alleles, b.alleles)
+    here, there = ((_normalised(each.chromosome, autosomes), each.position or each.name) for each in (a, b))
+    return same_name and here == there and same_alleles(a.alleles, b.alleles)

@@ -1,51 +1,95 @@
-"""Which chromosomes are autosomes is known only for people, so other species' are not chosen from."""
+"""Finds out how many autosomes a cohort's species has.
+
+A file may declare that. One that does not is read as people's, in which PLINK writes X, Y and MT as 23, 24
+and 26, unless its markers speak against it. Then autosomes are not chosen from it.
+"""
 
 import contextlib
 import gzip
 import re
 import zlib
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Iterable
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import IO
 
 import zstandard
 
-from kinmul.data.labels import is_not_human, numbered_past_22
+from kinmul.data.labels import HUMAN_AUTOSOMES, bare_name, is_not_human, numbered_past_22
 from kinmul.data.panel import bad_file
+from kinmul.errors import Refused
 
 _BLOCK_BYTES = 1 << 20
 _HEAD_BLOCKS = 64  # the declaration follows the contigs, of which a draft genome has very many
 _DECLARATION = re.compile(rb"^##chrSet=<[^>\n]*(autosomePairCt|haploidAutosomeCt)=(\d{1,9})", re.MULTILINE)
 _CONTIG = re.compile(rb"^##contig=<ID=(\w+)[,>]", re.MULTILINE)
+NUMBERED = frozenset({"23", "24", "26"})  # X, Y and MT in people, and autosomes in many other species
+_MT_BASES = 17_000  # people's MT has 16,569
+_SHORT_BASES = range(10_000_000, 100_000_000)  # where a 23rd autosome ends. People's X ends at 155 million
+_ENOUGH = 20  # markers on a chromosome, for their number or their extent to show anything
 _REMEDY = (
-    "kinmul knows the autosomes only of people. Choose them first (`plink2 --autosome`), leave out "
-    "--autosomes, and give kinship and grm --all-chromosomes"
+    "If it has only autosomes, leave out --autosomes, and give kinship and grm --all-chromosomes. Otherwise "
+    "use a .pgen or VCF that declares the species, as `plink2 --chr-set 26` or `--human` writes it"
 )
 
 
-def refuse_other_chromosomes(path: Path | str, chromosomes: Collection[str]) -> None:
-    if strange := sorted(filter(is_not_human, chromosomes)):
-        raise bad_file(path, f"has a chromosome {strange[0]}, and {_REMEDY}")
-    if numbered_past_22(chromosomes):
-        raise bad_file(
-            path,
-            "brings the cohort both a chromosome 23 and X. If both are X, give them one name "
-            f"(`plink2 --output-chr MT`). If not, {_REMEDY}",
-        )
+class Census:
+    """Counts the markers on each chromosome of a cohort, and notes how far they reach."""
+
+    def __init__(self) -> None:
+        self.counts: Counter[str] = Counter()
+        self._ends: Counter[str] = Counter()
+
+    def add(self, places: Iterable[tuple[str, int]]) -> None:
+        """Takes the chromosome and the position of some markers."""
+        for chromosome, run in groupby(places, key=itemgetter(0)):
+            name, positions = bare_name(chromosome), [position for _, position in run]
+            self.counts[name] += len(positions)
+            self._ends[name] = max(self._ends[name], *positions)
+
+    def require_human(self, name: str) -> None:
+        """Refuses a cohort whose chromosomes are unlike people's."""
+        if sign := self._sign_of_another_species():
+            why = f"{name} declares no species and {sign}, so kinmul cannot tell which are its autosomes"
+            raise Refused("bad-input", f"{why}. {_REMEDY}")
+
+    def _sign_of_another_species(self) -> str | None:
+        counts, ends = self.counts, self._ends
+        if strange := sorted(filter(is_not_human, counts)):
+            return f"has a chromosome {strange[0]}"
+        if numbered_past_22(counts):
+            return "has both a chromosome 23 and X"
+        if ends["26"] > _MT_BASES:
+            return f"has a chromosome 26 that reaches {ends['26']:,}, too far for people's MT"
+        # Arrays and sequencing give Y at most a quarter as many markers as X.
+        before = counts["22"], counts["23"]
+        if all(before) and counts["24"] >= max(_ENOUGH, max(before) / 2):
+            return f"has {counts['24']:,} markers on chromosome 24, too many for people's Y"
+        if min(counts["22"], counts["23"]) >= _ENOUGH and ends["23"] in _SHORT_BASES:
+            return f"has a chromosome 23 that ends at {ends['23']:,}, too early for people's X"
+        return None
 
 
 def declared_autosomes(path: Path) -> int | None:
-    """plink2 writes the species into a .pvar, VCF or BCF file. None is people, or no declaration."""
+    """The number of autosomes that plink2 has written into a .pvar, VCF or BCF file, if any."""
     headed = map(path.with_suffix, (".pvar", ".pvar.zst")) if path.suffix == ".pgen" else [path]
     for file in filter(Path.is_file, headed):
-        if (found := _DECLARATION.search(_head(file))) and int(found[2]) != 22:
+        if found := _DECLARATION.search(_head(file)):
             return int(found[2])
     return None
 
 
-def refuse_other_declaration(name: Path | str, autosomes: int | None) -> None:
-    if autosomes is not None:
-        raise bad_file(name, f"says that there are {autosomes} autosomes, and {_REMEDY}")
+def declared_by_all(paths: Iterable[Path]) -> int | None:
+    """The number of autosomes that a cohort's files declare. Those that declare one must agree."""
+    first = None
+    for path in paths:
+        own = declared_autosomes(path)
+        if own and first and own != first:
+            raise bad_file(path, f"declares {own} autosomes, and the files before it {first}")
+        first = first or own
+    return first
 
 
 def last_autosome(path: Path) -> int:
@@ -60,7 +104,7 @@ def last_autosome(path: Path) -> int:
             "has DS without GT, and the header lists both 23 and X, so nothing shows whether it is on an "
             "autosome; give its GT too, or a header line such as ##chrSet=<autosomePairCt=26>"
         )
-    return 22
+    return HUMAN_AUTOSOMES
 
 
 def _head(path: Path) -> bytes:

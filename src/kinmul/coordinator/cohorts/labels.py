@@ -1,7 +1,6 @@
 """A cohort's labels: checked and packed for the ledger, and compared before two cohorts are multiplied."""
 
 import zlib
-from collections import Counter
 from collections.abc import Iterator
 from itertools import repeat
 from typing import Any
@@ -10,6 +9,7 @@ from pydantic_core import PydanticSerializationError
 
 from kinmul.config import MIB
 from kinmul.coordinator.offload import INLINE_BYTES
+from kinmul.data import species
 from kinmul.data.labels import (
     UNKNOWN_ALLELE,
     Marker,
@@ -18,7 +18,6 @@ from kinmul.data.labels import (
     comparable,
     counts_first,
     is_autosome,
-    is_beyond,
     marker_differences,
     recorded_autosomes,
     refuse_control_characters,
@@ -102,18 +101,23 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
         return "other" in shared and are_a_frames(side["counted"], side["other"])
 
     left, right = map(markers, sides)
+    steps = _steps(a), _steps(b)
+    autosomes = recorded_autosomes(steps[0] + steps[1])
     if any(map(is_frame, sides)):
         lists = list(left), list(right)
-        known = any(map(counts_first, lists, (_steps(a), _steps(b))))
-        return marker_differences(*comparable(*lists, order_is_known=known))
-    return marker_differences(left, right)
+        known = any(map(counts_first, lists, steps))
+        return marker_differences(*comparable(*lists, order_is_known=known), autosomes=autosomes)
+    return marker_differences(left, right, autosomes=autosomes)
 
 
 def not_autosomal(packed: PackedLabels) -> int:
-    """How many markers lie on X, Y or MT, or beyond the autosomes that the cohort's files declared."""
-    counts = Counter(_markers(packed).chromosomes or ())
+    """How many markers lie on X, Y or MT. Refuses a cohort in which 23, 24 or 26 may be autosomes."""
+    markers, census = _markers(packed), species.Census()
+    census.add(zip(markers.chromosomes or (), markers.positions or repeat(0), strict=False))
     declared = recorded_autosomes(_steps(packed))
-    return sum(n for name, n in counts.items() if not is_autosome(name) or is_beyond(name, declared))
+    if not declared and species.NUMBERED & census.counts.keys():
+        census.require_human("the cohort")
+    return sum(count for name, count in census.counts.items() if not is_autosome(name, declared))
 
 
 def _steps(packed: PackedLabels) -> list[Step]:

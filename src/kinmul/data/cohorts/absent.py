@@ -17,7 +17,7 @@ from kinmul.data.cohorts.alignment import Alignment, align_markers, could_be_sam
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.endings import READERS
-from kinmul.data.labels import ABSENT, Marker, naming, places
+from kinmul.data.labels import ABSENT, Marker, naming, places, recorded_autosomes
 from kinmul.data.packing import MISSING, ZEROS, count_by_sample, missing_as_zero
 from kinmul.errors import Refused
 
@@ -77,7 +77,7 @@ def settle_sites(a: Source, b: Source, reading: Reading) -> tuple[Source, Source
     doubtful = [side.samples <= FEW or _meaning(side, reading) == "ref" for side in (a, b)]
     if not (any(doubtful) and _names_alleles(a) and _names_alleles(b)):
         return a, b
-    found = align_markers(_markers(a), _markers(b))
+    found = align_markers(_markers(a), _markers(b), autosomes=recorded_autosomes(a.steps + b.steps))
     if not found.a_columns:  # aligning refuses that
         return a, b
     turned = replace(found, a_columns=found.b_columns, b_columns=found.a_columns)
@@ -135,11 +135,12 @@ def _lacks_sites(side: Source, other: Source, found: Alignment, reading: Reading
 def _absent_markers(side: Source, other: Source) -> list[Marker]:
     """The other cohort's markers that the files of `side` do not list, on the chromosomes that they do."""
     ours, theirs = _markers(side), _markers(other)
-    own_places, their_places = places(ours, theirs)
+    autosomes = recorded_autosomes(side.steps + other.steps)
+    own_places, their_places = places(ours, theirs, autosomes=autosomes)
     listed = defaultdict(list)
     for place, marker in zip(own_places, ours, strict=True):
         listed[place].append(marker)
-    name = naming(*({marker.chromosome for marker in each} for each in (ours, theirs)))
+    name = naming((ours, theirs), autosomes)
     left_out = {(name(chromosome), at) for chromosome, positions in side.left_out.items() for at in positions}
     chromosomes = {chromosome for chromosome, _ in listed}
     return [

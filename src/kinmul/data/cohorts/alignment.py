@@ -17,6 +17,7 @@ from kinmul.data.labels import (
     counts_first,
     marker_differences,
     places,
+    recorded_autosomes,
     same_alleles,
 )
 from kinmul.errors import Refused
@@ -59,7 +60,7 @@ def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False)
         _refuse_other_orders(a.labels.markers, b.labels.markers, known)
     if not align:
         return a, _in_order(a, b, left, right)
-    found = align_markers(left, right)
+    found = align_markers(left, right, autosomes=recorded_autosomes(a.steps + b.steps))
     _refuse_loss(a, b, found, Reading(allow_marker_loss=allow_marker_loss))
     a, b = (
         a.take(found.a_columns).after("align", b.origin, found.a_report),
@@ -68,10 +69,12 @@ def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False)
     return a, replace(b, labels=replace(b.labels, markers=a.labels.markers))
 
 
-def align_markers(a: Sequence[Marker], b: Sequence[Marker], *, same_set: bool = False) -> Alignment:
+def align_markers(
+    a: Sequence[Marker], b: Sequence[Marker], *, same_set: bool = False, autosomes: int | None = None
+) -> Alignment:
     """`same_set` is for lists that must match in full. There a position does for a marker without a name."""
     at: defaultdict[tuple[str, int | str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
-    for side, of_side in enumerate(places(a, b)):
+    for side, of_side in enumerate(places(a, b, autosomes=autosomes)):
         for column, place in enumerate(of_side):
             at[place][side].append(column)
     shared: list[tuple[int, int, Relation]] = []
@@ -155,10 +158,15 @@ def _relate_alleles(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:
 
 def _in_order(a: Source, b: Source, left: list[Marker], right: list[Marker]) -> Source:
     """Returns B if its markers are A's, or reorders it if they are bare names in another order."""
-    why = marker_differences(left, right) if a.markers == b.markers else "their numbers differ"
+    autosomes = recorded_autosomes(a.steps + b.steps)
+    why = (
+        marker_differences(left, right, autosomes=autosomes)
+        if a.markers == b.markers
+        else "their numbers differ"
+    )
     if why is None:
         return b
-    columns = align_markers(left, right, same_set=a.markers == b.markers).b_columns
+    columns = align_markers(left, right, same_set=a.markers == b.markers, autosomes=autosomes).b_columns
     _refuse_other_count(a, b, f"pass --align to use the {len(columns):,} that can be matched")
     by_name = not left[0].counted
     if by_name and len(columns) == a.markers and not marker_differences(left, (right[j] for j in columns)):

@@ -23,12 +23,12 @@ def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:
         )
 
 
-def refuse_repeated_markers(name: str, markers: Sequence[Marker]) -> None:
+def refuse_repeated_markers(name: str, markers: Sequence[Marker], autosomes: int | None = None) -> None:
     """Two probes for one variant have different names and pass, as they do in PLINK."""
     known = [marker for marker in markers if marker.position or marker.name != UNNAMED]
     alike = Counter((marker.name, marker.position) for marker in known)  # so that few need be normalised
     variants: dict[Hashable, list[Marker]] = {}
-    spelt = spelling(markers)
+    spelt = spelling(markers, autosomes)
     for marker in known:
         if alike[marker.name, marker.position] > 1:
             # A/AT and AT/A are an insertion and a deletion, to which dbSNP often gives one name.
@@ -45,11 +45,11 @@ def refuse_repeated_markers(name: str, markers: Sequence[Marker]) -> None:
         )
 
 
-def refuse_overlap(files: Sequence[tuple[str, Sequence[Marker]]]) -> None:
+def refuse_overlap(files: Sequence[tuple[str, Sequence[Marker]]], autosomes: int | None = None) -> None:
     """`files` are the names and markers of one cohort's files. No variant may be in two of them."""
     homes: dict[Hashable, int] = {}
     repeated: list[tuple[Marker, str, str]] = []
-    spelt = spelling(marker for _, markers in files for marker in markers)
+    spelt = spelling((marker for _, markers in files for marker in markers), autosomes)
     for number, (name, markers) in enumerate(files):
         for marker in markers:
             keys = _identities(marker, spelt(marker.chromosome))

@@ -16,7 +16,7 @@ from kinmul.data import species
 from kinmul.data.cohorts import duplicates
 from kinmul.data.cohorts.files import open_panel
 from kinmul.data.cohorts.reading import NameList, Names, Reading
-from kinmul.data.labels import DECLARED, Marker, SourceLabels, Step, is_autosome, label_text
+from kinmul.data.labels import DECLARED, Marker, SourceLabels, Step, bare_name, is_autosome, label_text
 from kinmul.data.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, check_name, read_text, split
 from kinmul.data.transposing import Transposed
 from kinmul.errors import Refused
@@ -49,7 +49,7 @@ def read_panels(
     paths: Sequence[Path], name: str, reading: Reading
 ) -> tuple[Transposed, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
     """The chosen calls, their labels, the steps that chose them, and the places of the other markers."""
-    selection = Selection(reading)
+    selection = Selection(reading, species.declared_by_all(paths))
     first = open_panel(paths[0], hard_calls=reading.hard_calls)
     with closing(first.slabs), closing(selection.calls(paths, first)) as calls:
         rows = selection.choose_samples(first.samples, first.families, paths[0])
@@ -58,8 +58,9 @@ def read_panels(
         if not reading.allow_duplicate_ids:
             duplicates.refuse_duplicate_ids(name, labels)
         by_sample = Transposed(calls, len(first.samples), None if reading.keep is None else np.array(rows))
+    selection.refuse_unknown_species(name)
     if paths[1:] and not reading.allow_duplicate_markers:
-        duplicates.refuse_overlap(selection.files)
+        duplicates.refuse_overlap(selection.files, selection.declared_autosomes)
     if selection.markers:
         selection.refuse_losses(name)
     counts = {what: count for what in _ON_READING if (count := selection.left_out[what])}
@@ -78,14 +79,15 @@ def short_name(paths: Sequence[Path]) -> str:
 
 
 class Selection:
-    def __init__(self, reading: Reading) -> None:
+    def __init__(self, reading: Reading, declared_autosomes: int | None) -> None:
         self.markers: list[Marker] = []
         self.files: list[tuple[str, list[Marker]]] = []  # the same markers, by the file that gave them
         self.left_out: Counter[str] = Counter()
         self.places_left_out: dict[str, array[int]] = defaultdict(lambda: array("q"))
         self.seen = 0  # markers, whether kept or not
-        self._chromosomes: set[str] = set()  # of all those markers
-        self.declared_autosomes: int | None = None
+        self._census = species.Census()  # of all those markers
+        self.declared_autosomes = declared_autosomes
+        self._dropped_as_haploid = False  # a dosage on 23, 24 or 26
         self._reading, self._autosomes = reading, reading.autosomes or reading.autosomes_if_known
         self._keep, self._names = _listed(reading.keep), _listed(reading.extract)
         self._extract = {name for line in self._names.lines for name in line} if self._names else None
@@ -120,9 +122,6 @@ class Selection:
             with closing(panel.slabs):
                 if panel.samples != first.samples or panel.families not in (None, families):
                     raise bad_file(path, "does not list the samples of the files before it in the same order")
-                self.declared_autosomes = self.declared_autosomes or species.declared_autosomes(path)
-                if self._autosomes:
-                    species.refuse_other_declaration(path, self.declared_autosomes)
                 start, seen = len(self.markers), self.seen
                 yield from (self._filter(slab, path) for slab in panel.slabs)
             if paths[1:] and self.seen == seen:
@@ -130,6 +129,11 @@ class Selection:
             self.files.append((str(path), self.markers[start:]))
             if self._reading.hard_calls and path.suffix != ".bed":
                 self.left_out["read_as_hard_calls"] += len(self.markers) - start
+
+    def refuse_unknown_species(self, name: str) -> None:
+        """Refuses if markers were chosen by their chromosomes as in people, who these may not be."""
+        if not self.declared_autosomes and (self._autosomes or self._dropped_as_haploid):
+            self._census.require_human(name)
 
     def refuse_losses(self, name: str) -> None:
         kept, dropped = len(self.markers), unusable(self.left_out)
@@ -161,9 +165,9 @@ class Selection:
 
     def choose_markers(self, markers: list[Marker], flaws: dict[int, Flaw], path: Path | str) -> list[int]:
         """The places of those to keep among a source's next markers."""
-        if self._autosomes and (new := {marker.chromosome for marker in markers} - self._chromosomes):
-            self._chromosomes |= new
-            species.refuse_other_chromosomes(path, self._chromosomes)
+        self._census.add((marker.chromosome, marker.position) for marker in markers)
+        unscaled = {bare_name(markers[row].chromosome) for row, flaw in flaws.items() if flaw == "unscaled"}
+        self._dropped_as_haploid |= bool(unscaled & species.NUMBERED)
         reasons = [self._reason(marker, flaws.get(row), path) for row, marker in enumerate(markers)]
         self.left_out.update(f"dropped_{reason}" for reason in reasons if reason)
         rows = [row for row, reason in enumerate(reasons) if not reason]
@@ -188,7 +192,7 @@ class Selection:
                 remedy = "rename it, or pass a list in Python"
                 raise bad_file(path, f"{marker.name!r} has a space, at which --extract cuts names; {remedy}")
             return "not_extracted"
-        if self._autosomes and not is_autosome(marker.chromosome):
+        if self._autosomes and not is_autosome(marker.chromosome, self.declared_autosomes):
             return "not_autosomal"
         if flaw and not self._reading.drop_unusable:
             raise bad_file(

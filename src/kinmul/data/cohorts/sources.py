@@ -9,7 +9,6 @@ from typing import Any, cast
 
 import numpy as np
 
-from kinmul.data import species
 from kinmul.data.cohorts import absent, duplicates, files
 from kinmul.data.cohorts.frequencies import called_enough, common_enough
 from kinmul.data.cohorts.reading import Location, Reading
@@ -45,7 +44,8 @@ def read_source(genotypes: Genotypes, reading: Reading) -> Source:
         source = _select(_read_array(_as_array(genotypes), reading), reading)
     # Aligning leaves out the markers that are listed twice, and counts them.
     if source.labels.markers and not (reading.allow_duplicate_markers or reading.align):
-        duplicates.refuse_repeated_markers(source.name, source.labels.markers)
+        autosomes = recorded_autosomes(source.steps)
+        duplicates.refuse_repeated_markers(source.name, source.labels.markers, autosomes)
     return filter_markers([absent.settle_calls(source, reading)], reading)[0]
 
 
@@ -125,11 +125,10 @@ def _select(source: Source, reading: Reading) -> Source:
             raise Refused("bad-input", f"{option} needs {needed}, and {source.name} names none; slice it")
     if not reading.filters:
         return source
-    if reading.autosomes or reading.autosomes_if_known:
-        species.refuse_other_declaration(source.name, recorded_autosomes(source.steps))
-    selection = Selection(reading)
+    selection = Selection(reading, recorded_autosomes(source.steps))
     rows = selection.choose_samples(samples, source.labels.families, source.name) if samples else None
     columns = selection.choose_markers(markers, {}, source.name)
+    selection.refuse_unknown_species(source.name)
     source = source.noting(selection.steps(source.samples, source.markers))
     if rows is not None and len(rows) < source.samples:
         source = source.take_samples(rows)
