@@ -16,7 +16,7 @@ from kinmul.ops.backup.archive import Archive, SnapshotManifest, new_name
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.backup.later import withdrawals_since
 from kinmul.ops.draining import drain_archive
-from kinmul.store import keys
+from kinmul.store import keys, versions
 from kinmul.store.client import Store, again_if_changed
 
 Progress = Callable[[int, int], None]  # objects done, and in all
@@ -165,6 +165,7 @@ async def restore(
     # A claim is for good, and the remedy for a database that refuses the rows is another database.
     await asyncio.to_thread(dump.require_loadable, config, rows, manifest.migrations)
     store, report = Store(config), TransferReport(name, len(manifest.objects) + len(manifest.lost))
+    await versions.refuse(config, "restore")
     await _claim_unused_bucket(config, store, ledger)
     history = list(dict.fromkeys([*manifest.history, name]))
     await claims.note_restore(store, history[0])  # every ledger that shares IDs with it knows the first
