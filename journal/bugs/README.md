@@ -287,6 +287,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T5 | [A store node that returns may be the last to erase](T5-a-returning-node-erases-late.md) | the review |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
 | N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a tester |
+| N355 | [`--method gcta` counts markers with one allele](N355-gcta-counted-monomorphic-markers.md) | the review |
+| N356 | [One machine that joins gets every job refused](N356-a-machine-that-joins-gets-jobs-refused.md) | the review |
 | N282 | [A colleague's job keeps an erased user's genotypes](N282-a-colleagues-job-keeps-erased-genotypes.md) | a tester |
 | N365 | [The service calls a sheep's autosomes X, Y and MT](N365-sheeps-autosomes-are-called-x.md) | a tester |
 | N366 | [Variables in a node's environment decide where genotypes go](N366-the-environment-redirects-the-store.md) | the review |
