@@ -290,6 +290,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N355 | [`--method gcta` counts markers with one allele](N355-gcta-counted-monomorphic-markers.md) | the review |
 | N356 | [One machine that joins gets every job refused](N356-a-machine-that-joins-gets-jobs-refused.md) | the review |
 | N282 | [A colleague's job keeps an erased user's genotypes](N282-a-colleagues-job-keeps-erased-genotypes.md) | a tester |
+| N345 | [A sample with few calls has dozens of relatives, and the worse duplicate is kept](N345-few-calls-make-relatives.md) | a tester |
+| N346 | [The web page searches only the closest pairs, and rounds ties its own way](N346-the-page-searches-only-the-closest-pairs.md) | a tester |
 | N365 | [The service calls a sheep's autosomes X, Y and MT](N365-sheeps-autosomes-are-called-x.md) | a tester |
 | N366 | [Variables in a node's environment decide where genotypes go](N366-the-environment-redirects-the-store.md) | the review |
 | N367 | [A bucket with versions keeps every deleted genotype](N367-a-bucket-with-versions-erases-nothing.md) | the review |
