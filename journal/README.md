@@ -74,6 +74,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Garbage goes only where there is a grave](collecting-garbage.md)
 - [A deleted key is never used again, and late writes go in a bounded time](late-deletes.md)
 - [The ledger and the store witness each other](marks.md)
+- [A job is accepted on the coordinators' word, and the store's mark follows](witnesses.md)
 - [Writes go beside SeaweedFS's S3 gateway](writes-beside-the-gateway.md)
 - [One policy for timeouts, retries and hedging](one-retry-policy.md), which replaces the next
 - [A slow store node, and a store that is slow everywhere](a-busy-store.md)

@@ -296,3 +296,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N366 | [Variables in a node's environment decide where genotypes go](N366-the-environment-redirects-the-store.md) | the review |
 | N367 | [A bucket with versions keeps every deleted genotype](N367-a-bucket-with-versions-erases-nothing.md) | the review |
 | N368 | [A web server that answers 400, 401 or 403 ends a client's failover](N368-a-web-servers-refusal-ends-a-failover.md) | a tester |
+| N310 | [Behind PgBouncer, jobs are accepted with `synchronous_commit = off`](N310-a-pooler-spreads-a-sessions-settings.md) | the review |
+| N311 | [With `host=a,b` and one port, a frozen first host hides the primary](N311-a-frozen-host-hides-the-primary.md) | the review |
