@@ -29,7 +29,7 @@ The price: an idle node's supervisor and OSD use about a tenth of a core, the wo
 ## An old disk is the same trap
 
 The issue asked only for the rule on emptied nodes. But let one node be away, another return on an old disk, and the third go down. The first two are a
-majority in which nobody has the new objects. So a running node counts the seconds, in its folder and in the marker beside it, and a folder with a lower count is old.
+majority in which nobody has the new objects. At first a running node counted the seconds, in its folder and in the marker beside it, and a folder with a lower count was old.
 
 Our first idea was to treat an old disk as an empty one. That deadlocks when one node is old, one emptied and the third sound: each of the two waits
 for the other to serve. An old node therefore starts its monitor when the two others have a quorum, or when both answer and one of them is held back too.
@@ -43,7 +43,29 @@ stayed up had the epoch but not all the objects: 10 of 100 were gone for good. W
 and the one that had been away agreed on their history, and the sound disk was overruled when it came. Our own test had passed because the sound OSD won the race.
 So the old node's OSD waits separately, until every placement group has settled its history without it, or, if another node is held back too, until all the rest are up.
 
-**Not covered.** A snapshot of the whole machine rolls the marker back too. A copy that was made in the last second of a node's life is not recognised.
+## Every disk that was not sealed is in doubt
+
+The count missed a copy from a node's last second, and confirmed objects were called missing (N281).
+
+| option | verdict |
+| --- | --- |
+| count faster | A write takes milliseconds, and Ceph has no hook before it confirms one. The gap only narrows. |
+| note the files' inodes and birth times beside the folder | It would catch `cp -a`, which is what our tests do, but no snapshot of a volume or a filesystem. |
+| doubt a killed node only if it had seen another away | Ceph gives up a killed OSD and confirms the next write before the node has looked again. |
+| doubt every folder that was not sealed at an orderly stop | Chosen. It needs no timing, and also covers a snapshot of a whole running machine. |
+
+The seal is a random word, in the folder and beside it, written after the daemons have ended. A start deletes the outer one, which works on a full disk too.
+
+The hard part is that after a power cut all nodes are in doubt, and none can wait for the others to serve.
+
+- **Monitors.** Each node reads the number of its monitor's last decision from the stopped database. When all three answer, the one that knows least waits until the other two vote. So the first quorum includes the one that knows most.
+- **OSDs** have no such order: under load each is ahead in other placement groups, and with many nodes they hold different ones. Starting them together is a race that the newest disk can lose.
+  So a node in doubt raises the pools' `min_size` to three before its OSD starts, and lowers it when the groups have peered with every node that had answered. Below `min_size` a group peers, but serves nothing and does not advance `last_epoch_started`, so a late disk still overrules the others.
+  Ceph's flags `noup` and `nodown` could do the same, but somebody would have to tell when all OSDs are about to boot.
+
+**The price** is waiting. With one node away, a second that crashes stays out until the first is back, even if the third has everything: the third cannot tell that from having been cut off itself.
+
+**Not covered.** A snapshot of a whole machine whose node is stopped holds both seals.
 
 ## What `ready` got wrong at first
 

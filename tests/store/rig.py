@@ -191,6 +191,13 @@ class Stores:
             self.processes.pop(name).wait()
             wait_until(lambda family=family: not any(map(alive, family)), f"{name} to end")
 
+    def stop(self, *names: str) -> None:
+        """In order, as an operator would."""
+        for name in names:
+            self.family(name)[0].terminate()
+        for name in names:
+            assert self.processes.pop(name).wait(DEADLINE_S) == 0
+
     @contextlib.contextmanager
     def paused(self, name: str) -> Iterator[None]:
         self._freeze(name)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from kinmul.bundled.ceph import reports
 from kinmul.errors import Unavailable
 from kinmul.store.client import Store
 from tests import logs
@@ -27,12 +28,6 @@ def stores(tmp_path: Path) -> Iterator[Stores]:
 def copy_disk(stores: Stores, name: str) -> None:
     with stores.paused(name):
         subprocess.run(["cp", "-a", stores.root / name / "data", stores.root / "old"], check=True)
-
-
-def let_the_copy_age(stores: Stores, name: str) -> None:
-    """A copy from a node's last second is not recognised. That is N281, which tests/cases shows."""
-    copied = int((stores.root / "old/count").read_text())
-    wait_until(lambda: int((stores.root / name / "data/count").read_text()) > copied + 1, "it to count")
 
 
 def put_old_disk_back(stores: Stores, name: str) -> None:
@@ -89,7 +84,6 @@ async def test_an_old_disk_makes_no_majority_with_a_node_that_was_away(stores: S
     copy_disk(stores, old)
     signal_all(stores.family(away), fault)
     new = await fill(store, "meanwhile", 30)
-    let_the_copy_age(stores, old)
     stores.kill(*stores.names)
     put_old_disk_back(stores, old)
 
@@ -118,7 +112,6 @@ async def test_an_old_disk_does_not_speak_for_objects_of_which_the_monitors_know
         copy_disk(stores, old)
         stores.kill(away)
         objects = await fill(Store(stores.config), "meanwhile", 100)
-        let_the_copy_age(stores, old)
         stores.kill(old, current)
         put_old_disk_back(stores, old)
         stores.spawn(old), stores.spawn(away)
@@ -131,6 +124,72 @@ async def test_an_old_disk_does_not_speak_for_objects_of_which_the_monitors_know
         signal_all(osd, signal.SIGCONT)
         stores.await_serving(*stores.names)
         assert await unreadable(Store(stores.config), objects) == []
+
+
+async def nothing_is_answered(stores: Stores, objects: dict[str, bytes]) -> bool:
+    reads = map(Store(stores.config, deadline_s=12).get, objects)
+    return set(map(type, await asyncio.gather(*reads, return_exceptions=True))) == {Unavailable}
+
+
+async def test_a_copy_from_the_last_moment_is_not_believed_if_the_newest_disk_fails_while_joining(
+    stores: Stores,
+) -> None:
+    """The node that was away is trusted, and its gateway is open. The copy's monitor has missed nothing."""
+    store, (current, away, old) = Store(stores.config), stores.names
+    stores.stop(away)
+    objects = await fill(store, "before", 20)
+    copy_disk(stores, old)
+    new = await fill(store, "meanwhile", 3)
+    stores.kill(current, old)
+    shutil.rmtree(stores.root / "old/monitor")
+    (stores.root / old / "data/monitor").rename(stores.root / "old/monitor")
+    put_old_disk_back(stores, old)
+    for name in stores.names:
+        stores.spawn(name)
+    signal_all(osd := wait_until(lambda: stores.part(current, "ceph-osd"), "its OSD"), signal.SIGSTOP)
+    wait_until(lambda: reports.of_all(stores.config)[stores.node(old)].osd_epoch, "the copy's OSD to be up")
+    assert await nothing_is_answered(stores, new)
+    signal_all(osd, signal.SIGCONT)
+    stores.await_serving(*stores.names)
+    assert short_of_copies(stores, objects | new) == set()
+    stores.kill(current)
+    assert await unreadable(store, objects | new | await fill(store, "later", 20)) == []
+
+
+async def test_only_the_folder_that_a_node_was_last_stopped_on_starts_without_the_third(
+    stores: Stores,
+) -> None:
+    store, (old, current, away) = Store(stores.config), stores.names
+    stores.stop(*stores.names)
+    subprocess.run(["cp", "-a", stores.root / old / "data", stores.root / "old"], check=True)
+    stores.spawn(old), stores.spawn(current)
+    new = await fill(store, "meanwhile", 20)
+    stores.stop(old, current)
+    put_old_disk_back(stores, old)
+    stores.spawn(old), stores.spawn(away)
+    assert await nothing_is_answered(stores, new)
+    wait_until(lambda: stores.waiting_for(old).startswith(f"{current} to return"), "it to say why it waits")
+    stores.start(current)
+    assert short_of_copies(stores, new) == set()
+
+
+@pytest.mark.parametrize("remedy", ["an empty folder", "start-anyway"])
+async def test_a_store_goes_on_after_a_crash_of_all_nodes_that_one_disk_did_not_survive(
+    stores: Stores, remedy: str
+) -> None:
+    store, (lost, *staying) = Store(stores.config), stores.names
+    objects = await fill(store, "before", 20)
+    stores.kill(*stores.names)
+    stores.empty(lost)
+    for name in staying:
+        stores.spawn(name)
+    wait_until(lambda: all(stores.waiting_for(n).startswith(f"{lost} to") for n in staying), "them to wait")
+    if remedy == "start-anyway":
+        for name in staying:
+            (stores.root / name / remedy).touch()
+    else:
+        stores.start(lost)
+    assert await unreadable(store, objects | await fill(store, "later", 20)) == []
 
 
 @pytest.mark.parametrize("step", ["--mkfs", "pool", "quota"])

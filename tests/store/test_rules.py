@@ -1,5 +1,8 @@
 """What the store nodes' reports mean, in cases that are hard to bring about on one machine."""
 
+import itertools
+from functools import partial
+
 from msgspec.structs import replace
 
 from kinmul.bundled.ceph import rules
@@ -52,22 +55,55 @@ def test_a_store_is_new_only_if_all_three_say_so() -> None:
     assert rules.wait_when_empty(C, True, [A, B], {A: Report(), B: Report()})
 
 
-def test_an_old_monitor_starts_after_the_other_two_unless_one_of_them_cannot() -> None:
+def in_doubt(version: int = 0) -> Report:
+    return Report(in_use=True, empty=False, in_doubt=True, monitor_version=version, waiting_for="others")
+
+
+def test_a_monitor_in_doubt_starts_after_the_other_two_unless_one_of_them_knows_less_and_waits() -> None:
+    waits = partial(rules.monitor_waits_in_doubt, 7, C, [A, B])
     alone, voting = running(quorum=0), running(quorum=2)
-    assert rules.monitor_waits_when_old([A, B], {A: alone})
-    assert rules.monitor_waits_when_old([A, B], {A: alone, B: alone})
-    assert not rules.monitor_waits_when_old([A, B], {A: voting, B: voting})
-    assert not rules.monitor_waits_when_old([A, B], {A: alone, B: Report(waiting_for="others")})
+    assert waits({A: alone}) and waits({A: alone, B: alone}) and waits({A: in_doubt(6)})
+    assert not waits({A: voting, B: voting})
+    assert not waits({A: alone, B: Report(waiting_for="others")})
+    assert waits({A: in_doubt(8), B: replace(in_doubt(6), monitor_started=True)})
 
 
-def test_an_old_osd_starts_once_every_group_has_done_without_it_or_nobody_is_left_to_ask() -> None:
-    assert not rules.osd_waits_when_old(C, [A, B], {A: running(all_groups("undersized+peered", (0,)))})
-    assert rules.osd_waits_when_old(C, [A, B], {A: running(all_groups("active+clean"))})
+def test_of_three_monitors_in_doubt_only_the_one_that_knows_least_waits() -> None:
+    for versions in itertools.product((5, 6, 7), repeat=3):
+        waiting = []
+        for node, version in (known := dict(zip((A, B, C), versions, strict=True))).items():
+            others = {peer: in_doubt(known[peer]) for peer in known if peer != node}
+            waiting += [version] if rules.monitor_waits_in_doubt(version, node, list(others), others) else []
+        assert waiting == [min(versions)]
+
+
+def test_an_osd_in_doubt_starts_once_every_group_has_done_without_it_or_nobody_is_left_to_ask() -> None:
+    waits = partial(rules.osd_waits_in_doubt, 7, C, [A, B])
+    alone = running(all_groups("undersized+peered", (0,)))
+    assert not waits({A: alone})
+    assert waits({A: replace(alone, in_doubt=True)})
+    assert waits({A: running(all_groups("active+clean"))})
     down = {A: running(all_groups("down", (0,)))}
-    assert rules.osd_waits_when_old(C, [A, B], down)
-    assert rules.osd_waits_when_old(C, [A, B], down | {B: Report(in_use=True)})
-    assert rules.osd_waits_when_old(C, [A, B], down | {B: running()})
-    assert not rules.osd_waits_when_old(C, [A, B], down | {B: Report(waiting_for="others")})
+    assert (
+        waits(down) and waits(down | {B: Report(in_use=True, empty=False)}) and waits(down | {B: running()})
+    )
+    assert not waits(down | {B: Report(waiting_for="others")})
+    assert waits(down | {B: in_doubt(8)}) and not waits(down | {B: in_doubt(7)})
+
+
+def test_disks_have_been_compared_only_when_every_witness_took_part_or_was_emptied() -> None:
+    waits = partial(rules.comparison_waits, C, [A, B])
+    two = {A: running(all_groups("undersized+peered", (0, 2))), C: replace(running(), in_doubt=True)}
+    assert waits(two) and waits(two | {B: in_doubt()}) and waits(two | {B: replace(running(), osd_epoch=9)})
+    assert waits(two | {A: running(all_groups("peering")), B: running()})
+    assert not waits(two | {B: Report()})
+    assert not waits(two | {A: running(all_groups("active"))})
+
+
+def test_two_copies_are_enough_again_if_the_node_that_demanded_three_was_emptied() -> None:
+    two = {A: running(all_groups("undersized+peered", (0, 1))), B: running()}
+    abandoned = partial(rules.comparison_was_abandoned, [A, B, C])
+    assert abandoned(two | {C: Report()}) and not abandoned(two) and not abandoned(two | {C: in_doubt()})
 
 
 def test_the_node_that_fills_first_decides_the_room() -> None:

@@ -31,6 +31,11 @@ def make_pools(ceph: Ceph) -> None:
     ceph.run(*(["ceph", "osd", "pool", "create", name, str(groups)] for name, groups in POOLS.items()))
 
 
+def require_copies(ceph: Ceph, copies: int) -> None:
+    """Lets a placement group serve only while so many of its OSDs are up."""
+    ceph.run(*(["ceph", "osd", "pool", "set", name, "min_size", str(copies)] for name in POOLS))
+
+
 def make_users(config: Config, ceph: Ceph) -> None:
     """Workers hold the user's key, so the bucket belongs to somebody else.
 

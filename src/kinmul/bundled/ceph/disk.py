@@ -4,6 +4,8 @@ import contextlib
 import ctypes
 import logging
 import os
+import re
+import secrets
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -47,7 +49,8 @@ class Disk:
         self.monitor, self.osd, self._block = Path("data/monitor"), Path("data/osd"), Path("data/osd/block")
         # The index does not fill the blocks that it takes. Among the objects, it would keep deleted bytes.
         self._index = Path("data/osd/block.db")
-        self._count, self._room, self._erased = Path("data/count"), Path("data/room"), Path("erased")
+        self._joined, self._room, self._erased = Path("data/count"), Path("data/room"), Path("erased")
+        self._seal = Path("data/seal")
         self.osd.parent.mkdir(exist_ok=True)
         disks.sync(directory, directory.parent)
 
@@ -55,12 +58,7 @@ class Disk:
     def is_empty(self) -> bool:
         """It counts as empty until its monitor and its OSD have both taken part once."""
         lacks_monitor = has_monitor(self._node) and not self.monitor.exists()
-        return lacks_monitor or not (self._count.exists() and self._block.exists())
-
-    @property
-    def is_old(self) -> bool:
-        """Whether an earlier copy of the folder has been put back."""
-        return not self.is_empty and _number_in(self._count) < self._last_count()
+        return lacks_monitor or not (self._joined.exists() and self._block.exists())
 
     @property
     def in_use(self) -> bool:
@@ -73,11 +71,35 @@ class Disk:
         write_private(Path("data/in-use"), "")
         history.record(self._config, self._node, self._directory)
 
-    def count(self) -> None:
-        """Makes every earlier copy of the folder an old one. The folder comes first, in case of a crash."""
-        count = 1 + max(_number_in(self._count), self._last_count())
-        write_private(self._count, str(count))
-        history.record_count(self._config, self._node, self._directory, count)
+    def record_joining(self) -> None:
+        with contextlib.suppress(OSError):  # a full disk must not take the node down
+            write_private(self._joined, "1")
+
+    def seal(self) -> None:
+        """Notes, in the folder and beside it, that this is its newest state. No daemon may be running."""
+        if outer := self._outer_seal():
+            with contextlib.suppress(OSError):  # the next start is then as careful as after a crash
+                write_private(self._seal, secrets.token_hex(16))
+                write_private(outer, self._imprint())
+
+    def break_seal(self) -> bool:
+        """Says whether the folder is as `seal` left it. Any other may lack confirmed writes."""
+        if not (outer := self._outer_seal()) or not outer.exists():
+            return False
+        intact = not self.is_empty and self._seal.exists() and outer.read_text() == self._imprint()
+        outer.unlink()
+        disks.sync(outer.parent)
+        return intact
+
+    def monitor_version(self, ceph: Ceph) -> int:
+        """The number of the last decision that its monitor accepted. That must not be running."""
+        listing = ["ceph-kvstore-tool", "rocksdb", f"{self.monitor}/store.db", "list", "paxos"]
+        try:
+            keys = ceph.output_of(listing, OFFLINE_S)
+        except CommandFailed as error:
+            log.warning("the monitor's database counts as the oldest, since %s", error)
+            return 0
+        return max(map(int, re.findall(rb"^paxos\t(\d+)$", keys, re.MULTILINE)), default=0)
 
     @property
     def room_when_whole(self) -> int:
@@ -156,8 +178,13 @@ class Disk:
     def _changed_at(self) -> list[int]:
         return [file.stat().st_mtime_ns for file in self._files().values()]
 
-    def _last_count(self) -> int:
-        return history.last_count(self._config, self._node, self._directory)
+    def _outer_seal(self) -> Path | None:
+        marker = history.held_data(self._config, self._node, self._directory)
+        return marker and marker.with_suffix(".seal")
+
+    def _imprint(self) -> str:
+        """The times tell apart a copy that was begun while the node ran, and finished after it stopped."""
+        return f"{self._seal.read_text()} {self._changed_at()}"
 
     def _wanted_size(self) -> int:
         capacity = self._config.store.capacity_bytes

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from kinmul.bundled.ceph import bucket, hanging, reports, rules
 from kinmul.bundled.ceph.disk import Disk
-from kinmul.bundled.ceph.programs import COPIES, RUN, Ceph, CommandFailed, has_monitor, number
+from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, RUN, Ceph, CommandFailed, has_monitor, number
 from kinmul.bundled.ceph.reports import Report
 from kinmul.config import Config, Node
 from kinmul.ledger.records import room
@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 
 LOOK_S, IDLE_LOOK_S = 0.4, 1
 REMIND_S = 30
-COUNT_S = 1  # a copy of the folder that is older than this is recognised
+PROBE_S = 1
 OSD_START_S = 30  # after an erasure; one that takes longer counts as away
 FAREWELL_S = 10  # in which the other emptied nodes learn that this one is empty too
 # These matter only if `policy.erase_within_s` is a minute or two, when the nodes would do little else.
@@ -53,6 +53,8 @@ def run(config: Config, node: Node, directory: Path) -> None:
             supervisor.keep_up()
         finally:
             (directory / "ready").unlink(missing_ok=True)
+            children.stop_all()
+            supervisor.seal()
 
 
 class Supervisor:
@@ -60,8 +62,11 @@ class Supervisor:
         self._config, self._node, self._directory = config, node, directory
         self._peers = [peer for peer in config.nodes_of("store") if peer != node]
         self._disk, self._ceph = Disk(config, node, directory), Ceph(config, node, children)
-        self._empty, self._old = self._disk.is_empty, self._disk.is_old
-        self._waiting_for = "a first look at the other nodes" if self._empty or self._old else ""
+        self._empty, sealed = self._disk.is_empty, self._disk.break_seal()
+        self._in_doubt = not (self._empty or sealed)
+        self._caught_up = sealed
+        self._version = self._disk.monitor_version(self._ceph) if self._in_doubt and has_monitor(node) else 0
+        self._waiting_for = "a first look at the other nodes" if not sealed else ""
         self._erasing, self._next_erasure = False, 0.0
         self._quota = bucket.Quota(config, self._ceph, children)
         self._refilling = bucket.Refilling(self._ceph, children)
@@ -70,7 +75,7 @@ class Supervisor:
         self._survey = reports.Survey(self._peers, own)
         self._watch = hanging.Watch(self._ceph.signal_daemons, self._survey.reports)
         reports.serve(node, own, self._report)
-        Poll(self._count_while_current, COUNT_S)
+        Poll(self._probe_the_disk, PROBE_S)
         if config.external.ledger_dsn or config.nodes_of("ledger"):
             Poll(lambda: self._room and room.report(config, *self._room), 1)
 
@@ -81,19 +86,43 @@ class Supervisor:
             in_use = any(report.in_use for report in self._survey.reports().values())
             if in_use and has_monitor(self._node) and not OVERRIDE.exists():
                 self._insist(self._ceph.forget_former_address)
-        elif self._old and has_monitor(self._node):
-            self._wait_for_the_others(partial(rules.monitor_waits_when_old, self._peers))
+        elif self._in_doubt and has_monitor(self._node):
+            rule = partial(rules.monitor_waits_in_doubt, self._version, self._node, self._peers)
+            self._wait_for_the_others(rule)
         if has_monitor(self._node):
             self._disk.format_monitor(self._ceph)
             self._ceph.start("monitor")
         if self._empty:
             self._wait(lambda: not has_monitor(self._node) or self._report().votes)
             self._insist(lambda: self._disk.format_osd(self._ceph))
-        elif self._old:
-            self._wait_for_the_others(partial(rules.osd_waits_when_old, self._node, self._peers))
         self._disk.grow(self._ceph)
+        if self._in_doubt:
+            self._settle_the_doubt()
         self._ceph.start("osd")
         OVERRIDE.unlink(missing_ok=True)
+
+    def seal(self) -> None:
+        """Lets the node start next time without waiting for the others. Its daemons must have ended."""
+        if self._caught_up:
+            self._disk.seal()
+
+    def _settle_the_doubt(self) -> None:
+        """Unless the others serve without this OSD, nothing is served until all have compared their disks.
+
+        Waiting until they are up would not do: one could die again before Ceph has heard what it knows.
+        """
+        others = self._wait_for_the_others(self._osd_waits_in_doubt)
+        if not (
+            rules.is_new(self._disk.in_use, self._peers, others) or rules.serve_without(self._node, others)
+        ):
+            witnesses = [peer for peer, report in others.items() if report.osd_epoch or report.in_doubt]
+            self._insist(partial(bucket.require_copies, self._ceph, COPIES))
+            self._ceph.start("osd")
+            self._wait_for_the_others(
+                lambda now: rules.comparison_waits(self._node, witnesses, {self._node: self._report(), **now})
+            )
+            self._insist(partial(bucket.require_copies, self._ceph, FEWEST_COPIES))
+        self._in_doubt, self._version = False, 0
 
     def open_gateway(self) -> None:
         """The first node makes the bucket, since two that did so at once would make two zones."""
@@ -120,6 +149,9 @@ class Supervisor:
                 self._limit_the_bucket(seen)
             if seen[self._node].leads and len(self._peers) >= COPIES:
                 self._refilling.allow(rules.missing_copies_fit(seen))
+            if seen[self._node].leads and rules.comparison_was_abandoned(self._peers, seen):
+                with contextlib.suppress(CommandFailed):
+                    bucket.require_copies(self._ceph, FEWEST_COPIES)
             if any(group.unfound for group in rules.groups(seen)):
                 self._drop_stuck_requests()
             if any(report.erasing for report in seen.values()):
@@ -139,6 +171,9 @@ class Supervisor:
             in_use=self._disk.in_use,
             waiting_for=self._waiting_for,
             empty=self._disk.is_empty,
+            in_doubt=self._in_doubt,
+            monitor_version=self._version,
+            monitor_started=self._ceph.has_started("monitor"),
             disk_bytes=disk_bytes,
             capacity_bytes=capacity_bytes,
             erasing=self._erasing and not self._watch.frozen,  # or the others would wait for its disk
@@ -149,23 +184,15 @@ class Supervisor:
     def _look(self) -> dict[Node, Report]:
         seen = {self._node: self._report()} | self._survey.reports()
         if self._empty and seen[self._node].osd_epoch:
-            self._count()
+            self._disk.record_joining()
             self._empty = False
         if rules.has_peered(self._node, seen):
-            self._old = False
+            self._caught_up = True
         return seen
 
-    def _count_while_current(self) -> None:
-        with self._watch.writing():
-            if self._empty or self._old:
-                with contextlib.suppress(OSError):
-                    write_private(RUN / "probe", "")
-            else:
-                self._count()
-
-    def _count(self) -> None:
-        with contextlib.suppress(OSError):  # a full disk must not take the node down
-            self._disk.count()
+    def _probe_the_disk(self) -> None:
+        with self._watch.writing(), contextlib.suppress(OSError):  # a full disk must not take the node down
+            write_private((RUN if self._empty else self._disk.osd.parent) / "probe", "probe")
 
     def _wait(self, until: Callable[[], object] = bool, seconds: float = math.inf) -> None:
         deadline = time.monotonic() + seconds
@@ -180,9 +207,10 @@ class Supervisor:
                 log.warning("trying again, since %s", error)
                 self._ceph.pause(1)
 
-    def _wait_for_the_others(self, rule: Callable[[rules.Reports], str]) -> None:
+    def _wait_for_the_others(self, rule: Callable[[rules.Reports], str]) -> rules.Reports:
+        """Returns the reports with which the rule was content."""
         said_at = 0.0
-        while reason := rule(self._survey.reports()):
+        while reason := rule(others := self._survey.reports()):
             if OVERRIDE.exists():
                 log.warning("not waiting for %s, because of the file %s", reason, OVERRIDE)
                 break
@@ -191,6 +219,12 @@ class Supervisor:
                 self._waiting_for, said_at = reason, time.monotonic()
             self._ceph.pause(LOOK_S)
         self._waiting_for = ""
+        return others
+
+    def _osd_waits_in_doubt(self, others: rules.Reports) -> str:
+        if rules.is_new(self._disk.in_use, self._peers, others):
+            return ""
+        return rules.osd_waits_in_doubt(self._version, self._node, self._peers, others)
 
     def _wait_when_empty(self, others: rules.Reports) -> str:
         if self._disk.in_use and self._all_were_emptied(others):

@@ -25,10 +25,10 @@ from kinmul.supervision.private_files import write_private
 log = logging.getLogger(__name__)
 
 PACKAGES = ("ceph-mon", "ceph-osd", "radosgw")
-_PROGRAMS = (*PACKAGES, "ceph", "ceph-bluestore-tool", "monmaptool", "rados", "radosgw-admin")
+_TOOLS = ("ceph", "ceph-bluestore-tool", "ceph-kvstore-tool", "monmaptool", "rados", "radosgw-admin")
 OFFSETS = {"gateway": 0, "report": 1, "monitor": 2, "osd": 3}  # the OSD chooses among all the other ports
 MONITORS = 3  # the first store nodes run one each
-COPIES = 3
+COPIES, FEWEST_COPIES = 3, 2
 COMMAND_S = 30
 RESTART_AFTER_S = 2
 RUN = Path("run")
@@ -43,7 +43,7 @@ _SETTINGS: dict[str, object] = {
     "ms_bind_msgr1": False,
     "auth_allow_insecure_global_id_reclaim": False,
     "osd_pool_default_size": COPIES,
-    "osd_pool_default_min_size": 2,
+    "osd_pool_default_min_size": FEWEST_COPIES,
     "osd_pool_default_pg_autoscale_mode": "off",  # it needs a manager, and there is none
     "mon_mgr_mkfs_grace": 10**9,  # or the monitors commit a complaint about that every second
     # By its size, a small disk would be drawn too rarely, and some placement groups would get only two OSDs.
@@ -114,7 +114,7 @@ class CommandFailed(NodeFailed):
 
 
 def require_installed() -> None:
-    if missing := [name for name in _PROGRAMS if not shutil.which(name)]:
+    if missing := [name for name in (*PACKAGES, *_TOOLS) if not shutil.which(name)]:
         raise NodeFailed(
             f"a replicated store runs on Ceph, and {missing[0]} is not installed here; on Debian or Ubuntu, "
             f"run `apt-get install --no-install-recommends {' '.join(PACKAGES)}`"
@@ -164,6 +164,9 @@ class Ceph:
             ending = signal.SIGTERM if part == "osd" else signal.SIGKILL
             child = self._children.start(part, argv, env=self._environment, stop_signal=ending, grace_s=2)
             self._running[part] = child, time.monotonic()
+
+    def has_started(self, part: str) -> bool:
+        return part in self._running
 
     def stop(self, part: str) -> None:
         self._children.stop(self._running.pop(part)[0])

@@ -45,6 +45,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     in_use: bool = False
     waiting_for: str = ""  # why the node does not start its monitor or its OSD
     empty: bool = True
+    in_doubt: bool = False  # its folder may be an old copy, and has not been compared with the others yet
+    monitor_version: int = 0  # while in doubt, how far its monitor had come before this start
+    monitor_started: bool = False
     quorum: int = 0  # how many monitors are in a quorum with its own, that one included
     leads: bool = False
     osd_epoch: int = 0  # 0 unless its OSD is up

@@ -1,9 +1,9 @@
 """What the nodes' reports mean: when a node may join, when another disk may be lost, and how much fits."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
-from kinmul.bundled.ceph.programs import COPIES, MONITORS, has_monitor, number
+from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, MONITORS, has_monitor, number
 from kinmul.bundled.ceph.reports import Group, Report
 from kinmul.config import Node
 
@@ -19,6 +19,8 @@ POOLS = {
 
 # Of the last `WATCHED_S`, for how long a node's small writes to its disk were waiting.
 WATCHED_S, HUNG_AFTER_S, SLOW_AFTER_S = 10, 5, 2.5
+
+_IN_DOUBT = "because it was not stopped in order, and its own disk may be an old copy"
 
 Reports = Mapping[Node, Report]
 
@@ -76,19 +78,40 @@ def has_waited_longest(node: Node, reports: Reports) -> bool:
 def serve_without(node: Node, others: Reports) -> bool:
     """Then the others know all that the node ever confirmed, and Ceph will never ask its disk again."""
     quorum = 2 * sum(report.votes for report in others.values()) > MONITORS
-    counted_on = any(number(node) in group.acting for group in groups(others))
-    return quorum and all_groups_are("active", others) and not counted_on
+    return quorum and _settled({"active"}, others) and not _counts_on(node, others)
+
+
+def _counts_on(node: Node, reports: Reports) -> bool:
+    return any(number(node) in group.acting for group in groups(reports))
+
+
+def _settled(states: set[str], reports: Reports) -> bool:
+    """Whether every placement group is in one of these states, by the newest map that any OSD has."""
+    known, newest = groups(reports), max((report.osd_epoch for report in reports.values()), default=0)
+    return len(known) >= sum(POOLS.values()) and all(g.states & states and g.epoch >= newest for g in known)
+
+
+def is_new(in_use: bool, peers: Sequence[Node], others: Reports) -> bool:
+    """Any node that is silent may be the one that knows of objects, so the first three must all say so."""
+    return not (in_use or _silent_monitors(peers, others) or any(each.in_use for each in others.values()))
+
+
+def _silent_monitors(peers: Sequence[Node], others: Reports) -> list[Node]:
+    return [peer for peer in peers if has_monitor(peer) and peer not in others]
+
+
+def _names(nodes: Sequence[Node]) -> str:
+    return " and ".join(node.name for node in nodes)
 
 
 def wait_when_empty(node: Node, in_use: bool, peers: Sequence[Node], others: Reports) -> str:
     """What a node without data waits for, or "" if it may be formatted.
 
     Formatted earlier, it could make a majority with a node on an old disk, and the two would forget objects.
-    Any node that is silent may be the one that knows of them, so a store is new only if all three say so.
     """
-    silent = [peer.name for peer in peers if has_monitor(peer) and peer not in others]
+    silent = _silent_monitors(peers, others)
     if not in_use and not any(report.in_use for report in others.values()):
-        return f"{' and '.join(silent)} to answer, to tell whether the store is new" if silent else ""
+        return f"{_names(silent)} to answer, to tell whether the store is new" if silent else ""
     if serve_without(node, others):
         return ""
     lacking = [peer.name for peer in peers if not (peer in others and others[peer].osd_epoch)]
@@ -96,36 +119,68 @@ def wait_when_empty(node: Node, in_use: bool, peers: Sequence[Node], others: Rep
     return f"the other nodes to serve without it, because its disk is empty{remedy}"
 
 
-def monitor_waits_when_old(peers: Sequence[Node], others: Reports) -> str:
-    """What the monitor of a node on an old disk waits for, or "" if it may start.
+def monitor_waits_in_doubt(version: int, node: Node, peers: Sequence[Node], others: Reports) -> str:
+    """What the monitor of a node in doubt waits for, or "" if it may start.
 
-    It could make a majority with a node that was away, and the two would forget what the third has. So the
-    other two come first. If they answer and one is held back too, there is no more to learn.
+    It could make a majority with a node that was away, and the two would forget what the third has. So all
+    three must answer, and of those that have not started, the one that knows least lets the others go first.
     """
-    voters = [peer for peer in peers if has_monitor(peer)]
-    if silent := [peer.name for peer in voters if peer not in others]:
-        return f"{' and '.join(silent)} to return, because its own disk is an old one"
-    reports = [others[peer] for peer in voters]
-    if all(each.votes for each in reports) or any(each.waiting_for and not each.votes for each in reports):
+    if silent := _silent_monitors(peers, others):
+        return f"{_names(silent)} to return, {_IN_DOUBT}"
+    voters = {number(peer): others[peer] for peer in peers if has_monitor(peer)}
+    another_is_last = any(
+        each.waiting_for and not each.monitor_started and (each.monitor_version, n) < (version, number(node))
+        for n, each in voters.items()
+    )
+    if another_is_last or all(each.votes for each in voters.values()):
         return ""
-    return "the other monitors to form a quorum, because its own disk is an old one"
+    return f"the other monitors to form a quorum, {_IN_DOUBT}"
 
 
-def osd_waits_when_old(node: Node, peers: Sequence[Node], others: Reports) -> str:
+def osd_waits_in_doubt(version: int, node: Node, peers: Sequence[Node], others: Reports) -> str:
     """The same for its OSD, whose word Ceph would take for what was written while it was there.
 
-    So each placement group must have settled its history without it. That may be impossible while another
-    node is held back too, and then it is enough that all the rest are up.
+    Somebody who knows of every confirmed write must be at hand. That is so if the placement groups have
+    settled their history among trusted disks. If other nodes are in doubt or empty too, it takes them all.
     """
-    known = groups(others)
-    settled = [g for g in known if g.states & {"active", "peered"} and number(node) not in g.acting]
-    held_back = [peer for peer in others if others[peer].waiting_for]
-    up = [peer for peer in others if others[peer].osd_epoch]
-    lacking = [peer.name for peer in peers if peer not in held_back + up]
-    if len(settled) >= max(len(known), sum(POOLS.values())) or (held_back and not lacking):
+    trusted = not any(report.in_doubt and report.osd_epoch for report in others.values())
+    if _settled({"active", "peered"} if trusted else {"active"}, others) and not _counts_on(node, others):
         return ""
-    what = f"the OSD on {' and '.join(lacking)}" if lacking else "the other nodes to go on without it"
-    return f"{what}, because its own disk is an old one"
+    if silent := [peer for peer in peers if peer not in others]:
+        return f"{_names(silent)} to return, {_IN_DOUBT}"
+
+    def goes_first(report: Report) -> bool:
+        newer = has_monitor(node) and report.monitor_version > version
+        return newer or not (report.in_doubt or report.empty)
+
+    if lacking := [peer for peer in peers if goes_first(others[peer]) and not others[peer].osd_epoch]:
+        return f"the OSD on {_names(lacking)}, {_IN_DOUBT}"
+    if any(report.in_doubt or report.empty for report in others.values()):
+        return ""
+    return f"the other nodes to go on without it, {_IN_DOUBT}"
+
+
+def comparison_waits(node: Node, witnesses: Collection[Node], reports: Reports) -> str:
+    """What a node in doubt waits for once its OSD runs, or "" if Ceph has compared its disk with the others'.
+
+    The `witnesses` are those on whose answers it started. Any one may be alone in knowing the newest writes.
+    """
+    if has_peered(node, reports):
+        return ""
+    newest = max(1, *(report.osd_epoch for report in reports.values()))
+    needed = {*witnesses, *(each for each in reports if reports[each].in_doubt)}
+    needed -= {each for each, report in reports.items() if report.empty or report.osd_epoch == newest}
+    if needed:
+        return f"the OSD on {_names(sorted(needed, key=number))}, {_IN_DOUBT}"
+    if _settled({"active", "peered", "down", "incomplete"}, reports):
+        return ""
+    return f"the OSDs to compare their disks, {_IN_DOUBT}"
+
+
+def comparison_was_abandoned(nodes: Sequence[Node], reports: Reports) -> bool:
+    """Whether placement groups still demand all their copies, for a node that has since been emptied."""
+    held_up = any("peered" in g.states and len(g.acting) >= FEWEST_COPIES for g in groups(reports))
+    return held_up and all(node in reports and not reports[node].in_doubt for node in nodes)
 
 
 def room(reports: Reports) -> tuple[int, int, int]:
