@@ -13,7 +13,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
 | N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
-| R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |
 
@@ -298,3 +297,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N368 | [A web server that answers 400, 401 or 403 ends a client's failover](N368-a-web-servers-refusal-ends-a-failover.md) | a tester |
 | N310 | [Behind PgBouncer, jobs are accepted with `synchronous_commit = off`](N310-a-pooler-spreads-a-sessions-settings.md) | the review |
 | N311 | [With `host=a,b` and one port, a frozen first host hides the primary](N311-a-frozen-host-hides-the-primary.md) | the review |
+| R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
+| N300 | [A backup exits with 0 although no sound copy of an object is left](N300-a-backup-without-a-sound-copy.md) | a tester |
+| N301 | [An audit entry of the same number hides another branch's `unshare`](N301-an-equal-number-hides-an-unshare.md) | a tester |
