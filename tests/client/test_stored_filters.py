@@ -14,7 +14,7 @@ from kinmul.protocol import numbers
 from tests import matrices
 from tests.client.support import run
 from tests.cluster import running, wait_until
-from tests.genotypes.writers import study, write
+from tests.genotypes.writers import study, variant_sites, write
 
 # Two input chunks, which the filters make into one.
 A = study(150, 36_000, missing=0.02)
@@ -105,6 +105,31 @@ def test_every_mix_of_files_and_a_colleagues_cohorts_aligns_alike_and_records_ea
     assert steps[2]["counts"] == {"matched": 12_000, "swapped": 2400}
     assert (steps[4]["value"], steps[4]["markers"]) == (0.3, kept.sum())
     assert "a minor allele frequency below 0.3" in tables[-1].provenance["methods"]
+
+
+def test_variant_sites_give_the_pairs_of_all_sites_whichever_side_is_stored(user, tmp_path):
+    client, people = user("ann"), study(30, 2001, seed=3)
+    whole, panel = write(people.take([4]), tmp_path / "all.vcf"), write(people, tmp_path / "panel.bed")
+    sparse, out = write(variant_sites(people.take([4])), tmp_path / "some.vcf"), tmp_path / "out.kin0"
+    expected = kinmul.kinship(whole, panel, maf=0.2, client=client).to_pandas()
+    with pytest.raises(kinmul.Refused, match="--absent ref"):
+        client.upload(sparse)
+    for a in (sparse, client.upload(sparse, absent="ref")):
+        for b in (panel, client.upload(panel)):
+            pairs = kinmul.kinship(a, b, align=True, maf=0.2, absent="ref", client=client)
+            assert pairs.to_pandas().equals(expected)
+    assert "taken as homozygous reference" in pairs.provenance["methods"]
+    run(client.env, "kinship", sparse, panel, "--align", "--absent", "ref", "-o", out)
+    run(client.env, "verify", out, sparse, panel, "--align", "--absent", "ref")
+
+
+def test_a_merged_file_that_was_stored_unasked_is_refused(user, tmp_path, monkeypatch):
+    client, people = user("ann"), study(30, 201)
+    people.calls[people.calls == 0] = 3
+    monkeypatch.setattr("kinmul.data.cohorts.absent.settle_calls", lambda source, _: source)
+    stored = client.upload(write(people, tmp_path / "merged.vcf"), missing="pairwise")
+    with pytest.raises(kinmul.Refused, match="again with --absent ref"):
+        kinmul.kinship(stored, missing="pairwise", client=client)
 
 
 def test_the_command_line_filters_stored_cohorts(user, files, tmp_path, monkeypatch):

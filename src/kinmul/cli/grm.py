@@ -37,6 +37,7 @@ def grm(
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
     missing: options.Missing = "refuse",
+    absent: options.Absent = None,
     keep: options.Keep = None,
     extract: options.Extract = None,
     maf: options.Maf = None,
@@ -60,6 +61,7 @@ def grm(
     check_apart(paths, [files, keep, extract])
     reading = Reading(
         missing=missing,
+        absent=absent,
         keep=keep,
         extract=extract,
         maf=maf,

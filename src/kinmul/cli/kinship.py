@@ -35,6 +35,7 @@ def kinship(
     dry_run: options.DryRun = False,
     align: options.Align = False,
     missing: options.Missing = "refuse",
+    absent: options.Absent = None,
     keep: options.Keep = None,
     extract: options.Extract = None,
     maf: options.Maf = None,
@@ -64,6 +65,7 @@ def kinship(
     check_apart([out, out and sidecar(out), unrelated], [a, b, keep, extract])
     reading = Reading(
         missing=missing,
+        absent=absent,
         align=align,
         keep=keep,
         extract=extract,

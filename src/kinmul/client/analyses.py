@@ -21,7 +21,7 @@ from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatr
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
-from kinmul.data.cohorts.reading import Missing, Names, Reading
+from kinmul.data.cohorts.reading import Absent, Missing, Names, Reading
 from kinmul.planning.plan import Scheme
 
 
@@ -38,6 +38,7 @@ def multiply(
     extract: Names | None = None,
     maf: float | None = None,
     geno: float | None = None,
+    absent: Absent | None = None,
     hard_calls: bool = False,
     drop_unusable: bool = False,
     autosomes: bool = False,
@@ -65,6 +66,7 @@ def multiply(
     extract: Names | None = None,
     maf: float | None = None,
     geno: float | None = None,
+    absent: Absent | None = None,
     hard_calls: bool = False,
     drop_unusable: bool = False,
     autosomes: bool = False,
@@ -91,6 +93,7 @@ def multiply(
     extract: Names | None = None,
     maf: float | None = None,
     geno: float | None = None,
+    absent: Absent | None = None,
     hard_calls: bool = False,
     drop_unusable: bool = False,
     autosomes: bool = False,
@@ -118,6 +121,7 @@ def multiply(
         extract: The markers to use: a list of names, or a file of them.
         maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
         geno: Leaves out the markers at which more than this share of the samples used have no call.
+        absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
         hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
         drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
         autosomes: Leaves out X, Y and MT.
@@ -138,6 +142,7 @@ def multiply(
         extract=extract,
         maf=maf,
         geno=geno,
+        absent=absent,
         hard_calls=hard_calls,
         drop_unusable=drop_unusable,
         allow_marker_loss=allow_marker_loss,
@@ -163,6 +168,7 @@ def kinship(
     extract: Names | None = None,
     maf: float | None = None,
     geno: float | None = None,
+    absent: Absent | None = None,
     hard_calls: bool = False,
     drop_unusable: bool = False,
     all_chromosomes: bool = False,
@@ -191,6 +197,7 @@ def kinship(
         extract: The markers to use: a list of names, or a file of them.
         maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
         geno: Leaves out the markers at which more than this share of the samples used have no call.
+        absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
         hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
         drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
@@ -215,6 +222,7 @@ def kinship(
         extract=extract,
         maf=maf,
         geno=geno,
+        absent=absent,
         hard_calls=hard_calls,
         drop_unusable=drop_unusable,
         allow_marker_loss=allow_marker_loss,
@@ -243,6 +251,7 @@ def grm(
     extract: Names | None = None,
     maf: float | None = None,
     geno: float | None = None,
+    absent: Absent | None = None,
     hard_calls: bool = False,
     drop_unusable: bool = False,
     all_chromosomes: bool = False,
@@ -269,6 +278,7 @@ def grm(
     extract: Names | None = None,
     maf: float | None = None,
     geno: float | None = None,
+    absent: Absent | None = None,
     hard_calls: bool = False,
     drop_unusable: bool = False,
     all_chromosomes: bool = False,
@@ -294,6 +304,7 @@ def grm(
     extract: Names | None = None,
     maf: float | None = None,
     geno: float | None = None,
+    absent: Absent | None = None,
     hard_calls: bool = False,
     drop_unusable: bool = False,
     all_chromosomes: bool = False,
@@ -322,6 +333,7 @@ def grm(
         extract: The markers to use: a list of names, or a file of them.
         maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
         geno: Leaves out the markers at which more than this share of the samples used have no call.
+        absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
         hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
         drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
@@ -340,6 +352,7 @@ def grm(
         extract=extract,
         maf=maf,
         geno=geno,
+        absent=absent,
         hard_calls=hard_calls,
         drop_unusable=drop_unusable,
         allow_marker_loss=allow_marker_loss,

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from kinmul.client.export.grm_notes import method_in
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import recheck_grm
-from kinmul.data.cohorts.sources import Source
+from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
 
 ENDINGS = ".grm.bin", ".grm.sp", ".grm.txt", ".grm.txt.gz"

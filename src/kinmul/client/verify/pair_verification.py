@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress
 from kinmul.client.verify import recount
-from kinmul.data.cohorts.sources import Source
+from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
 
 SIDE = 2048  # samples of each cohort that are compared at a time
