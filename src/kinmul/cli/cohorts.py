@@ -10,7 +10,7 @@ from kinmul.cli.display import Terminal, bar, confirm, print_json, print_rows, r
 from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.data.cohorts.patterns import in_pattern_order
-from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.reading import OPTIONS, Filters, Reading
 from kinmul.data.cohorts.sources import mostly_not_found, read_source
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
@@ -18,44 +18,20 @@ Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or
 cohorts = typer.Typer(help="List, filter, share and delete cohorts.")
 
 
+@options.reading_without("align")
 def upload(
     files: Annotated[list[str], typer.Argument(help="A genotype file, or one for each chromosome.")],
     name: Annotated[str | None, typer.Option(help="What to call the cohort.")] = None,
     shared: Annotated[bool, typer.Option("--shared", help="Let every user of the service use it.")] = False,
-    missing: options.Missing = "refuse",
-    absent: options.Absent = None,
-    keep: options.Keep = None,
-    extract: options.Extract = None,
-    maf: options.Maf = None,
-    geno: options.Geno = None,
-    hard_calls: options.HardCalls = False,
-    drop_unusable: options.DropUnusable = False,
-    allow_marker_loss: options.AllowMarkerLoss = False,
-    allow_duplicate_ids: options.AllowDuplicateIds = False,
-    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
-    autosomes: options.Autosomes = False,
+    reading: Reading = options.READING,
     json: options.Json = False,
 ) -> None:
     """Upload a cohort and print its ID. After an interruption, run it again to resume."""
-    reading = Reading(
-        missing=missing,
-        absent=absent,
-        autosomes=autosomes,
-        keep=keep,
-        extract=extract,
-        maf=maf,
-        geno=geno,
-        hard_calls=hard_calls,
-        drop_unusable=drop_unusable,
-        allow_marker_loss=allow_marker_loss,
-        allow_duplicate_ids=allow_duplicate_ids,
-        allow_duplicate_markers=allow_duplicate_markers,
-    )
     client, terminal = connect(), Terminal()
     client.me()
     with terminal.reading():
         source = read_source(in_pattern_order(files), reading)
-    if keep is not None and (note := mostly_not_found([source])):
+    if reading.keep is not None and (note := mostly_not_found([source])):
         terminal.note(note)
     with terminal.uploading(source) as progress:
         cohort = client.upload(source, name, shared, progress=progress)
@@ -84,15 +60,11 @@ def list_cohorts(json: options.Json = False) -> None:
 
 
 @cohorts.command("filter")
+@options.reading_without(*(OPTIONS.keys() - {*Filters.__annotations__, "autosomes"}))
 def filter_cohort(
     which: Which,
     name: Annotated[str | None, typer.Option(help="What to call the new cohort.")] = None,
-    keep: options.Keep = None,
-    extract: options.Extract = None,
-    maf: options.Maf = None,
-    geno: options.Geno = None,
-    autosomes: options.Autosomes = False,
-    allow_marker_loss: options.AllowMarkerLoss = False,
+    reading: Reading = options.READING,
     json: options.Json = False,
 ) -> None:
     """Store some of a cohort's samples and markers as a new cohort, and print its ID."""
@@ -101,12 +73,7 @@ def filter_cohort(
         cohort = parent.filter(
             name,
             progress=progress,
-            keep=keep,
-            extract=extract,
-            maf=maf,
-            geno=geno,
-            autosomes=autosomes,
-            allow_marker_loss=allow_marker_loss,
+            **options.keywords(reading),
         )
     for note in notes:
         Terminal().note(str(note.message))

@@ -28,6 +28,7 @@ _METHOD = typer.Option(
 _FORMAT = typer.Option(help="gemma writes the whole square as text to PREFIX.grm.txt, for gemma -k.")
 
 
+@options.reading_without("align", "autosomes")
 def grm(
     files: Annotated[list[str], _FILES],
     out: Annotated[Path | None, _OUT] = None,
@@ -36,17 +37,7 @@ def grm(
     format: Annotated[Format, _FORMAT] = "gcta",
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
-    missing: options.Missing = "refuse",
-    absent: options.Absent = None,
-    keep: options.Keep = None,
-    extract: options.Extract = None,
-    maf: options.Maf = None,
-    geno: options.Geno = None,
-    hard_calls: options.HardCalls = False,
-    drop_unusable: options.DropUnusable = False,
-    allow_marker_loss: options.AllowMarkerLoss = False,
-    allow_duplicate_ids: options.AllowDuplicateIds = False,
-    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
+    reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
     p: options.P = None,
     q: options.Q = None,
@@ -58,20 +49,7 @@ def grm(
     paths = matrices.files(out, sparse=sparse is not None, format=format) if out else []
     if not (out or dry_run):
         raise typer.BadParameter("give the prefix of the files to write", param_hint="--out")
-    check_apart(paths, [files, keep, extract])
-    reading = Reading(
-        missing=missing,
-        absent=absent,
-        keep=keep,
-        extract=extract,
-        maf=maf,
-        geno=geno,
-        hard_calls=hard_calls,
-        drop_unusable=drop_unusable,
-        allow_marker_loss=allow_marker_loss,
-        allow_duplicate_ids=allow_duplicate_ids,
-        allow_duplicate_markers=allow_duplicate_markers,
-    )
+    check_apart(paths, [files, reading.keep, reading.extract])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     request = request_grm(
         connect(),

@@ -26,6 +26,7 @@ _UNRELATED = typer.Option(
 )
 
 
+@options.reading_without("autosomes")
 def kinship(
     files: options.Cohorts,
     out: Annotated[Path | None, _OUT] = None,
@@ -33,18 +34,7 @@ def kinship(
     unrelated: Annotated[Path | None, _UNRELATED] = None,
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
-    align: options.Align = False,
-    missing: options.Missing = "refuse",
-    absent: options.Absent = None,
-    keep: options.Keep = None,
-    extract: options.Extract = None,
-    maf: options.Maf = None,
-    geno: options.Geno = None,
-    hard_calls: options.HardCalls = False,
-    drop_unusable: options.DropUnusable = False,
-    allow_marker_loss: options.AllowMarkerLoss = False,
-    allow_duplicate_ids: options.AllowDuplicateIds = False,
-    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
+    reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
     p: options.P = None,
     q: options.Q = None,
@@ -57,26 +47,12 @@ def kinship(
         check_text(out)
     elif not dry_run:
         raise typer.BadParameter("give the .kin0 file to write", param_hint="--out")
-    a, b = a_and_b(files, align=align)
+    a, b = a_and_b(files, align=reading.align)
     if unrelated:
         check_unrelated(unrelated, one_cohort=b is None)
         if unrelated == out:
             raise typer.BadParameter("it names the same file as --out", param_hint="--unrelated")
-    check_apart([out, out and sidecar(out), unrelated], [a, b, keep, extract])
-    reading = Reading(
-        missing=missing,
-        absent=absent,
-        align=align,
-        keep=keep,
-        extract=extract,
-        maf=maf,
-        geno=geno,
-        hard_calls=hard_calls,
-        drop_unusable=drop_unusable,
-        allow_marker_loss=allow_marker_loss,
-        allow_duplicate_ids=allow_duplicate_ids,
-        allow_duplicate_markers=allow_duplicate_markers,
-    )
+    check_apart([out, out and sidecar(out), unrelated], [a, b, reading.keep, reading.extract])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     request = request_kinship(
         connect(), a, b, reading, computing, Terminal(), minimum=minimum, all_chromosomes=all_chromosomes

@@ -1,10 +1,15 @@
 """The arguments and options that several commands share."""
 
+import inspect
 import sys
+from collections.abc import Callable
+from functools import wraps
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from typer import Argument, BadParameter, CallbackParam, Option
+
+from kinmul.data.cohorts.reading import OPTIONS, Reading
 
 _READING = "Choosing samples and markers"
 _ALLOWING = "Allowing what is usually a mistake"
@@ -23,71 +28,9 @@ Cohorts = Annotated[
 DryRun = Annotated[bool, Option("--dry-run", help="Show the plan and its forecast, and compute nothing.")]
 Key = Annotated[str | None, Option(help="The same key gives the same job, so a script may be run again.")]
 Reuse = Annotated[bool, Option(help="Reuse a stored result of the same inputs, if there is one.")]
-
-
-def _only_once(param: CallbackParam, value: Path | None) -> Path | None:
-    """The parser would keep the last list, and drop the others without a word."""
-    if sum(word.partition("=")[0] in param.opts for word in sys.argv[1:]) > 1:
-        raise BadParameter("it is given more than once; join the lists in one file")
-    return value
-
-
-Keep = Annotated[
-    Path | None,
-    Option(help="A file of the sample IDs to use.", callback=_only_once, rich_help_panel=_READING),
-]
-Extract = Annotated[
-    Path | None,
-    Option(help="A file of the marker names to use.", callback=_only_once, rich_help_panel=_READING),
-]
-Maf = Annotated[
-    float | None,
-    Option(help="Leave out markers whose minor allele frequency is below this.", rich_help_panel=_READING),
-]
-Geno = Annotated[
-    float | None,
-    Option(help="Leave out markers with more than this share of missing calls.", rich_help_panel=_READING),
-]
-Align = Annotated[
-    bool,
-    Option(
-        "--align",
-        help="Match markers by position and alleles, and correct swapped alleles and strands.",
-        rich_help_panel=_READING,
-    ),
-]
-DropUnusable = Annotated[
-    bool,
-    Option(
-        "--drop-unusable", help="Leave out multi-allelic and fractional markers.", rich_help_panel=_READING
-    ),
-]
-HardCalls = Annotated[
-    bool, Option("--hard-calls", help="Use GT in files that also have dosages.", rich_help_panel=_READING)
-]
-Autosomes = Annotated[bool, Option("--autosomes", help="Leave out X, Y and MT.", rich_help_panel=_READING)]
+Missing = Annotated[Literal["refuse", "pairwise"], Option(help=OPTIONS["missing"].metadata["description"])]
 AllChromosomes = Annotated[
     bool, Option("--all-chromosomes", help="Count X, Y and MT (23, 24, 26) too.", rich_help_panel=_READING)
-]
-Missing = Annotated[
-    Literal["refuse", "pairwise"],
-    Option(help="With pairwise, count over the markers called in both samples.", rich_help_panel=_READING),
-]
-Absent = Annotated[
-    Literal["ref", "missing"] | None,
-    Option(help="What a VCF without 0/0 calls means by the sites that it lacks.", rich_help_panel=_READING),
-]
-
-AllowMarkerLoss = Annotated[
-    bool,
-    Option("--allow-marker-loss", help="Go on although most markers are lost.", rich_help_panel=_ALLOWING),
-]
-AllowDuplicateIds = Annotated[
-    bool, Option("--allow-duplicate-ids", help="Accept samples with the same ID.", rich_help_panel=_ALLOWING)
-]
-AllowDuplicateMarkers = Annotated[
-    bool,
-    Option("--allow-duplicate-markers", help="Count repeated markers each time.", rich_help_panel=_ALLOWING),
 ]
 
 P = Annotated[int | None, Option("--p", "-p", help="The number of blocks of A.", rich_help_panel=_CODE)]
@@ -99,3 +42,55 @@ Scheme = Annotated[
     Literal["polynomial", "uncoded", "replicated"],
     Option(help="Uncoded and replicated are the baselines.", rich_help_panel=_CODE),
 ]
+
+READING = Reading()
+Command = Callable[..., None]
+
+
+def reading_without(*left_out: str) -> Callable[[Command], Command]:
+    """Gives a command the options of `Reading`, except these, in place of its parameter `reading`."""
+    names = [name for name in OPTIONS if name not in left_out]
+
+    def decorate(command: Command) -> Command:
+        @wraps(command)
+        def run(**given: Any) -> None:
+            reading = Reading(**{name: given.pop(name) for name in names})
+            command(reading=reading, **given)
+
+        parameters: list[inspect.Parameter] = []
+        for each in inspect.signature(command).parameters.values():
+            parameters += map(_parameter, names) if each.name == "reading" else [each]
+        vars(run)["__signature__"] = inspect.Signature(parameters)
+        run.__annotations__ = {each.name: each.annotation for each in parameters}
+        return run
+
+    return decorate
+
+
+all_reading = reading_without()
+
+
+def keywords(reading: Reading) -> dict[str, Any]:
+    """The options that the user has set, as a Python function takes them."""
+    return {name: value for name in OPTIONS if (value := getattr(reading, name)) != OPTIONS[name].default}
+
+
+def _parameter(name: str) -> inspect.Parameter:
+    declared, is_list = OPTIONS[name], "NameList" in str(OPTIONS[name].type)
+    option = Option(
+        f"--{name.replace('_', '-')}",
+        help=declared.metadata["description"],
+        callback=_only_once if is_list else None,
+        rich_help_panel=_ALLOWING if name.startswith("allow_") else _READING,
+    )
+    kind = Annotated[Path | None if is_list else declared.type, option]  # type: ignore[valid-type]
+    return inspect.Parameter(
+        name, inspect.Parameter.POSITIONAL_OR_KEYWORD, default=declared.default, annotation=kind
+    )
+
+
+def _only_once(param: CallbackParam, value: Path | None) -> Path | None:
+    """The parser would keep the last list, and drop the others without a word."""
+    if sum(word.partition("=")[0] in param.opts for word in sys.argv[1:]) > 1:
+        raise BadParameter("it is given more than once; join the lists in one file")
+    return value

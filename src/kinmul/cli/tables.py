@@ -29,25 +29,14 @@ _MIN = typer.Option(
 )
 
 
+@options.all_reading
 def multiply(
     files: options.Cohorts,
     out: Annotated[Path | None, _OUT] = None,
     above: Annotated[float | None, _ABOVE] = None,
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
-    missing: options.Missing = "refuse",
-    absent: options.Absent = None,
-    align: options.Align = False,
-    keep: options.Keep = None,
-    extract: options.Extract = None,
-    maf: options.Maf = None,
-    geno: options.Geno = None,
-    hard_calls: options.HardCalls = False,
-    drop_unusable: options.DropUnusable = False,
-    allow_marker_loss: options.AllowMarkerLoss = False,
-    allow_duplicate_ids: options.AllowDuplicateIds = False,
-    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
-    autosomes: options.Autosomes = False,
+    reading: Reading = options.READING,
     p: options.P = None,
     q: options.Q = None,
     workers: options.Workers = None,
@@ -59,23 +48,8 @@ def multiply(
         (destinations.check_destination if above is None else destinations.check_text)(out)
     elif not dry_run:
         raise typer.BadParameter("give the .zarr or .npy file to write", param_hint="--out")
-    a, b = a_and_b(files, align=align)
-    destinations.check_apart([out, out and destinations.sidecar(out)], [a, b, keep, extract])
-    reading = Reading(
-        missing=missing,
-        absent=absent,
-        align=align,
-        autosomes=autosomes,
-        keep=keep,
-        extract=extract,
-        maf=maf,
-        geno=geno,
-        hard_calls=hard_calls,
-        drop_unusable=drop_unusable,
-        allow_marker_loss=allow_marker_loss,
-        allow_duplicate_ids=allow_duplicate_ids,
-        allow_duplicate_markers=allow_duplicate_markers,
-    )
+    a, b = a_and_b(files, align=reading.align)
+    destinations.check_apart([out, out and destinations.sidecar(out)], [a, b, reading.keep, reading.extract])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     asked = connect(), a, b, reading, computing, Terminal()
     request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
@@ -97,6 +71,7 @@ def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json 
         _download(cast(Job[Table | SparseTable], job), out, json)
 
 
+@options.all_reading
 def verify(
     table: Annotated[
         Path,
@@ -106,19 +81,7 @@ def verify(
         list[str], typer.Argument(metavar="A [B]", help="The genotype files that it was made from.")
     ],
     minimum: Annotated[float | None, _MIN] = None,
-    missing: options.Missing = "refuse",
-    absent: options.Absent = None,
-    align: options.Align = False,
-    keep: options.Keep = None,
-    extract: options.Extract = None,
-    maf: options.Maf = None,
-    geno: options.Geno = None,
-    hard_calls: options.HardCalls = False,
-    drop_unusable: options.DropUnusable = False,
-    allow_marker_loss: options.AllowMarkerLoss = False,
-    allow_duplicate_ids: options.AllowDuplicateIds = False,
-    allow_duplicate_markers: options.AllowDuplicateMarkers = False,
-    autosomes: options.Autosomes = False,
+    reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
     json: options.Json = False,
 ) -> None:
@@ -128,7 +91,7 @@ def verify(
     """
     from kinmul.client.verify import verification  # Zarr takes a while to import
 
-    a, b = a_and_b(files, align=align)
+    a, b = a_and_b(files, align=reading.align)
     with bar(f"verify {table.name}") as progress:
         verified = verification.verify(
             table,
@@ -137,19 +100,7 @@ def verify(
             progress=progress,
             min=minimum,
             all_chromosomes=all_chromosomes,
-            missing=missing,
-            absent=absent,
-            align=align,
-            keep=keep,
-            extract=extract,
-            maf=maf,
-            geno=geno,
-            drop_unusable=drop_unusable,
-            autosomes=autosomes,
-            hard_calls=hard_calls,
-            allow_marker_loss=allow_marker_loss,
-            allow_duplicate_ids=allow_duplicate_ids,
-            allow_duplicate_markers=allow_duplicate_markers,
+            **options.keywords(reading),
         )
     odds = f"a wrong table would pass with a probability under 2^{verified.error_bound_log2}"
     hashes = (

@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import overload
+from typing import Unpack, overload
 
 from kinmul.analyses.grm import Method
 from kinmul.client.cohorts.inputs import Input
@@ -21,7 +21,7 @@ from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatr
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
-from kinmul.data.cohorts.reading import Absent, Missing, Names, Reading
+from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.planning.plan import Scheme
 
 
@@ -34,22 +34,13 @@ def multiply(
     above: None = None,
     missing: Missing | None = None,
     align: bool = False,
-    keep: Names | None = None,
-    extract: Names | None = None,
-    maf: float | None = None,
-    geno: float | None = None,
-    absent: Absent | None = None,
-    hard_calls: bool = False,
-    drop_unusable: bool = False,
     autosomes: bool = False,
-    allow_marker_loss: bool = False,
-    allow_duplicate_ids: bool = False,
-    allow_duplicate_markers: bool = False,
     p: int | None = None,
     q: int | None = None,
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    **options: Unpack[ReadingOptions],
 ) -> Table: ...
 
 
@@ -62,25 +53,17 @@ def multiply(
     above: float,
     missing: Missing | None = None,
     align: bool = False,
-    keep: Names | None = None,
-    extract: Names | None = None,
-    maf: float | None = None,
-    geno: float | None = None,
-    absent: Absent | None = None,
-    hard_calls: bool = False,
-    drop_unusable: bool = False,
     autosomes: bool = False,
-    allow_marker_loss: bool = False,
-    allow_duplicate_ids: bool = False,
-    allow_duplicate_markers: bool = False,
     p: int | None = None,
     q: int | None = None,
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    **options: Unpack[ReadingOptions],
 ) -> SparseTable: ...
 
 
+@with_options
 def multiply(
     a: Input,
     b: Input | None = None,
@@ -89,22 +72,13 @@ def multiply(
     above: float | None = None,
     missing: Missing | None = None,
     align: bool = False,
-    keep: Names | None = None,
-    extract: Names | None = None,
-    maf: float | None = None,
-    geno: float | None = None,
-    absent: Absent | None = None,
-    hard_calls: bool = False,
-    drop_unusable: bool = False,
     autosomes: bool = False,
-    allow_marker_loss: bool = False,
-    allow_duplicate_ids: bool = False,
-    allow_duplicate_markers: bool = False,
     p: int | None = None,
     q: int | None = None,
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    **options: Unpack[ReadingOptions],
 ) -> Table | SparseTable:
     """The exact table A·Bᵀ, once it is checked and readable.
 
@@ -114,47 +88,20 @@ def multiply(
         b: The second cohort. Without it, the table is A·Aᵀ.
         client: By default `kinmul.connect()`.
         above: Keeps only the entries greater than this, so that the whole table is never stored.
-        missing: "pairwise" counts over the markers called in both samples. Otherwise any missing call
-            is refused.
-        align: Matches the two cohorts' markers by position and alleles, or by name if one has no alleles.
-        keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
-        extract: The markers to use: a list of names, or a file of them.
-        maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
-        geno: Leaves out the markers at which more than this share of the samples used have no call.
-        absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
-        hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
-        drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
-        autosomes: Leaves out X, Y and MT.
-        allow_marker_loss: Goes on although most markers were unusable, not found or not matched.
-        allow_duplicate_ids: Accepts samples that have the same ID.
-        allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
         p: The number of blocks into which the code cuts A. By default the planner chooses.
         q: The number of blocks into which the code cuts B.
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
     """
-    reading = Reading(
-        missing=missing or Reading.missing,
-        align=align,
-        autosomes=autosomes,
-        keep=keep,
-        extract=extract,
-        maf=maf,
-        geno=geno,
-        absent=absent,
-        hard_calls=hard_calls,
-        drop_unusable=drop_unusable,
-        allow_marker_loss=allow_marker_loss,
-        allow_duplicate_ids=allow_duplicate_ids,
-        allow_duplicate_markers=allow_duplicate_markers,
-    )
+    reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     asked = client or connect(), a, b, reading, computing, Monitor()
     request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
     return request.submit().result()
 
 
+@with_options
 def kinship(
     a: Input,
     b: Input | None = None,
@@ -164,22 +111,13 @@ def kinship(
     *,
     unrelated: str | os.PathLike[str] | None = None,
     align: bool = False,
-    keep: Names | None = None,
-    extract: Names | None = None,
-    maf: float | None = None,
-    geno: float | None = None,
-    absent: Absent | None = None,
-    hard_calls: bool = False,
-    drop_unusable: bool = False,
     all_chromosomes: bool = False,
-    allow_marker_loss: bool = False,
-    allow_duplicate_ids: bool = False,
-    allow_duplicate_markers: bool = False,
     p: int | None = None,
     q: int | None = None,
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    **options: Unpack[ReadingOptions],
 ) -> Pairs:
     """KING-robust kinship over the autosomes. `.to_pandas()` gives the columns of a .kin0 file.
 
@@ -188,47 +126,22 @@ def kinship(
             or a stored cohort, its ID or its name. A string that names both files and a cohort is refused.
         b: The second cohort. With it, the pairs are those between A and B, and otherwise those within A.
         min: Keeps only the pairs of at least this kinship. 0.0442 reaches the third degree.
-        missing: "pairwise" counts over the markers called in both samples. Otherwise any missing call
-            is refused.
         client: By default `kinmul.connect()`.
         unrelated: A file to which to write a set of samples with no pair above `min`, or above 0.0442.
-        align: Matches the two cohorts' markers by position and alleles, or by name if one has no alleles.
-        keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
-        extract: The markers to use: a list of names, or a file of them.
-        maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
-        geno: Leaves out the markers at which more than this share of the samples used have no call.
-        absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
-        hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
-        drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
-        allow_marker_loss: Goes on although most markers were unusable, not found or not matched.
-        allow_duplicate_ids: Accepts samples that have the same ID.
-        allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
         p: The number of blocks into which the code cuts A. By default the planner chooses.
         q: The number of blocks into which the code cuts B.
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
     """
+    reading = Reading(missing=missing or Reading.missing, align=align, **options)
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
         check_apart(
-            [Path(unrelated)], [a, *(each for each in (keep, extract) if isinstance(each, str | os.PathLike))]
+            [Path(unrelated)],
+            [a, *(each for each in (reading.keep, reading.extract) if isinstance(each, str | os.PathLike))],
         )
-    reading = Reading(
-        missing=missing or Reading.missing,
-        align=align,
-        keep=keep,
-        extract=extract,
-        maf=maf,
-        geno=geno,
-        absent=absent,
-        hard_calls=hard_calls,
-        drop_unusable=drop_unusable,
-        allow_marker_loss=allow_marker_loss,
-        allow_duplicate_ids=allow_duplicate_ids,
-        allow_duplicate_markers=allow_duplicate_markers,
-    )
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     request = request_kinship(
         client or connect(), a, b, reading, computing, Monitor(), minimum=min, all_chromosomes=all_chromosomes
@@ -247,22 +160,13 @@ def grm(
     method: Method = "gcta",
     sparse: None = None,
     missing: Missing | None = None,
-    keep: Names | None = None,
-    extract: Names | None = None,
-    maf: float | None = None,
-    geno: float | None = None,
-    absent: Absent | None = None,
-    hard_calls: bool = False,
-    drop_unusable: bool = False,
     all_chromosomes: bool = False,
-    allow_marker_loss: bool = False,
-    allow_duplicate_ids: bool = False,
-    allow_duplicate_markers: bool = False,
     p: int | None = None,
     q: int | None = None,
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    **options: Unpack[ReadingOptions],
 ) -> RelationshipMatrix: ...
 
 
@@ -274,25 +178,17 @@ def grm(
     method: Method = "gcta",
     sparse: float,
     missing: Missing | None = None,
-    keep: Names | None = None,
-    extract: Names | None = None,
-    maf: float | None = None,
-    geno: float | None = None,
-    absent: Absent | None = None,
-    hard_calls: bool = False,
-    drop_unusable: bool = False,
     all_chromosomes: bool = False,
-    allow_marker_loss: bool = False,
-    allow_duplicate_ids: bool = False,
-    allow_duplicate_markers: bool = False,
     p: int | None = None,
     q: int | None = None,
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    **options: Unpack[ReadingOptions],
 ) -> SparseRelationshipMatrix: ...
 
 
+@with_options
 def grm(
     a: Input,
     client: Client | None = None,
@@ -300,22 +196,13 @@ def grm(
     method: Method = "gcta",
     sparse: float | None = None,
     missing: Missing | None = None,
-    keep: Names | None = None,
-    extract: Names | None = None,
-    maf: float | None = None,
-    geno: float | None = None,
-    absent: Absent | None = None,
-    hard_calls: bool = False,
-    drop_unusable: bool = False,
     all_chromosomes: bool = False,
-    allow_marker_loss: bool = False,
-    allow_duplicate_ids: bool = False,
-    allow_duplicate_markers: bool = False,
     p: int | None = None,
     q: int | None = None,
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    **options: Unpack[ReadingOptions],
 ) -> RelationshipMatrix | SparseRelationshipMatrix:
     """The genomic relationship matrix over the autosomes, with the cohort's own allele frequencies.
 
@@ -327,38 +214,14 @@ def grm(
             as GCTA does. "plink2" counts those in the number of markers, as plink2 does.
             "vanraden" divides all by their mean variance, which gives VanRaden's first matrix.
         sparse: Keeps only the diagonal and the entries of at least this value.
-        missing: "pairwise" averages over the markers called in both samples. Otherwise any missing call
-            is refused.
-        keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
-        extract: The markers to use: a list of names, or a file of them.
-        maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
-        geno: Leaves out the markers at which more than this share of the samples used have no call.
-        absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
-        hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
-        drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
-        allow_marker_loss: Goes on although most markers were unusable, not found or not matched.
-        allow_duplicate_ids: Accepts samples that have the same ID.
-        allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
         p: The number of blocks into which the code cuts the rows. By default the planner chooses.
         q: The number of blocks into which the code cuts the columns.
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
     """
-    reading = Reading(
-        missing=missing or Reading.missing,
-        keep=keep,
-        extract=extract,
-        maf=maf,
-        geno=geno,
-        absent=absent,
-        hard_calls=hard_calls,
-        drop_unusable=drop_unusable,
-        allow_marker_loss=allow_marker_loss,
-        allow_duplicate_ids=allow_duplicate_ids,
-        allow_duplicate_markers=allow_duplicate_markers,
-    )
+    reading = Reading(missing=missing or Reading.missing, **options)
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     request = request_grm(
         client or connect(),

@@ -5,7 +5,7 @@ import time
 import uuid
 import warnings
 from contextlib import suppress
-from typing import Literal, Self, cast
+from typing import Literal, Self, Unpack, cast
 
 from kinmul.analyses.above import least_above
 from kinmul.arithmetic.coding.code import Basis
@@ -18,7 +18,7 @@ from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.client.transport.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, path_of, validated
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.cohorts.reading import Absent, Missing, Names, Reading
+from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.sources import Genotypes, mostly_not_found, read_source
 from kinmul.errors import Refused, Unavailable
 from kinmul.planning.plan import Scheme
@@ -51,6 +51,7 @@ class Client:
         """Closes the connections. Accepted jobs keep running."""
         self._service.connections.close()
 
+    @with_options
     def upload(
         self,
         source: Genotypes,
@@ -59,17 +60,8 @@ class Client:
         *,
         progress: Progress | None = None,
         missing: Missing | None = None,
-        keep: Names | None = None,
-        extract: Names | None = None,
-        maf: float | None = None,
-        geno: float | None = None,
-        absent: Absent | None = None,
-        hard_calls: bool = False,
-        drop_unusable: bool = False,
         autosomes: bool = False,
-        allow_marker_loss: bool = False,
-        allow_duplicate_ids: bool = False,
-        allow_duplicate_markers: bool = False,
+        **options: Unpack[ReadingOptions],
     ) -> Cohort:
         """Stores a cohort in the service. After an interruption, call it again and it resumes.
 
@@ -79,37 +71,11 @@ class Client:
             name: What to call the cohort. If another of your cohorts has this name, it loses it.
             shared: Lets every user of the service use the cohort.
             progress: Is called with the number of input chunks sent, and their total.
-            missing: "pairwise" accepts missing calls, which are otherwise refused.
-            keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
-            extract: The markers to use: a list of names, or a file of them.
-            maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
-            geno: Leaves out the markers at which more than this share of the samples used have no call.
-            absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
-            hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
-            drop_unusable: Leaves out multi-allelic, polyploid and fractional markers, which are otherwise
-                refused.
-            autosomes: Leaves out X, Y and MT.
-            allow_marker_loss: Goes on although most markers were unusable or not found.
-            allow_duplicate_ids: Accepts samples that have the same ID.
-            allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
         """
-        reading = Reading(
-            missing=missing or Reading.missing,
-            autosomes=autosomes,
-            keep=keep,
-            extract=extract,
-            maf=maf,
-            geno=geno,
-            absent=absent,
-            hard_calls=hard_calls,
-            drop_unusable=drop_unusable,
-            allow_marker_loss=allow_marker_loss,
-            allow_duplicate_ids=allow_duplicate_ids,
-            allow_duplicate_markers=allow_duplicate_markers,
-        )
+        reading = Reading(missing=missing or Reading.missing, autosomes=autosomes, **options)
         source = read_source(source, reading)
-        if keep is not None and (note := mostly_not_found([source])):
-            warnings.warn(note, stacklevel=2)
+        if reading.keep is not None and (note := mostly_not_found([source])):
+            warnings.warn(note, stacklevel=3)
         if isinstance(source, StoredSource):
             info = derive(self._service, source, name=name, shared=shared, progress=progress)
         else:

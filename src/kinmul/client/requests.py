@@ -51,7 +51,7 @@ class Monitor:
         return nullcontext()
 
     def note(self, text: str) -> None:
-        warnings.warn(text, stacklevel=5)  # at the user's call of `multiply`, `kinship` or `grm`
+        warnings.warn(text, stacklevel=6)  # at the user's call of `multiply`, `kinship` or `grm`
 
 
 @dataclass(frozen=True)

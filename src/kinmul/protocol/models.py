@@ -286,7 +286,7 @@ class Counts(ResponseBody):
 class Derivation(RequestBody):
     first_chunk: Index
     rows: NumberList  # the parent's samples that make this chunk and those after it, in ascending order
-    columns: NumberList  # the parent's markers, in their new order
+    columns: NumberList  # the parent's markers, in their new order; -1 is a marker at which all have no copy
     swapped: NumberList  # the places among `columns` of the markers that are to count their other allele
 
 

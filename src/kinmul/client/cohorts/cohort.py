@@ -1,7 +1,7 @@
 """A cohort that the service holds."""
 
 import warnings
-from typing import cast
+from typing import Unpack, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,7 +10,7 @@ from kinmul.client import facts
 from kinmul.client.cohorts import deriving
 from kinmul.client.transport.service import ServiceConnection, path_of, validated
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.cohorts.reading import Missing, Names, Reading
+from kinmul.data.cohorts.reading import Filters, Missing, Reading, with_options
 from kinmul.data.cohorts.sources import mostly_not_found, read_source
 from kinmul.errors import Unavailable
 from kinmul.protocol import models
@@ -55,17 +55,14 @@ class Cohort:
         """For each marker, how many samples have 0, 1 or 2 copies, and how many have no call."""
         return deriving.count_calls(self._service, self.info)
 
+    @with_options
     def filter(
         self,
         name: str | None = None,
         *,
         progress: Progress | None = None,
-        keep: Names | None = None,
-        extract: Names | None = None,
-        maf: float | None = None,
-        geno: float | None = None,
         autosomes: bool = False,
-        allow_marker_loss: bool = False,
+        **options: Unpack[Filters],
     ) -> "Cohort":
         """Has the service store some of these samples and markers as a new cohort of yours.
 
@@ -75,24 +72,11 @@ class Cohort:
             name: What to call the new cohort. Without a name, it is deleted when this one is, and the same
                 filters return the same cohort again until that is given a name.
             progress: Is called with the number of input chunks made, and their total.
-            keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
-            extract: The markers to use: a list of names, or a file of them.
-            maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
-            geno: Leaves out the markers at which more than this share of the samples used have no call.
-            autosomes: Leaves out X, Y and MT.
-            allow_marker_loss: Goes on although most of the markers to extract were not found.
         """
-        reading = Reading(
-            keep=keep,
-            extract=extract,
-            maf=maf,
-            geno=geno,
-            autosomes=autosomes,
-            allow_marker_loss=allow_marker_loss,
-        )
+        reading = Reading(autosomes=autosomes, **options)
         chosen = cast(deriving.StoredSource, read_source(self._open("pairwise"), reading))
-        if keep is not None and (note := mostly_not_found([chosen])):
-            warnings.warn(note, stacklevel=2)
+        if reading.keep is not None and (note := mostly_not_found([chosen])):
+            warnings.warn(note, stacklevel=3)
         info = deriving.derive(self._service, chosen, name=name, shared=False, progress=progress)
         return Cohort(self._service, info)
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from itertools import product
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, Unpack
 
 import numpy as np
 import zarr
@@ -19,7 +19,7 @@ from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import grm_verification, recheck
 from kinmul.client.verify.pair_verification import listed_in, verify_entries, verify_pairs
 from kinmul.data import chunks
-from kinmul.data.cohorts.reading import Absent, Missing, Names, Reading
+from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.sources import Genotypes
 from kinmul.errors import Corrupt, Refused
@@ -54,6 +54,7 @@ class _Saved:
     attributes: dict[str, Any]
 
 
+@with_options
 def verify(
     path: str | os.PathLike[str],
     a: Genotypes,
@@ -63,18 +64,9 @@ def verify(
     min: float | None = None,
     missing: Missing | None = None,
     align: bool = False,
-    keep: Names | None = None,
-    extract: Names | None = None,
-    maf: float | None = None,
-    geno: float | None = None,
-    absent: Absent | None = None,
-    hard_calls: bool = False,
-    drop_unusable: bool = False,
     autosomes: bool = False,
     all_chromosomes: bool = False,
-    allow_marker_loss: bool = False,
-    allow_duplicate_ids: bool = False,
-    allow_duplicate_markers: bool = False,
+    **options: Unpack[ReadingOptions],
 ) -> Verified:
     """Checks every entry of a saved table against your own genotypes, without the service.
 
@@ -93,37 +85,9 @@ def verify(
         progress: Is called with the number of the table's blocks that are checked, and their total.
         min: For a list or a sparse matrix, the least kinship or entry that belongs in it. By default its
             provenance says.
-        missing: "pairwise" counts over the markers called in both samples. Otherwise any missing call
-            is refused.
-        align: Matches the two cohorts' markers by position and alleles, or by name if one has no alleles.
-        keep: The samples to use: a list of IDs, or a file of them as PLINK takes it.
-        extract: The markers to use: a list of names, or a file of them.
-        maf: Leaves out the markers whose minor allele frequency among the samples used is below this.
-        geno: Leaves out the markers at which more than this share of the samples used have no call.
-        absent: What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".
-        hard_calls: Reads GT, or a pgen file's hard calls, from files that also have dosages.
-        drop_unusable: Leaves out multi-allelic, polyploid and fractional markers instead of refusing them.
-        autosomes: Leaves out X, Y and MT.
         all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
-        allow_marker_loss: Goes on although most markers were unusable, not found or not matched.
-        allow_duplicate_ids: Accepts samples that have the same ID.
-        allow_duplicate_markers: Accepts markers that are listed twice, and counts them twice.
     """
-    reading = Reading(
-        missing=missing or Reading.missing,
-        align=align,
-        keep=keep,
-        extract=extract,
-        maf=maf,
-        geno=geno,
-        absent=absent,
-        hard_calls=hard_calls,
-        drop_unusable=drop_unusable,
-        autosomes=autosomes,
-        allow_marker_loss=allow_marker_loss,
-        allow_duplicate_ids=allow_duplicate_ids,
-        allow_duplicate_markers=allow_duplicate_markers,
-    )
+    reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
     if Path(path).name.endswith(grm_verification.ENDINGS):
         if b is not None:
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")

@@ -1,10 +1,18 @@
-"""The options that decide which genotypes are read, with the defaults of Python and the command line."""
+"""The options that decide which genotypes are read, declared once for Python and the command line.
 
+To add one, give `Reading` a field, and name it in `Filters` or `ReadingOptions` for type checkers.
+"""
+
+# ruff: noqa: RUF009  # `_option` is `dataclasses.field`
+
+import inspect
 import os
-from collections.abc import Collection
-from dataclasses import dataclass
+import textwrap
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field, fields
+from functools import wraps
 from numbers import Real
-from typing import Literal
+from typing import Literal, ParamSpec, TypedDict, TypeVar, get_args
 
 from kinmul.errors import Refused
 
@@ -12,6 +20,9 @@ Location = str | os.PathLike[str]
 Names = Location | Collection[str]  # a file that lists them, or the names themselves
 Missing = Literal["refuse", "pairwise"]
 Absent = Literal["ref", "missing"]
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -23,41 +34,65 @@ class NameList:
     texts: list[str]  # a file's same lines as they were written, for IDs that have spaces
 
 
+def _option(default: T, description: str) -> T:
+    return field(default=default, metadata={"description": description})
+
+
 @dataclass(frozen=True, kw_only=True)
 class Reading:
-    """`kinmul.multiply` documents each field."""
+    """What to read of a cohort, and what to accept in it. The descriptions go into --help and docstrings."""
 
     # The switches below are off so that nothing is guessed or left out unless the user asks. Each gains a
     # result from input that would be refused, or counted otherwise; none is for speed, and no gain was
-    # measured. See journal/the-genotypes-that-were-meant.md. The client and the command line pass them on.
-    # "pairwise" counts each pair over the markers called in both. Use it if calls are missing.
-    missing: Missing = "refuse"
-    # What a file of variant sites alone means by the sites that it lacks. Use "ref" for whole genomes.
-    absent: Absent | None = None
-    # Matches markers and swaps alleles, and drops those not shared. Use it for two different studies.
-    align: bool = False
-    keep: Names | NameList | None = None
-    extract: Names | NameList | None = None
-    maf: float | None = None
-    geno: float | None = None
-    # Reads GT and ignores dosages. Use it if rounded calls are good enough for the study.
-    hard_calls: bool = False
-    # Drops multi-allelic and fractional markers. Use it if they are few; in an imputed file they are not.
-    drop_unusable: bool = False
-    # Drops X, Y and MT. Use it if a plain product should leave them out, as kinship does.
-    autosomes: bool = False
+    # measured. See journal/the-genotypes-that-were-meant.md.
+    # Use it if calls are missing.
+    missing: Missing = _option(
+        "refuse", '"pairwise" accepts missing calls, and counts over the markers called in both samples.'
+    )
+    # Use "ref" for whole genomes. See journal/absent-sites.md.
+    absent: Absent | None = _option(
+        None, 'What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".'
+    )
+    # It drops the markers that are not shared. Use it for two different studies.
+    align: bool = _option(
+        False,
+        "Match the two cohorts' markers by position and alleles, or by name if one has no alleles, and "
+        "correct swapped alleles and strands.",
+    )
+    keep: Names | NameList | None = _option(
+        None, "The samples to use: a file of their IDs as PLINK takes it, or in Python a list."
+    )
+    extract: Names | NameList | None = _option(
+        None, "The markers to use: a file of their names, or in Python a list."
+    )
+    maf: float | None = _option(
+        None, "Leave out markers whose minor allele frequency among the samples used is below this."
+    )
+    geno: float | None = _option(
+        None, "Leave out markers at which more than this share of the samples used have no call."
+    )
+    # Use it if rounded calls are good enough for the study.
+    hard_calls: bool = _option(False, "Use GT, or a .pgen's hard calls, in files that also have dosages.")
+    # Use it if such markers are few; in an imputed file they are not.
+    drop_unusable: bool = _option(
+        False, "Leave out multi-allelic, polyploid and fractional markers instead of refusing them."
+    )
+    # Use it if a plain product should leave them out, as kinship does.
+    autosomes: bool = _option(False, "Leave out X, Y and MT.")
     # Like `autosomes`, but it accepts an input that names no chromosomes. Kinship and grm set it.
     autosomes_if_known: bool = False
-    # Goes on with under half of the markers, which usually means the wrong files: with a tenth, 63 pairs
-    # looked related instead of 5. Use it if so small a panel is meant.
-    allow_marker_loss: bool = False
-    # Accepts samples whose rows cannot be told apart by ID. Use it for deliberate replicates.
-    allow_duplicate_ids: bool = False
-    # Counts a repeated marker each time, which usually means a file read twice. Use it if that is meant.
-    allow_duplicate_markers: bool = False
+    # Losing over half usually means the wrong files: with a tenth of the markers, 63 pairs looked related
+    # instead of 5. Use it if so small a panel is meant.
+    allow_marker_loss: bool = _option(
+        False, "Go on although most markers were unusable, not found or not matched."
+    )
+    # Use it for deliberate replicates.
+    allow_duplicate_ids: bool = _option(False, "Accept samples that have the same ID.")
+    # A repeated marker usually means a file read twice. Use it if that is meant.
+    allow_duplicate_markers: bool = _option(False, "Accept markers that are listed twice, and count both.")
 
     def __post_init__(self) -> None:
-        if self.absent not in (None, "ref", "missing"):
+        if self.absent not in (None, *get_args(Absent)):
             raise Refused("bad-input", f"absent is 'ref' or 'missing', not {self.absent!r}")
         for option, value, most in (("--maf", self.maf, 0.5), ("--geno", self.geno, 1)):
             if value is not None and not (isinstance(value, Real) and 0 <= float(value) <= most):
@@ -77,3 +112,55 @@ class Reading:
                 f"{what} only {kept:,} of {total:,} markers ({kept / total:.2%}); {remedy}, or pass "
                 "--allow-marker-loss to go on with so few",
             )
+
+
+OPTIONS = {option.name: option for option in fields(Reading) if option.metadata}
+
+
+class Filters(TypedDict, total=False):
+    """The keywords that choose from a stored cohort."""
+
+    keep: Names | None
+    extract: Names | None
+    maf: float | None
+    geno: float | None
+    allow_marker_loss: bool
+
+
+class ReadingOptions(Filters, total=False):
+    """The keywords of every function that reads files."""
+
+    absent: Absent | None
+    hard_calls: bool
+    drop_unusable: bool
+    allow_duplicate_ids: bool
+    allow_duplicate_markers: bool
+
+
+def with_options(function: Callable[P, T]) -> Callable[P, T]:
+    """Spells out a function's `**options: Unpack[...]` in its signature, and accepts no other keywords.
+
+    It also describes each option of `Reading` that the function takes, at the end of its "Args:".
+    """
+    signature = inspect.signature(function)
+    *named, rest = signature.parameters.values()
+    named += [
+        inspect.Parameter(name, rest.KEYWORD_ONLY, default=OPTIONS[name].default, annotation=kind)
+        for name, kind in get_args(rest.annotation)[0].__annotations__.items()
+    ]
+    signature = signature.replace(parameters=named)
+
+    @wraps(function)
+    def checked(*arguments: P.args, **keywords: P.kwargs) -> T:
+        if unknown := keywords.keys() - signature.parameters.keys():
+            raise TypeError(f"{function.__name__}() got an unexpected keyword argument {min(unknown)!r}")
+        return function(*arguments, **keywords)
+
+    described = (
+        f"{name}: {OPTIONS[name].metadata['description']}" for name in signature.parameters if name in OPTIONS
+    )
+    checked.__doc__ = "\n".join(
+        [inspect.getdoc(function) or "", textwrap.indent("\n".join(described), "    ")]
+    )
+    vars(checked)["__signature__"] = signature
+    return checked

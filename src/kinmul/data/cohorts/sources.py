@@ -13,7 +13,7 @@ from kinmul.data.cohorts import absent, duplicates, files
 from kinmul.data.cohorts.frequencies import called_enough, common_enough
 from kinmul.data.cohorts.reading import Location, Reading
 from kinmul.data.cohorts.selection import Selection, read_panels, short_name
-from kinmul.data.cohorts.source import Source as Source
+from kinmul.data.cohorts.source import Source
 from kinmul.data.formats import frames, npy
 from kinmul.data.formats.arrays import ArrayRows, Matrix, in_memory
 from kinmul.data.labels import COUNTS_FIRST, SourceLabels, Step, recorded_autosomes, refuse_control_characters
