@@ -41,11 +41,11 @@ log = logging.getLogger("on_machines")
 class Network:
     """This process's namespace has a bridge, and every node other than the store's."""
 
-    def __init__(self) -> None:
+    def __init__(self, hosts: list[str] = STORES) -> None:
         self._holders: dict[str, subprocess.Popen[bytes]] = {}  # they end with this process
         self._ip(SERVICES, "link set dev lo up", "link add name net type bridge", "link set dev net up")
         self._ip(SERVICES, *(f"address add {host}/24 dev net" for host in (SERVICES, *WORKERS)))
-        for number, host in enumerate(STORES):
+        for number, host in enumerate(hosts):
             argv = ["unshare", "--net", "sh", "-c", "echo; read _"]
             holder = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
             holder.stdout.readline()
@@ -56,7 +56,7 @@ class Network:
 
     def on(self, host: str) -> list[str]:
         """What to put before a command to run it there."""
-        return ["nsenter", "--net", "--target", str(self._holders[host].pid)] if host in STORES else []
+        return ["nsenter", "--net", "--target", str(self._holders[host].pid)] if host in self._holders else []
 
     @contextlib.contextmanager
     def cut(self, host: str, others: list[str]) -> Iterator[None]:

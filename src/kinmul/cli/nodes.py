@@ -22,6 +22,10 @@ def _hosts(what: str) -> object:
     return typer.Option(metavar="HOST[:PORT]", help=f"{what} Repeat it, or separate several by commas.")
 
 
+def _split(repeated: list[str] | None) -> list[str]:
+    return [each.strip() for listed in repeated or [] for each in listed.split(",")]
+
+
 def _say(text: str) -> None:
     print(text, file=sys.stderr, flush=True)
 
@@ -89,17 +93,25 @@ def init(
     api_name: Annotated[
         list[str] | None, typer.Option(help="Another host name for the API's certificate.")
     ] = None,
+    worker_network: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="NETWORK", help="Where workers run, such as 10.1.0.0/16, for the firewall rules."
+        ),
+    ] = None,
     settings: Settings = None,
 ) -> None:
-    """Write the configuration and secrets of a cluster of several machines."""
-    from kinmul.ops import configure, layout
+    """Write the configuration, secrets and firewall rules of a cluster of several machines."""
+    from kinmul.ops import configure, firewall, layout
 
     if out.exists():
         raise KinmulError(
             f"{out} exists, and a cluster's data is lost with its secrets; choose another --out"
         )
-    pool, authority = configure.pool_path(out), out.with_suffix(".ca.pem")
-    if taken := [str(file) for file in (pool, authority) if file.exists()]:
+    pool, authority, nft = configure.pool_path(out), out.with_suffix(".ca.pem"), out.with_suffix(".nft")
+    if out == nft:
+        raise KinmulError("the firewall rules get the suffix .nft; choose an --out that ends in .toml")
+    if taken := [str(file) for file in (pool, authority, nft) if file.exists()]:
         raise KinmulError(
             f"this would overwrite {' and '.join(taken)}; choose an --out with another name before its "
             "suffix, or delete what no cluster uses any more"
@@ -111,17 +123,22 @@ def init(
         "store": store,
         "etcd": etcd,
     }
-    addresses = {role: ",".join(hosts).split(",") if hosts else [] for role, hosts in given.items()}
+    addresses = {role: _split(hosts) for role, hosts in given.items()}
     config = layout.on_machines(
         addresses, host, drivers=drivers, tls=tls, names=api_name or [], settings=settings or []
     )
+    rules = firewall.rules(config, _split(worker_network))
     configure.save_with_pool(config, out)
+    nft.write_text(rules)
     _say(f"Both {out} and {pool} are secret. Give each machine only the file that it needs, and run")
     for one in config.nodes:
         file = pool if one.role == "head" else out
         _say(f"  on {one.host}: kinmul node {one.role} --config {file} --dir DIR --name {one.name}")
     if not config.external.ray_address:
         _say(f"  on the others: kinmul node worker --config {pool} --dir DIR")
+    _say(f"Every machine needs the firewall rules: nft -f {nft}")
+    if not worker_network:
+        _say("Without --worker-network they shut the workers out, until you add their network in that file.")
     _say(f"Users need KINMUL_URL={','.join(layout.urls(config))}; the first token is admin_token in {out}.")
     if config.tls:
         authority.write_text(config.tls.authority)

@@ -214,7 +214,7 @@ def _addressed(role: Role, addresses: Sequence[str]) -> list[Node]:
     nodes: list[Node] = []
     for index, address in enumerate(addresses):
         host, _, port = address.partition(":")
-        if not host or not (port or "0").isdigit():
+        if not re.fullmatch(r"[\w.-]+", host) or not (port or "0").isdigit():
             raise NodeFailed(f"--{role} {address} is neither HOST nor HOST:PORT (IPv6 is not supported)")
         default = DEFAULT_PORTS[role] + 2 * ports.BLOCK * sum(node.host == host for node in nodes)
         nodes.append(
