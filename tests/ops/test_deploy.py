@@ -12,8 +12,9 @@ import numpy as np
 import psutil
 import pytest
 
-from kinmul.config import Config
+from kinmul.config import MIB, Config
 from kinmul.ledger.records import members
+from kinmul.ops.configure import fresh, with_settings
 from tests import matrices
 from tests.archive.support import done_but_unarchived
 from tests.cluster import kill_tree, running, signal_all, tree, wait_until
@@ -32,15 +33,36 @@ def test_the_guide_explains_every_setting():
     assert [setting for setting in settings if f"`{setting}`" not in guide] == []
 
 
-def slurm_task(tmp_path, config, number=0, **variables):
-    """Runs the script as Slurm would, with a stand-in for srun."""
-    if not (srun := tmp_path / "srun").exists():
-        srun.write_text('#!/bin/sh\nwhile [ "$1" != bash ]; do shift; done\nexec "$@"\n')
-        srun.chmod(0o755)
+def stand_in(program, script):
+    if not program.exists():
+        program.write_text(f"#!/bin/sh\n{script}\n")
+        program.chmod(0o755)
+
+
+def slurm_task(tmp_path, config, number=0, command=COMMAND, scratch="25G", **variables):
+    """Runs the script as Slurm would, with stand-ins for srun and squeue."""
+    stand_in(tmp_path / "srun", 'while [ "$1" != bash ]; do shift; done; exec "$@"')
+    stand_in(tmp_path / "squeue", f"echo {scratch}")
     slurm = {"CPUS_PER_TASK": 1, "JOB_ID": 7, "PROCID": number, **(variables or {"MEM_PER_CPU": 1000})}
     env = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(tmp_path)}
     env |= {f"SLURM_{name}": str(value) for name, value in slurm.items()}
-    return psutil.Popen(["bash", ROOT / "deploy/workers.sbatch", COMMAND, config], env=env)
+    return psutil.Popen(["bash", ROOT / "deploy/workers.sbatch", command, config], env=env)
+
+
+@pytest.mark.parametrize(
+    ("memory", "memory_mib"), [({"MEM_PER_CPU": 1000}, 2000), ({"MEM_PER_NODE": 12000}, 3000)]
+)
+@pytest.mark.parametrize(("scratch", "scratch_mib"), [("25G", 25 * 1024), ("1500M", 1500), ("0", 25 * 1024)])
+def test_the_tasks_on_a_machine_share_what_the_job_has_asked_for(
+    tmp_path, memory, memory_mib, scratch, scratch_mib
+):
+    stand_in(command := tmp_path / "node", f'echo "$@" > {tmp_path}/words')
+    task = slurm_task(tmp_path, "pool.toml", 0, command, scratch, CPUS_PER_TASK=2, CPUS_ON_NODE=8, **memory)
+    assert task.wait(60) == 0
+    words = (tmp_path / "words").read_text().split()
+    worker = with_settings(fresh([]), [word for word in words if word.startswith("worker.")]).worker
+    assert worker.cores == 2 and 0.5 < worker.memory_bytes / (memory_mib * MIB) < 0.8
+    assert 0.8 < 4 * (worker.cache_bytes + worker.tile_bytes) / (scratch_mib * MIB) < 1
 
 
 def test_the_unit_and_the_slurm_script_each_add_a_worker_that_leaves_on_sigterm(tmp_path):
