@@ -1,7 +1,7 @@
 # kinmul's workers on Kubernetes, as a RayCluster for the KubeRay operator. docs/ray.md explains it.
-# This manifest has not been run. Its driver and workers are those that tests/engine/test_own_ray.py runs on plain Ray.
+# It has not been run on Kubernetes. Tests run its driver, its workers, its options and its probes on plain Ray.
 #
-# 1. Build IMAGE: a clone of this repository in /opt/kinmul, after `make install`, with /opt/kinmul/.venv/bin on its PATH.
+# 1. docker build --file deploy/Dockerfile --tag IMAGE . && docker push IMAGE, and put that name in below.
 # 2. Give the coordinators, which run elsewhere, the driver's address:
 #      kinmul init --out cluster.toml --coordinator s1,s2 --ledger s1,s2,s3 --store s1,s2,s3 \
 #          --head kinmul-driver.default.svc.cluster.local \
@@ -19,6 +19,8 @@ spec:
   headGroupSpec:
     rayStartParams:
       num-cpus: "0" # kinmul puts no worker on a node without CPUs
+      include-dashboard: "false"
+      node-manager-port: "6380"
     template:
       metadata:
         labels:
@@ -33,6 +35,9 @@ spec:
               - name: RAY_AUTH_TOKEN
                 valueFrom:
                   secretKeyRef: { name: kinmul-ray, key: token }
+            # KubeRay's own probes ask Ray's dashboard agent, which this image lacks. These ask the raylet.
+            readinessProbe: &ready { tcpSocket: { port: 6380 }, periodSeconds: 5 }
+            livenessProbe: &alive { tcpSocket: { port: 6380 }, periodSeconds: 10, failureThreshold: 30 }
             resources:
               limits: { cpu: "2", memory: 8Gi }
             volumeMounts:
@@ -54,13 +59,16 @@ spec:
       replicas: 20
       minReplicas: 2
       maxReplicas: 1000
-      rayStartParams: {}
+      rayStartParams:
+        node-manager-port: "6380"
       template:
         spec:
           containers:
             - name: ray-worker
               image: IMAGE
               env: *ray-token
+              readinessProbe: *ready
+              livenessProbe: *alive
               resources:
                 limits: { cpu: "8", memory: 32Gi }
               volumeMounts:
