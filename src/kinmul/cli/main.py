@@ -4,9 +4,9 @@ import io
 import json
 import os
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from importlib import import_module
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -58,7 +58,7 @@ def _root(
     """Exact products of huge genotype matrices. Commands find the service by KINMUL_URL and KINMUL_TOKEN."""
 
 
-def _application(names: Iterable[str]) -> typer.Typer:
+def _application(names: Iterable[str]) -> Callable[..., object]:
     # Typer's own tracebacks can show local variables, and so secrets.
     application = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     application.callback()(_root)
@@ -70,7 +70,17 @@ def _application(names: Iterable[str]) -> typer.Typer:
             application.add_typer(command, name=name, rich_help_panel=heading)
         else:
             application.command(name, rich_help_panel=heading)(command)
-    return application
+    _hide_types_of_flags(root := typer.main.get_command(application))
+    return root
+
+
+def _hide_types_of_flags(command: Any) -> None:
+    """Typer's help would show `<bool>` after each, as if it took a value."""
+    for parameter in command.get_params(typer.Context(command)):
+        if getattr(parameter, "is_flag", False):
+            parameter.metavar = ""
+    for inner in getattr(command, "commands", {}).values():
+        _hide_types_of_flags(inner)
 
 
 def _explain(error: Exception) -> None:
@@ -104,5 +114,7 @@ def main() -> None:
         _explain(error)
         sys.exit(1)
     except ModuleNotFoundError as error:
-        _explain(KinmulError(f"{error}; running the service needs `make install` in a clone of kinmul"))
+        _explain(
+            KinmulError(f"{error}; running the service needs kinmul[server], or `make install` in a clone")
+        )
         sys.exit(1)
