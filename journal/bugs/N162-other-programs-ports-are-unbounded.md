@@ -1,6 +1,6 @@
 # N162: Callers without a key can use up the ledger's connections
 
-Status: open. Found while N17 was fixed.
+Status: closed as a limit of PostgreSQL, Ray and Ceph, with a [requirement of a deployment](../../docs/operating.md#what-a-deployment-must-provide). Found while N17 was fixed.
 
 **How it showed.** On a replicated cluster, 200 half-sent greetings to PostgreSQL took 200 processes and 26 MiB. 300 half-sent requests to a Ceph gateway,
 a monitor, an OSD or Ray's head took 300 descriptors and 4 to 7 MiB each. Ceph's gateway did not keep the bodies of forged or unsigned requests: 20 or 30
@@ -13,6 +13,12 @@ of them, of up to 20 MiB, cost it 4 MiB at most.
 certificate ([N19](N19-an-impostor-at-a-stopped-nodes-port.md)), so a stranger can send them no message. A proxy as in [N17](N17-anonymous-connections-are-unbounded.md)
 would not help: these programs' own ports would stay open behind it, and Ceph's and Ray's daemons tell each other where they listen. It takes a firewall, and so root.
 
-**Test.** `tests/cases/strangers_take_the_ledgers_processes.py`, which is expected to fail.
+So `kinmul init` writes the rules, as one nftables table for all machines. The ports of the ledger, of etcd and within the store are open only to the service machines,
+and Ray's to the pool as well. A store's S3 port takes 2,048 connections from one outside address, and 16,384 from all. Workers are not listed in the configuration,
+so their networks must be named. Taking every private network for the pool's would have let in the researchers too. Closing all the ports that a worker might
+choose, up to 9999, would have closed 8080 and 9100 for other programs, so the rules end at 7999. Accounts on the cluster's own machines are not kept out.
 
-**For users.** Connections to the ports of PostgreSQL, Ray, Ceph and etcd, and to SeaweedFS's inner ports, are not bounded. Let only the cluster reach them, and limit connections to Ceph's gateways in a firewall.
+**Test.** `tests/ops/test_firewall.py` runs a job on four network namespaces that have loaded the rules, and tries every listening port from a fifth.
+The rules for several ledgers are only loaded, and no Ceph has run behind them.
+
+**For users.** Load `cluster.nft` on every machine.

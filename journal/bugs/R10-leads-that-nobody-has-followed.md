@@ -18,7 +18,7 @@ By the code:
 7. A job that yields to another gives up its reservation, and may then wait or fail although its answer would have fitted that (N155).
 8. Beside one very long job, a user's tiny jobs may rank behind others' medium ones (N205).
 9. An address at which a web server answers 400, 401 or 403 ends a client's failover (N221). A refusal may leave an unfinished filtered upload (N213).
-10. Only two periods are refused if they are negative (N280). `abandon_uploads_s=0` is accepted, and drops uploads at once.
+10. Settings out of range: shown and fixed as [N320](N320-settings-out-of-range.md).
 11. With five store nodes or more, Ceph may now give up on several at once (N265). Only kinmul's own test of the room then keeps the others from filling.
 
 **Fix.** None has been tried.

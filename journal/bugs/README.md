@@ -7,9 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
-| N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | the review |
 | N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
 | N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
@@ -173,6 +171,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N153 | [Catching up after an outage takes a job's stripes back](N153-catching-up-takes-stripes-back.md) | a tester |
 | N154 | [Room is held back for as long as an earlier job runs](N154-room-is-held-back-behind-a-long-job.md) | a tester |
 | N155 | [Of two jobs with a minimum that outgrow the store together, one fails](N155-a-second-sparse-job-fails-for-room.md) | a tester |
+| N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
+| N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | the review |
 | N163 | [A stranger's relay that is bound to an interface gets the token](N163-a-relay-bound-to-an-interface.md) | a tester |
 | N164 | [The single store never ends a silent connection](N164-the-single-store-keeps-silent-connections.md) | a tester |
 | N165 | [An OSD could move to a port that the firewall does not open](N165-an-osd-could-move-to-a-closed-port.md) | a tester |
@@ -300,3 +300,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
 | N300 | [A backup exits with 0 although no sound copy of an object is left](N300-a-backup-without-a-sound-copy.md) | a tester |
 | N301 | [An audit entry of the same number hides another branch's `unshare`](N301-an-equal-number-hides-an-unshare.md) | a tester |
+| N320 | [A period, size or count that cannot work was accepted](N320-settings-out-of-range.md) | a tester |
+| N321 | [A node that Slurm pre-empts does not archive its tiles](N321-a-preempted-node-does-not-archive.md) | a tester |
