@@ -68,12 +68,12 @@ SAFEGUARDS = {
         "coordinator/test_vouchers.py::test_a_checker_that_spoils_vouchers_does_not_stop_a_job_on_two_machines",
         "entries of",
     ),
-    "parts of a VCF join up": Sabotage(
-        "data/formats/isolated.py",
-        "(end and start.offset != end.offset)",
-        "False",
-        "genotypes/test_vcf_parts.py::test_a_part_that_does_not_begin_where_the_last_has_ended_is_not_used",
-        "assert False",
+    "a VCF's last piece ends with a record": Sabotage(
+        "data/formats/vcf/reader.py",
+        "if rest := self._rest.result():",
+        'if rest := b"":',
+        "genotypes/test_vcf_pieces.py::test_a_last_record_that_is_cut_short_is_not_dropped",
+        "DID NOT RAISE",
     ),
     "two machines reduce": Sabotage(
         "worker/tasks/tile_tasks.py",

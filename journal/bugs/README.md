@@ -244,6 +244,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N280 | [A negative period would delete tables at once](N280-a-negative-period-deletes-at-once.md) | a tester |
 | N281 | [A copy of a Ceph node's folder from its last second is taken for the current one](N281-a-recent-copy-of-a-store-disk-is-trusted.md) | a test |
 | N330 | [A file of variant sites alone loses relatives without a word](N330-a-file-of-variant-sites-loses-relatives.md) | a tester |
+| N331 | [Sound VCFs are called damaged](N331-sound-vcfs-are-called-damaged.md) | a tester |
+| N332 | [Filesets that plink2 reads are refused for a wrong cause](N332-plinks-filesets-are-refused.md) | a tester |
+| N333 | [VCF Zarr from bio2zarr is refused without a remedy](N333-bio2zarrs-folders-are-refused.md) | a tester |
 | H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
 | H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
 | H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |

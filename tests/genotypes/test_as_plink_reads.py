@@ -59,7 +59,7 @@ def test_a_negative_position_excludes_its_marker(name):
         ("a.bgen", "a.bgen", "BGEN format.*plink2 --bgen"),
         ("a.ped", "a", "PLINK text format"),
         ("a.gen.gz", "a.gen*", "Oxford format"),
-        ("a.vcf.zst", "a.vcf.zst", "decompress it first"),
+        ("a.vcf.bz2", "a.vcf.bz2", "decompress it first"),
         ("a.csv", "a.csv", "not in a format that kinmul reads"),
     ],
 )

@@ -17,6 +17,7 @@ import zarr
 from zarr.codecs import BloscCodec
 
 from kinmul.data.cohorts.files import open_panel
+from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.formats import isolated
 from kinmul.errors import Refused
@@ -152,7 +153,7 @@ def test_a_cut_zarr_chunk_is_refused(layout, chunk, kept, tmp_path):
 
 @pytest.mark.parametrize(("blow", "why"), [(signal.SIGKILL, "crashed"), (signal.SIGSTOP, "stuck")])
 def test_a_reader_that_dies_or_hangs_is_a_refusal_and_leaves_no_process(blow, why, tmp_path, monkeypatch):
-    panel = open_panel(write(study(1000, 5000), tmp_path / "a.pgen"))  # more than is read ahead
+    panel = open_panel(write(study(1000, 5000), tmp_path / "a.pgen"), Reading())  # more than is read ahead
     (reader,) = (child for child in psutil.Process().children() if isolated.__name__ in command_line(child))
     reader.send_signal(blow)
     monkeypatch.setattr(isolated, "SILENCE_S", 5)
@@ -164,9 +165,10 @@ def test_a_reader_that_dies_or_hangs_is_a_refusal_and_leaves_no_process(blow, wh
 READ_WITHOUT_ROOM = """
 import pathlib, resource, sys, tempfile
 from kinmul.data.cohorts.files import open_panel
+from kinmul.data.cohorts.reading import Reading
 tempfile.gettempdir()
 resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
-print(sum(len(slab.markers) for slab in open_panel(pathlib.Path(sys.argv[1])).slabs))
+print(sum(len(slab.markers) for slab in open_panel(pathlib.Path(sys.argv[1]), Reading()).slabs))
 """
 
 
@@ -175,8 +177,8 @@ def test_a_full_temporary_disk_changes_no_verdict(tmp_path):
     path = write(DATA, tmp_path / "a.vcf")
     command = [sys.executable, "-B", "-c", READ_WITHOUT_ROOM, path]
     assert subprocess.run(command, capture_output=True, text=True, check=True).stdout == "121\n"
-    path.write_text(path.read_text().replace("<ID=2", "<I@=2"))
-    assert "is damaged: [E::" in subprocess.run(command, capture_output=True, text=True, check=False).stderr
+    path.write_text(path.read_text().replace("1/1", "1@1"))
+    assert "is damaged: '1@1'" in subprocess.run(command, capture_output=True, text=True, check=False).stderr
 
 
 @pytest.mark.parametrize(("markers", "phased"), [(4, False), (65_539, True)])

@@ -112,9 +112,10 @@ def test_a_file_name_that_is_not_utf8_is_refused():
         open_source(path, keep=odd)
     np.save(f"{odd}.npy", DATA.calls)
     Path(f"{odd}s").mkdir()
-    for each in (path.rename(f"{odd}.vcf"), f"{odd}.npy", write(DATA, path).rename(f"{odd}s/a.vcf")):
+    for each in (path.rename(f"{odd}.vcf"), f"{odd}.npy"):
         with pytest.raises(Refused, match="not UTF-8"):
             open_source(each)
+    assert open_source(write(DATA, path).rename(f"{odd}s/a.vcf")).files == ("a.vcf",)
 
 
 @pytest.mark.parametrize("prefix", [".", "..", "/"])

@@ -1,28 +1,13 @@
-"""Gives random files to both readers of VCF and BCF, and prints how each seed has ended.
-
-    python -m tests.genotypes.vcf_fuzzing FIRST LAST
-
-Odd seeds make damaged files. Each reading is forked, since htslib crashes on some of them.
-"""
+"""Random VCF and BCF files, sound or damaged, and what htslib reads in the sound ones."""
 
 import gzip
-import json
-import os
-import pickle
 import random
 import struct
-import sys
-import tempfile
 import zlib
-from collections import defaultdict
-from pathlib import Path
 
 import cyvcf2
 
-from kinmul.data.formats import parts, vcf, vcf_parts
 from kinmul.data.labels import Marker
-from kinmul.data.packing import unpack
-from kinmul.data.panel import PartEdge
 from tests.genotypes.test_damaged_files import cut, flip, overwrite, remove
 from tests.genotypes.writers import vcf_text
 
@@ -35,8 +20,19 @@ KINDS = [  # ALT, FORMAT and the entries to draw from
     ("A", "GT", ["0/1", "1", "0/1/1"]),  # which can be as long as plain calls are
     ("A", "GT:DS", ["0/0:0", "0/1:1", "1/1:2", "./.:."]),
     ("A", "GT:DS", ["0/0:0.1", "0/1:1"]),
-    ("A", "DS", ["0.0", "1.0", "2.0"]),
+    ("A", "DS", ["0.0", "1.0", "2.0", "."]),
+    ("A", "DS", ["0", "1.001", "2e0"]),
+    ("A", "GT:AD:DP", ["0/0:30,0:30", "0|1:12,14:26", "1/1:0,9", "./.", "1:0,5:5"]),
+    (
+        "A",
+        "GT:GQ:DS:HDS",
+        ["0|0:9:0:0,0", "0|1:7:1.000:0,1.0", "1|1:.:2:1,1", "./."] * 9 + ["0|1:7:1:0.5,0.5"],
+    ),
 ]
+FORMATS = "".join(
+    f'##FORMAT=<ID={key},Number=.,Type={kind},Description="">\n'
+    for key, kind in {"AD": "Integer", "DP": "Integer", "GQ": "Integer", "HDS": "Float"}.items()
+)
 SIGNS = [b"\t", b"\n", b"\r", b"\0", b"#", b"/", b"|", b".", b":", b"0", b"1", b"2", b" ", b"\xff", b"\x81"]
 
 
@@ -55,14 +51,14 @@ def bgzf(data, sizes, level=6):
 
 def records(rng, folder, binary):
     """A sound file of every kind of record, not compressed."""
-    samples = [f"s{row}" for row in range(rng.choice([1, 2, 5, 37]))]
+    samples = [f"s{row}" for row in range(rng.choice([1, 2, 5, 37, 70]))]
     lines = []
     for number in range(rng.randrange(1, 80)):
         alt, fields, entries = rng.choice(KINDS)
         lines.append(
             (Marker(f"rs{number}", "1", number + 1, alt, "G"), fields, rng.choices(entries, k=len(samples)))
         )
-    (text := folder / "text.vcf").write_text(vcf_text(samples, lines))
+    (text := folder / "text.vcf").write_text(vcf_text(samples, lines).replace("#CHROM", f"{FORMATS}#CHROM"))
     if not binary:
         return text.read_bytes()
     writer = cyvcf2.Writer(str(folder / "binary.bcf"), reader := cyvcf2.VCF(str(text)), mode="wb")
@@ -96,60 +92,27 @@ def random_file(seed, folder, damaged):
     return path
 
 
-def rows_of(slab, samples):
-    calls = unpack(slab.calls, samples).tolist()
-    return [(marker, slab.flaws.get(row) or calls[row]) for row, marker in enumerate(slab.markers)]
+def by_htslib(path, hard_calls):
+    return [
+        (
+            Marker(each.ID, each.CHROM, each.POS, ",".join(each.ALT) or ".", each.REF),
+            calls_of(each, hard_calls),
+        )
+        for each in cyvcf2.VCF(str(path))
+    ]
 
 
-def whole(path, hard_calls, rows):
-    panel = vcf.read(path, hard_calls)
-    for slab in panel.slabs:
-        rows += rows_of(slab, len(panel.samples))
-
-
-def in_parts(path, hard_calls, rows):
-    reader, edges = vcf_parts.PartReader(path, hard_calls), []
-    for each in reader.read(0, 1):
-        if isinstance(each, PartEdge):
-            edges.append(each.offset)
-            if len(edges) % 2 and len(edges) > 1 and edges[-1] != edges[-2]:
-                raise parts.Irregular
-        else:
-            rows += rows_of(each, len(reader.samples))
-
-
-def outcome(read, path, hard_calls):
-    """Whether it accepts the file, and the rows that it has handed over until then."""
-    result, log = path.with_name("result"), path.with_name("log")
-    result.write_bytes(pickle.dumps((False, [])))
-    if not (child := os.fork()):
-        os.dup2(os.open(log, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2)
-        rows, accepted = [], False
-        try:
-            read(path, hard_calls, rows)
-            accepted = True
-        finally:
-            result.write_bytes(pickle.dumps((accepted, rows)))
-            os._exit(0)
-    os.waitpid(child, 0)
-    accepted, rows = pickle.loads(result.read_bytes())
-    return accepted and b"[E::" not in log.read_bytes(), rows
-
-
-def ending(seed, folder):
-    path = random_file(seed, folder, damaged=seed % 2)
-    (sound, expected), (accepted, rows) = (outcome(read, path, seed % 5 == 0) for read in (whole, in_parts))
-    if not sound:
-        return "wrongly accepted" if accepted else "refused"
-    if rows != expected[: None if accepted else len(rows)]:
-        return "read otherwise"
-    return "read alike" if accepted else "left to the other"
-
-
-if __name__ == "__main__":
-    parts.PART_BYTES, parts.PART_BYTES_A_SAMPLE, parts.TEXT_RATIO, vcf_parts._STEP_BYTES = 300, 0, 2, 400
-    endings = defaultdict(list)
-    with tempfile.TemporaryDirectory() as folder:
-        for seed in range(int(sys.argv[1]), int(sys.argv[2])):
-            endings[ending(seed, Path(folder))].append(seed)
-    print(json.dumps(endings))
+def calls_of(record, hard_calls):
+    if len(record.ALT) > 1:
+        return "multi_allelic"
+    for key in {"DS", "HDS"}.intersection(record.FORMAT):
+        if not (hard_calls and "GT" in record.FORMAT) and any(
+            x % 1 > 0 for x in record.format(key).ravel().tolist()
+        ):
+            return "fractional"
+    if "GT" not in record.FORMAT:
+        return [int(each) if each >= 0 else 3 for each in record.format("DS").ravel().tolist()]
+    alleles = [each[:-1] for each in record.genotypes]
+    if max(map(len, alleles)) > 2:
+        return "polyploid"
+    return [3 if -1 in each else each[0] + each[-1] for each in alleles]

@@ -8,6 +8,7 @@ READERS = {
     ".vcf": "vcf",
     ".vcf.gz": "vcf",
     ".vcf.bgz": "vcf",
+    ".vcf.zst": "vcf",
     ".bcf": "vcf",
     ".vcz": "vcz",
     ".zarr": "vcz",

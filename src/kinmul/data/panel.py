@@ -1,11 +1,10 @@
 """The types and helpers that all readers of marker-by-marker files share."""
 
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import repeat
 from pathlib import Path
 from typing import Literal
-
-import msgspec
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.labels import Marker, is_utf8
@@ -28,12 +27,9 @@ class Slab:
     calls: Packed  # one row a marker
     flaws: dict[int, Flaw] = field(default_factory=dict)  # by row; those rows hold nothing of use
 
-
-class PartEdge(msgspec.Struct, tag=True):
-    """Where the records of one part of a file begin, or end."""
-
-    offset: int  # decompressed bytes beyond the part's start, or beyond its end
-    last: bool = False  # the file ends here
+    def take(self, rows: Sequence[int]) -> "Slab":
+        flaws = {new: self.flaws[old] for new, old in enumerate(rows) if old in self.flaws}
+        return Slab([self.markers[row] for row in rows], self.calls[list(rows)], flaws)
 
 
 @dataclass(frozen=True)
@@ -65,6 +61,11 @@ class Versions:
         return status.st_ino, status.st_size, status.st_mtime_ns
 
 
+def markers_from(*columns: Iterable[object]) -> list[Marker]:
+    """Makes markers from a column for each field, at half the cost of calling `Marker` for each."""
+    return list(map(tuple.__new__, repeat(Marker), zip(*columns, strict=True)))
+
+
 def slab_markers(bytes_a_marker: int) -> int:
     return 4 * min(4096, max(1, SLAB_BYTES // (4 * bytes_a_marker)))
 
@@ -77,28 +78,3 @@ def check_name(path: Path) -> None:
     """An input's name, without its folders, goes into the provenance."""
     if not is_utf8(path.name):
         raise bad_file(ascii(str(path)), "its name is not UTF-8; rename it")
-
-
-def read_lines(path: Path) -> Iterator[tuple[int, list[str]]]:
-    """The number and the fields of each line of a text file that is not blank."""
-    return ((number, split(line)) for number, line in read_text(path))
-
-
-def split(text: str, most: int = -1) -> list[str]:
-    """As in PLINK, only ASCII white space divides fields. `str.split` also cuts at a no-break space."""
-    if text.isascii():
-        return text.split(None, most)
-    return [field.decode() for field in text.encode().split(None, most)]
-
-
-def read_text(path: Path) -> Iterator[tuple[int, str]]:
-    """The same lines, not yet cut into fields."""
-    try:
-        with path.open(encoding="utf-8-sig") as file:
-            for number, line in enumerate(file, start=1):
-                if line.strip():
-                    yield number, line.rstrip("\n")
-    except OSError as error:
-        raise bad_file(path, f"cannot be read ({error.strerror})") from error
-    except UnicodeDecodeError as error:
-        raise bad_file(path, "is not UTF-8 text; it is damaged or of another format") from error

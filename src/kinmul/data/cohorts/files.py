@@ -9,10 +9,10 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from kinmul.data.cohorts.reading import Location
+from kinmul.data.cohorts.reading import Location, Reading
 from kinmul.data.endings import COMPANIONS, COMPRESSED, OTHER_COMPANIONS, OTHER_FORMATS, READERS
 from kinmul.data.formats import bed, isolated
-from kinmul.data.labels import is_utf8
+from kinmul.data.formats.vcf import reader as vcf
 from kinmul.data.panel import Panel, bad_file, check_name
 from kinmul.errors import Refused
 
@@ -37,8 +37,8 @@ def parts_of(path: Path) -> list[Path]:
     """Everything on disk that the reader of this file or Zarr folder may look at."""
     if path.is_dir():
         return [Path(folder, name) for folder, _, names in os.walk(path) for name in names]
-    endings = [ending for ending, main in COMPANIONS.items() if main == path.suffix]
-    return [path, *map(path.with_suffix, endings + [".pvar.zst"] * (".pvar" in endings))]
+    endings = [ending for ending, main in COMPANIONS.items() if path.suffix in (main, ".pgen")]
+    return [path, *(path.with_suffix(ending + packed) for ending in endings for packed in ("", ".zst"))]
 
 
 def find(locations: Sequence[Location]) -> list[Path]:
@@ -64,18 +64,25 @@ def find(locations: Sequence[Location]) -> list[Path]:
     return paths
 
 
-def open_panel(path: Path, *, hard_calls: bool = False, most_readers: int = isolated.MOST_READERS) -> Panel:
-    if (reader := _reader(path)) == "bed":
-        return bed.read(path)
-    if reader == "vcf" and not is_utf8(str(path.absolute())):  # cyvcf2 cannot open it
-        raise bad_file(ascii(str(path.absolute())), "the name of a folder is not UTF-8; rename it")
-    return isolated.read(reader, path, hard_calls=hard_calls, most_readers=most_readers)
+def open_panel(path: Path, reading: Reading) -> Panel:
+    hard_calls = reading.hard_calls
+    match _reader(path):
+        case "bed":
+            return bed.read(path)
+        case "vcf":
+            return vcf.read(path, hard_calls)
+        case "pgen":
+            return isolated.read("pgen", path, hard_calls=hard_calls)
+    return isolated.read("vcz", path, hard_calls=hard_calls, allow_absent_chunks=reading.allow_absent_chunks)
 
 
 def main_file(name: str) -> str:
     """The .bed or .pgen file if this is one of its companions, and otherwise the name itself."""
-    stem, suffix = os.path.splitext(name)
-    return stem + COMPANIONS.get(suffix, suffix)
+    stem, suffix = os.path.splitext(name.removesuffix(".zst"))
+    if suffix not in COMPANIONS:
+        return name
+    usual, hybrid = stem + COMPANIONS[suffix], stem + ".pgen"
+    return hybrid if os.path.exists(hybrid) and not os.path.exists(usual) else usual
 
 
 def holds_genotypes(path: Path) -> bool:

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from kinmul.data.cohorts import files
+from kinmul.data.cohorts.reading import Reading
 from kinmul.errors import Refused
 
 Group = list[str]
@@ -90,7 +91,7 @@ def _beginning(word: str) -> _Beginning | None:
         return None
     if Path(word).is_dir() and not files.matching(word):
         return None
-    panel = files.open_panel(files.find([word])[0], hard_calls=True, most_readers=1)
+    panel = files.open_panel(files.find([word])[0], Reading(hard_calls=True, allow_absent_chunks=True))
     with closing(panel.slabs):
         slab = next(panel.slabs, None)
     return _Beginning(panel.samples, panel.families, slab.markers[0].place[0] if slab else None)

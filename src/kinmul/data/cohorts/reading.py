@@ -90,6 +90,8 @@ class Reading:
     allow_duplicate_ids: bool = _option(False, "Accept samples that have the same ID.")
     # A repeated marker usually means a file read twice. Use it if that is meant.
     allow_duplicate_markers: bool = _option(False, "Accept markers that are listed twice, and count both.")
+    # A lost chunk looks the same as one that was never stored. Use it if the folder was not copied since.
+    allow_absent_chunks: bool = _option(False, "Take the chunks that a VCF Zarr folder lacks for 0/0 calls.")
 
     def __post_init__(self) -> None:
         if self.absent not in (None, *get_args(Absent)):
@@ -135,6 +137,7 @@ class ReadingOptions(Filters, total=False):
     drop_unusable: bool
     allow_duplicate_ids: bool
     allow_duplicate_markers: bool
+    allow_absent_chunks: bool
 
 
 def with_options(function: Callable[P, T]) -> Callable[P, T]:

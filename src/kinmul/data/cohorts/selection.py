@@ -17,7 +17,8 @@ from kinmul.data.cohorts import duplicates
 from kinmul.data.cohorts.files import open_panel
 from kinmul.data.cohorts.reading import NameList, Names, Reading
 from kinmul.data.labels import DECLARED, Marker, SourceLabels, Step, bare_name, is_autosome, label_text
-from kinmul.data.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, check_name, read_text, split
+from kinmul.data.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, check_name
+from kinmul.data.text import read_text, split
 from kinmul.data.transposing import Transposed
 from kinmul.errors import Refused
 
@@ -50,7 +51,7 @@ def read_panels(
 ) -> tuple[Transposed, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
     """The chosen calls, their labels, the steps that chose them, and the places of the other markers."""
     selection = Selection(reading, species.declared_by_all(paths))
-    first = open_panel(paths[0], hard_calls=reading.hard_calls)
+    first = open_panel(paths[0], reading)
     with closing(first.slabs), closing(selection.calls(paths, first)) as calls:
         rows = selection.choose_samples(first.samples, first.families, paths[0])
         families = first.families and [first.families[row] for row in rows]
@@ -117,7 +118,7 @@ class Selection:
     def calls(self, paths: Sequence[Path], first: Panel) -> Generator[Packed, None, None]:
         families = None  # of the first file that has any. An IID need be unique only within its family.
         for number, path in enumerate(paths):
-            panel = open_panel(path, hard_calls=self._reading.hard_calls) if number else first
+            panel = open_panel(path, self._reading) if number else first
             families = families or panel.families
             with closing(panel.slabs):
                 if panel.samples != first.samples or panel.families not in (None, families):

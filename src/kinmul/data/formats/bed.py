@@ -1,6 +1,6 @@
 """PLINK 1: .bed, .bim and .fam. The calls are already two bits each, so they are never widened."""
 
-from collections.abc import Generator, Iterator
+from collections.abc import Generator
 from pathlib import Path
 
 import numpy as np
@@ -8,10 +8,11 @@ from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
+from kinmul.data.formats.marker_lists import read_markers
 from kinmul.data.formats.sample_lists import read_samples
 from kinmul.data.labels import Marker
 from kinmul.data.packing import LOW_BITS, unpack
-from kinmul.data.panel import Panel, Slab, bad_file, read_lines, slab_markers
+from kinmul.data.panel import Panel, Slab, bad_file, slab_markers
 
 MAGIC = b"\x6c\x1b\x01"
 _TELLING_MARKERS = 20  # with fewer, a sample may well have two copies of allele 1 at them all
@@ -19,38 +20,12 @@ _TELLING_MARKERS = 20  # with fewer, a sample may well have two copies of allele
 
 def read(path: Path) -> Panel:
     families, samples = read_samples(path.with_suffix(".fam"))
-    return labelled(path, samples, families, _read_bim(path.with_suffix(".bim")))
+    return labelled(path, samples, families, read_markers(path.with_suffix(".bim"))[1])
 
 
 def labelled(path: Path, samples: list[str], families: list[str] | None, markers: list[Marker]) -> Panel:
     _check(path, len(samples), len(markers))
     return Panel(samples, families, _slabs(path, len(samples), markers))
-
-
-def _read_bim(path: Path) -> list[Marker]:
-    """The column of centimorgans may be left out."""
-    return [
-        Marker(name, chromosome, _position(position, path, line), first, second)
-        for line, (chromosome, name, *_, position, first, second) in _columns(path, range(5, 7))
-    ]
-
-
-def _position(text: str, path: Path, line: int) -> int:
-    if not (text.isascii() and text.removeprefix("-").isdigit() and len(text) < 19):
-        raise bad_file(path, f"line {line:,} has the position {text[:40]!r}, which is not a count of bases")
-    return int(text)
-
-
-def _columns(path: Path, allowed: range) -> Iterator[tuple[int, list[str]]]:
-    """Every line must have as many as the first, or two that had run together would pass for one."""
-    line = width = 0
-    for line, fields in read_lines(path):
-        width = width or (len(fields) if len(fields) in allowed else 6)
-        if len(fields) != width:
-            raise bad_file(path, f"line {line:,} has {len(fields)} columns where {width} belong")
-        yield line, fields
-    if not line:
-        raise bad_file(path, "is empty")
 
 
 def _check(path: Path, samples: int, markers: int) -> None:

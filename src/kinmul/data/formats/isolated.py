@@ -1,18 +1,17 @@
 """Runs readers in processes of their own, since native parsers can crash or hang on a damaged file.
 
 A child writes messages to its standard output, each after its length: the samples, the slabs, and the end.
-A VCF or BCF file is shared among several children, who take its parts in turn.
 """
 
+import json
 import os
 import queue
 import subprocess
 import sys
 import threading
 from collections.abc import Generator, Iterator
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 from importlib import import_module
-from itertools import cycle
 from pathlib import Path
 from typing import IO, cast
 
@@ -21,16 +20,11 @@ import numpy as np
 
 from kinmul.data.chunks import row_bytes
 from kinmul.data.labels import Marker
-from kinmul.data.panel import Flaw, Panel, PartEdge, Slab, bad_file
+from kinmul.data.panel import Flaw, Panel, Slab, bad_file
 from kinmul.errors import Refused
 
 SILENCE_S = 300.0
-BYTES_A_READER = 4 << 20  # of a compressed file, which take about as long to read as a reader takes to start
-MOST_READERS = 32  # more would only wait for this process to take their slabs
 AHEAD = 8  # slabs that are taken from a reader before they are wanted
-# plink2 writes this line with keys that have no values. htslib skips it, and `species` reads it.
-_SKIPPED_SPECIES = 'Could not parse the header line: "##chrSet=<'
-_HTSLIB_ERROR = "[E::"  # not all of them reach cyvcf2: some look like the end of the file
 
 
 class _Samples(msgspec.Struct, tag=True):
@@ -48,18 +42,14 @@ class _End(msgspec.Struct, tag=True):
     refusal: str | None = None
 
 
-_Message = _Samples | _Slab | PartEdge | _End
+_Message = _Samples | _Slab | _End
 _Messages = Generator[_Samples | _Slab, None, None]
 _DECODER: msgspec.msgpack.Decoder[_Message] = msgspec.msgpack.Decoder(_Message)
 
 
-def read(reader: str, path: Path, *, hard_calls: bool, most_readers: int) -> Panel:
-    """`reader` names a module in this folder."""
-    messages = (
-        _vcf_messages(path, hard_calls, min(most_readers, _readers_for(path)))
-        if reader == "vcf"
-        else _whole(reader, path, hard_calls)
-    )
+def read(reader: str, path: Path, **options: bool) -> Panel:
+    """`reader` names a module in this folder, whose `read` takes the options."""
+    messages = _messages(reader, path, options)
     head = cast(_Samples, next(messages))
     return Panel(head.samples, head.families, _slabs(messages, len(head.samples)))
 
@@ -71,80 +61,26 @@ def _slabs(messages: _Messages, samples: int) -> Generator[Slab, None, None]:
             yield Slab(slab.markers, calls, slab.flaws)
 
 
-def _whole(reader: str, path: Path, hard_calls: bool) -> _Messages:
-    with closing(_Child(reader, path, hard_calls)) as child:
+def _messages(reader: str, path: Path, options: dict[str, bool]) -> _Messages:
+    with closing(_Child(reader, path, options)) as child:
         while isinstance(message := child.receive(), _Samples | _Slab):
             yield message
-
-
-def _vcf_messages(path: Path, hard_calls: bool, readers: int) -> _Messages:
-    """In parts for as long as all goes well. Only the reader of the whole file decides on a refusal.
-
-    It also takes over if so many processes cannot be started.
-    """
-    has_samples, markers = False, 0
-    with suppress(Refused, OSError), closing(_in_parts(path, hard_calls, readers)) as messages:
-        for message in messages:
-            has_samples = True
-            markers += len(message.markers) if isinstance(message, _Slab) else 0
-            yield message
-        return
-    with closing(_whole("vcf", path, hard_calls)) as messages:
-        for message in messages:
-            if isinstance(message, _Samples):
-                yield from [] if has_samples else [message]
-            elif markers >= len(message.markers):
-                markers -= len(message.markers)
-            else:
-                yield _without_first(message, markers)
-                markers = 0
-
-
-def _without_first(slab: _Slab, count: int) -> _Slab:
-    flaws = {row - count: flaw for row, flaw in slab.flaws.items() if row >= count}
-    return _Slab(slab.markers[count:], slab.calls[count * (len(slab.calls) // len(slab.markers)) :], flaws)
-
-
-def _in_parts(path: Path, hard_calls: bool, count: int) -> _Messages:
-    """Each part must begin where the one before has ended, so that no record is lost or read twice."""
-    with ExitStack() as stack:
-        children = [
-            stack.enter_context(closing(_Child("vcf_parts", path, hard_calls, number, count)))
-            for number in range(count)
-        ]
-        heads = [child.receive() for child in children]
-        yield cast(_Samples, heads[0])
-        end = None
-        for child in cycle(children):
-            if not isinstance(start := child.receive(), PartEdge) or (end and start.offset != end.offset):
-                raise bad_file(path, "has parts that do not join up")
-            while isinstance(message := child.receive(), _Slab):
-                yield message
-            if (end := cast(PartEdge, message)).last:
-                break
-        for child in children:
-            child.receive()  # its end, when what htslib has complained of comes to light
-
-
-def _readers_for(path: Path) -> int:
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    return max(1, min(cores, path.stat().st_size // BYTES_A_READER))
 
 
 class _Child:
     """A reader's process, and threads that take its messages and its log, so that it need not wait."""
 
-    def __init__(self, reader: str, path: Path, hard_calls: bool, number: int = 0, count: int = 1) -> None:
+    def __init__(self, reader: str, path: Path, options: dict[str, bool]) -> None:
         self._path = path
-        self._complaint = self._last_line = ""
+        self._last_line = ""
         self._messages: queue.Queue[_Message | None] = queue.Queue(AHEAD)
-        arguments = [reader, str(path), "hard-calls" if hard_calls else "dosages", str(number), str(count)]
+        arguments = [reader, str(path), json.dumps(options)]
         self._process = subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, *arguments],
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # or numpy starts a spinning thread for each core
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,  # a file on a full disk would lose htslib's complaints
+            stderr=subprocess.PIPE,
         )
         self._listener = threading.Thread(target=self._listen, name="kinmul-reader", daemon=True)
         self._log_reader = threading.Thread(target=self._read_log, name="kinmul-reader-log", daemon=True)
@@ -161,7 +97,7 @@ class _Child:
         if isinstance(message, _End | None):
             self._process.kill()
             self._log_reader.join()
-            _judge(self._path, message, self._complaint, self._last_line)
+            _judge(self._path, message, self._last_line)
         return cast(_Message, message)
 
     def close(self) -> None:
@@ -175,9 +111,7 @@ class _Child:
     def _read_log(self) -> None:
         with cast(IO[bytes], self._process.stderr) as log:
             for line in log:
-                self._last_line = last = line.decode(errors="replace").strip()[:300] or self._last_line
-                if last.startswith(_HTSLIB_ERROR) and _SKIPPED_SPECIES not in last:
-                    self._complaint = self._complaint or last
+                self._last_line = line.decode(errors="replace").strip()[:300] or self._last_line
 
     def _listen(self) -> None:
         """Ends with None, which means a crash unless an `_End` came before it."""
@@ -190,28 +124,18 @@ class _Child:
         self._messages.put(None)
 
 
-def _judge(path: Path, end: _End | None, complaint: str, last: str) -> None:
+def _judge(path: Path, end: _End | None, last: str) -> None:
     if end is None:
-        raise bad_file(
-            path, f"its reader crashed, so it is probably damaged ({complaint or last or 'no message'})"
-        )
-    if complaint:
-        raise bad_file(path, f"is damaged: {complaint}")
+        raise bad_file(path, f"its reader crashed, so it is probably damaged ({last or 'no message'})")
     if end.refusal:
         raise Refused("bad-input", end.refusal)
 
 
-def _read_here(reader: str, path: Path, hard_calls: bool, number: int, count: int) -> Iterator[_Message]:
-    module = import_module(f"kinmul.data.formats.{reader}")
-    if reader == "vcf_parts":
-        parts = module.PartReader(path, hard_calls)
-        head, body = _Samples(parts.samples, None), parts.read(number, count)
-    else:
-        panel = module.read(path, hard_calls)
-        head, body = _Samples(panel.samples, panel.families), panel.slabs
-    yield head if number == 0 else _Samples([], None)
-    for each in body:
-        yield _Slab(each.markers, each.calls.tobytes(), each.flaws) if isinstance(each, Slab) else each
+def _read_here(reader: str, path: Path, options: dict[str, bool]) -> Iterator[_Message]:
+    panel = import_module(f"kinmul.data.formats.{reader}").read(path, **options)
+    yield _Samples(panel.samples, panel.families)
+    for slab in panel.slabs:
+        yield _Slab(slab.markers, slab.calls.tobytes(), slab.flaws)
 
 
 def _judged(messages: Iterator[_Message], path: Path) -> Iterator[_Message]:
@@ -227,13 +151,11 @@ def _judged(messages: Iterator[_Message], path: Path) -> Iterator[_Message]:
         yield _End()
 
 
-def _serve(reader: str, name: str, calls: str, number: str, count: str) -> None:
+def _serve(reader: str, name: str, options: str) -> None:
     path = Path(name)
     with os.fdopen(os.dup(1), "wb") as pipe:
         os.dup2(2, 1)  # whatever a library prints must not mix with the messages
-        for message in _judged(
-            _read_here(reader, path, calls == "hard-calls", int(number), int(count)), path
-        ):
+        for message in _judged(_read_here(reader, path, json.loads(options)), path):
             data = msgspec.msgpack.encode(message)
             pipe.writelines([len(data).to_bytes(8), data])
             pipe.flush()

@@ -26,7 +26,7 @@ _BLOSC_HEADER = struct.Struct("<12xI")  # it ends with the size of the compresse
 _NOT_STORED = 2**64 - 1  # in a shard's index
 
 
-def read(path: Path, hard_calls: bool) -> Panel:
+def read(path: Path, hard_calls: bool, allow_absent_chunks: bool) -> Panel:
     group = zarr.open_group(path.absolute(), mode="r", use_consolidated=False)  # that copy may be stale
     dosages = () if hard_calls else _DOSAGES
     optional = (*dosages, "variant_id", _MASK)
@@ -34,11 +34,11 @@ def read(path: Path, hard_calls: bool) -> Panel:
     for name in optional:
         if name not in arrays and any(each.is_file() for each in (path / name).rglob("*")):
             raise bad_file(path / name, "has lost its metadata (.zarray or zarr.json); copy it again")
-    _check(path, arrays)
+    _check(path, arrays, allow_absent_chunks)
     return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays))
 
 
-def _check(path: Path, arrays: dict[str, Any]) -> None:
+def _check(path: Path, arrays: dict[str, Any], allow_absent_chunks: bool) -> None:
     if absent := [name for name in _NEEDED if name not in arrays]:
         raise bad_file(path, f"is not VCF Zarr with called genotypes: it lacks {', '.join(absent)}")
     if (kind := arrays["call_genotype"].dtype).kind not in "iu":
@@ -54,12 +54,12 @@ def _check(path: Path, arrays: dict[str, Any]) -> None:
         # Zarr leaves out chunks of zeros, and reads lost ones as zeros. Only the mask and the first contig's
         # number make such chunks in the ordinary course.
         chunks = _chunks(array)
-        lost = 0 if name == _MASK else chunks - array.nchunks_initialized
+        lost = 0 if name == _MASK or allow_absent_chunks else chunks - array.nchunks_initialized
         if lost and not (name == "variant_contig" and _first_contig_is_in_order(arrays)):
             raise bad_file(
                 path,
-                f"{name} lacks {lost:,} of its {chunks:,} chunks; copy it again, or if they truly "
-                "hold only zeros, write it with zarr's write_empty_chunks",
+                f"{name} lacks {lost:,} of its {chunks:,} chunks; copy it again, or if it is whole, "
+                "pass --allow-absent-chunks: Zarr and bio2zarr store no chunk that has only 0/0 calls",
             )
     if _MASK in arrays and arrays[_MASK].shape != arrays["call_genotype"].shape:
         raise bad_file(path, f"{_MASK} does not have the shape of call_genotype")

@@ -1,0 +1,34 @@
+"""Shares the reading of one input among the machine's cores."""
+
+import os
+from collections import deque
+from collections.abc import Callable, Generator, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+MOST_THREADS = 32  # more would only wait for memory, and for the interpreter's lock
+WORKING_BYTES = 160 << 20  # that the threads of one step may hold together
+
+
+def threads_for(bytes_each: int) -> int:
+    """One for each core, or fewer if they would take too much memory."""
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return min(cores, MOST_THREADS, max(2, WORKING_BYTES // max(1, bytes_each)))
+
+
+def in_order(work: Callable[[T], R], items: Iterable[T], threads: int) -> Generator[R, None, None]:
+    """Yields `work(item)` for each item. It takes an item only shortly before a thread is free for it."""
+    pool = ThreadPoolExecutor(threads, thread_name_prefix="kinmul-reading")
+    pending: deque[Future[R]] = deque()
+    try:
+        for item in items:
+            pending.append(pool.submit(work, item))
+            if len(pending) > threads + threads // 4:
+                yield pending.popleft().result()
+        while pending:
+            yield pending.popleft().result()
+    finally:
+        pool.shutdown(cancel_futures=True)
