@@ -243,6 +243,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N266 | [`restore --despite-damage` does not record the cohorts that it knows to be damaged](N266-a-restore-does-not-record-damaged-cohorts.md) | a tester |
 | N280 | [A negative period would delete tables at once](N280-a-negative-period-deletes-at-once.md) | a tester |
 | N281 | [A copy of a Ceph node's folder from its last second is taken for the current one](N281-a-recent-copy-of-a-store-disk-is-trusted.md) | a test |
+| N290 | [Ceph gives up several store nodes while nobody checks the room](N290-ceph-gives-up-nodes-while-nobody-checks-the-room.md) | a tester |
 | N330 | [A file of variant sites alone loses relatives without a word](N330-a-file-of-variant-sites-loses-relatives.md) | a tester |
 | N331 | [Sound VCFs are called damaged](N331-sound-vcfs-are-called-damaged.md) | a tester |
 | N332 | [Filesets that plink2 reads are refused for a wrong cause](N332-plinks-filesets-are-refused.md) | a tester |

@@ -1,6 +1,8 @@
 """Store nodes that return with an empty or an old disk, or do not return."""
 
 import asyncio
+import contextlib
+import json
 import os
 import shutil
 import signal
@@ -12,7 +14,8 @@ from pathlib import Path
 import pytest
 
 from kinmul.bundled.ceph import reports
-from kinmul.errors import Unavailable
+from kinmul.config import MIB
+from kinmul.errors import Refused, Unavailable
 from kinmul.store.client import Store
 from tests import logs
 from tests.cluster import signal_all, wait_until
@@ -266,6 +269,31 @@ async def test_lost_copies_return_by_themselves_and_surplus_ones_go(tmp_path: Pa
 
         wait_until(lambda: copies() == 3 * len(objects), "the surplus copies to leave the disks")
         assert await unreadable(store, objects) == []
+
+
+async def test_no_node_is_given_up_while_nobody_has_looked_at_the_room(tmp_path: Path) -> None:
+    """The leading supervisor is held up, as by its own erasure. Three disks cannot hold what five did."""
+    with Stores.of(tmp_path, 5, f"store.capacity_bytes={30 * MIB}", "store.repair_after_s=2") as stores:
+        store, lost, objects = Store(stores.config), stores.names[3:], {}
+
+        async def exceeds_one_node() -> bool:  # a new bucket's quota is raised only after a moment
+            with contextlib.suppress(Refused):
+                objects.update(await fill(store, "kept", 4, MIB))
+            return len(objects) > 32
+
+        def in_the_map(field: str) -> int:
+            listed = json.loads(stores.ceph("store-0", "osd", "dump", "--format=json"))["osds"]
+            return sum(osd[field] for osd in listed)
+
+        await until(exceeds_one_node)
+        signal_all(supervisor := stores.family(stores.leader())[:1], signal.SIGSTOP)
+        stores.kill(*lost)
+        wait_until(lambda: in_the_map("up") == 3, "Ceph to miss the two")
+        await asyncio.sleep(6)
+        signal_all(supervisor, signal.SIGCONT)
+        await asyncio.sleep(6)
+        assert in_the_map("in") == 5
+        assert "may lack the room" in "".join(stores.problems())
 
 
 async def test_nodes_that_were_all_emptied_refuse_to_start(stores: Stores) -> None:

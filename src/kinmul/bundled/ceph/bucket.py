@@ -5,13 +5,14 @@ import email.utils
 import hmac
 import json
 import logging
+import math
 import ssl
 import sys
 import time
 
 import httpx
 
-from kinmul.bundled.ceph import index
+from kinmul.bundled.ceph import index, rules
 from kinmul.bundled.ceph.programs import COMMAND_S, RUN, Ceph, secret
 from kinmul.bundled.ceph.rules import POOLS
 from kinmul.config import Config, Node
@@ -105,13 +106,28 @@ class Quota(_Setting):
 
 
 class Refilling(_Setting):
-    """Whether Ceph may make the copies of an absent node again. It would fill an OSD until that aborts."""
+    """Whether Ceph may make the copies of an absent node again. It would fill an OSD until that aborts.
 
-    def __init__(self, ceph: Ceph, children: Children) -> None:
+    So it is forbidden except when it is due, and a supervisor that is held up leaves it forbidden.
+    """
+
+    def __init__(self, config: Config, ceph: Ceph, children: Children) -> None:
         super().__init__("refilling", ceph, children)
+        self._after_s, self._due_at = config.store.repair_after_s, math.inf
 
-    def allow(self, allowed: bool) -> None:
-        self._follow(allowed, ["ceph", "osd", "unset" if allowed else "set", "noout"])
+    def hand_over(self) -> None:
+        super().hand_over()
+        self._due_at = math.inf
+
+    def follow(self, reports: rules.Reports) -> None:
+        now = time.monotonic()
+        self._due_at = min(self._due_at, now + self._after_s) if rules.lack_an_osd(reports) else math.inf
+        allowed = now >= self._due_at and rules.may_refill(reports)
+        self._follow(allowed, _setting_refilling(allowed))
+
+
+def _setting_refilling(allowed: bool) -> list[str]:
+    return ["ceph", "osd", "unset" if allowed else "set", "noout"]
 
 
 def _setting_quota(config: Config, size: int) -> list[str]:

@@ -69,7 +69,7 @@ class Supervisor:
         self._waiting_for = "a first look at the other nodes" if not sealed else ""
         self._erasing, self._next_erasure = False, 0.0
         self._quota = bucket.Quota(config, self._ceph, children)
-        self._refilling = bucket.Refilling(self._ceph, children)
+        self._refilling = bucket.Refilling(config, self._ceph, children)
         self._room: tuple[int, int, int] | None = None
         own = credentials.issue(config, node, RUN, "ceph")
         self._survey = reports.Survey(self._peers, own)
@@ -148,7 +148,7 @@ class Supervisor:
             elif rules.all_groups_are("active", seen):
                 self._limit_the_bucket(seen)
             if seen[self._node].leads and len(self._peers) >= COPIES:
-                self._refilling.allow(rules.missing_copies_fit(seen))
+                self._refilling.follow(seen)
             if seen[self._node].leads and rules.comparison_was_abandoned(self._peers, seen):
                 with contextlib.suppress(CommandFailed):
                     bucket.require_copies(self._ceph, FEWEST_COPIES)

@@ -39,6 +39,7 @@ class Group(msgspec.Struct, frozen=True):
     stored_bytes: int = 0
     degraded: int = 0  # copies that are missing
     unfound: int = 0  # objects of which no running OSD has the newest version
+    up: tuple[int, ...] = ()  # the running OSDs on which it belongs, whether or not they have it yet
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,7 +95,8 @@ def _group(name: str) -> Group | None:
         return None
     sums = group["info"]["stats"]["stat_sum"]
     counts = sums["num_bytes"], sums["num_objects_degraded"], sums["num_objects_unfound"]
-    return Group(name, frozenset(group["state"].split("+")), group["epoch"], tuple(group["acting"]), *counts)
+    states = frozenset(group["state"].split("+"))
+    return Group(name, states, group["epoch"], tuple(group["acting"]), *counts, tuple(group["up"]))
 
 
 def _ask(part: str, command: str, **arguments: str) -> Any:

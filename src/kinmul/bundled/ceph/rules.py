@@ -91,6 +91,12 @@ def _settled(states: set[str], reports: Reports) -> bool:
     return len(known) >= sum(POOLS.values()) and all(g.states & states and g.epoch >= newest for g in known)
 
 
+def _history_is_settled(reports: Reports) -> bool:
+    """Whether each placement group has a running OSD that is known to have heard of every confirmed write."""
+    trusted = not any(report.in_doubt and report.osd_epoch for report in reports.values())
+    return _settled({"active", "peered"} if trusted else {"active"}, reports)
+
+
 def is_new(in_use: bool, peers: Sequence[Node], others: Reports) -> bool:
     """Any node that is silent may be the one that knows of objects, so the first three must all say so."""
     return not (in_use or _silent_monitors(peers, others) or any(each.in_use for each in others.values()))
@@ -143,8 +149,7 @@ def osd_waits_in_doubt(version: int, node: Node, peers: Sequence[Node], others: 
     Somebody who knows of every confirmed write must be at hand. That is so if the placement groups have
     settled their history among trusted disks. If other nodes are in doubt or empty too, it takes them all.
     """
-    trusted = not any(report.in_doubt and report.osd_epoch for report in others.values())
-    if _settled({"active", "peered"} if trusted else {"active"}, others) and not _counts_on(node, others):
+    if _history_is_settled(others) and not _counts_on(node, others):
         return ""
     if silent := [peer for peer in peers if peer not in others]:
         return f"{_names(silent)} to return, {_IN_DOUBT}"
@@ -201,6 +206,16 @@ def room(reports: Reports) -> tuple[int, int, int]:
     )
 
 
+def lack_an_osd(reports: Reports) -> bool:
+    """Whether an OSD is away that Ceph has not given up."""
+    return any(len(group.up) < COPIES for group in groups(reports))
+
+
+def may_refill(reports: Reports) -> bool:
+    """Whether the absent nodes may be given up. A disk in doubt must not become the source of all copies."""
+    return _history_is_settled(reports) and missing_copies_fit(reports)
+
+
 def missing_copies_fit(reports: Reports) -> bool:
     """Whether every running OSD has room for all the copies that are missing, wherever Ceph puts them."""
     known = groups(reports)
@@ -244,7 +259,7 @@ def problems(nodes: Sequence[Node], reports: Reports) -> Iterator[str]:
             f"{sum(group.degraded for group in unclean):,} copies of objects are missing, and {len(unclean)} "
             f"placement groups are degraded; take no other node away until all have {COPIES} copies again"
         )
-    if len(nodes) > COPIES and not stopped and not missing_copies_fit(reports):
+    if len(nodes) > COPIES and len(known) >= sum(POOLS.values()) and not missing_copies_fit(reports):
         yield "the other nodes may lack the room for the missing copies; replace the node, or delete data"
     if any(group.states & {"recovery_toofull", "backfill_toofull"} for group in known):
         yield "a node has no room for the copies that it lacks; delete data, or give it a larger disk"
