@@ -80,6 +80,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [A slow store node, and a store that is slow everywhere](a-busy-store.md)
 - [Erasing bytes that have lost their name](bytes-without-a-name.md)
 - [Ceph RGW as the store](ceph-as-the-store.md)
+- [Temporary credentials for an operator's S3](temporary-credentials.md)
 - [Backups without stopping the service](backups.md)
 - [Which snapshots a backup may prune, and which one a restore takes](whose-snapshot.md)
 - [A million jobs in the ledger](a-million-jobs.md)

@@ -36,6 +36,12 @@ def program(name: str) -> pytest.MarkDecorator:
     return pytest.mark.skipif(not shutil.which(name), reason=packages(name))
 
 
+def minio() -> None:
+    """Skips the running test without MinIO and its client."""
+    if not shutil.which("minio"):
+        pytest.skip("a program is missing; put conda-forge's minio-server and minio-client on PATH")
+
+
 def ceph() -> None:
     """Skips the running test without Ceph's packages."""
     try:

@@ -1,9 +1,11 @@
 """A cluster's configuration file: its nodes, secrets and settings."""
 
+import re
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any, Literal, get_args
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import replace
@@ -186,6 +188,8 @@ class External(Section, frozen=True, kw_only=True):
     store_authority: str = ""  # PEM text, if the system does not trust the endpoints' certificates
     store_region: str = "us-east-1"
     store_proxy: str = ""  # the URL of a proxy through which nodes call the store
+    store_virtual_hosted: bool = False  # calls https://BUCKET.HOST and not https://HOST/BUCKET
+    store_credentials_command: tuple[str, ...] = ()  # prints temporary keys, which replace those in `secrets`
 
     @property
     def store_urls(self) -> list[str]:
@@ -228,6 +232,12 @@ class Config(Section, frozen=True, kw_only=True):
         scheme = "https" if self.tls else "http"
         return self.external.store_urls or [f"{scheme}://{n.host}:{n.port}" for n in self.nodes_of("store")]
 
+    def bucket_url(self, endpoint: str) -> str:
+        """The URL under which one of `store_urls` has the bucket's objects."""
+        if self.external.store_virtual_hosted and self.external.store_urls:
+            return endpoint.replace("://", f"://{self.bucket}.", 1)
+        return f"{endpoint}/{self.bucket}"
+
 
 def require_in_range(section: Section, prefix: str = "") -> None:
     """Raises `BadSetting` if a number in this section, or in one within it, is outside its `Range`."""
@@ -250,7 +260,17 @@ def parse(tables: dict[str, Any]) -> Config:
     except msgspec.ValidationError as error:
         raise BadSetting(str(error)) from None
     require_in_range(config)
+    _require_fitting_endpoints(config.external)
     return config
+
+
+def _require_fitting_endpoints(external: External) -> None:
+    for url in filter(None, (*external.store_urls, external.store_proxy)):
+        if not re.match(r"https?://[\w\[]", url):
+            raise BadSetting("the store's endpoints and its proxy must begin with http:// or https://")
+    for url in external.store_urls if external.store_virtual_hosted else ():
+        if re.fullmatch(r"[\d.]+|.*:.*", urlsplit(url).hostname or ""):
+            raise BadSetting(f"external.store_virtual_hosted needs a host's name, and {url} has an address")
 
 
 def load(path: Path) -> Config:

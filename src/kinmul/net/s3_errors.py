@@ -4,6 +4,7 @@ import re
 
 from kinmul.errors import Refused
 
+OTHER_CLOCK = "its clock differs from this machine's; run NTP on every machine"
 _CODE = re.compile(r"<Code>(\w{1,60})<")
 _FULL = {"QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"}
 _CAUSES = {
@@ -29,7 +30,7 @@ _CAUSES = {
         "PathStyleDomainForbidden",
         "SecondLevelDomainForbidden",
     ],
-    "its clock differs from this machine's; run NTP on every machine": ["RequestTimeTooSkewed"],
+    OTHER_CLOCK: ["RequestTimeTooSkewed"],
 }
 
 

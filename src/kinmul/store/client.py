@@ -15,7 +15,7 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from datetime import timedelta
-from functools import cache, partial
+from functools import lru_cache, partial
 from typing import Literal, TypeVar
 
 import obstore
@@ -27,7 +27,7 @@ from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.net import s3_errors
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
-from kinmul.store import signatures
+from kinmul.store import credentials, signatures
 from kinmul.store.connection import connect
 from kinmul.store.keys import PROBES, digest_of, holds, is_staged
 
@@ -103,7 +103,7 @@ class Store:
         # A folder stays until its prefix is deleted, and a listing can have 1,000 keys, so it is made once.
         self._listed: deque[str] = deque(maxlen=256)
         self._given_up_until: dict[str, float] = {}
-        self._bucket = cache(partial(connect, config))
+        self._connect = lru_cache(len(self._endpoints))(partial(connect, config))
         policy = partial(Policy, "endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S)
         # A gateway with a copy of its own may be the only one that does not wait for a frozen server.
         self._reads, self._writes, self._listings = policy(ask_all_first=True), policy(), policy()
@@ -236,6 +236,10 @@ class Store:
         ]
         return [random.sample(each, len(each)) for each in zip(*urls, strict=True)]
 
+    def _bucket(self, endpoint: str) -> S3Store:
+        """The connections to one endpoint. They are made anew when the keys have been renewed."""
+        return self._connect(endpoint, credentials.current(self._config))
+
     async def _call(
         self,
         policy: Policy,
@@ -244,6 +248,7 @@ class Store:
         extra_s: float = 0,
     ) -> T:
         async def send(attempt: Attempt) -> T:
+            await credentials.ready(self._config)
             with _translating(key, seaweed=self._is_seaweed):
                 return await operation(self._bucket(attempt.endpoint), attempt)
 

@@ -2,7 +2,8 @@
 
 import os
 import ssl
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
 from datetime import timedelta
 from typing import TYPE_CHECKING, TypeVar
 
@@ -11,9 +12,10 @@ from obstore.store import S3Store
 
 from kinmul.config import Config
 from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
+from kinmul.store import credentials, signatures
 
 if TYPE_CHECKING:
-    from obstore.store import ClientConfig
+    from obstore.store import ClientConfig, S3Config
 
 T = TypeVar("T")
 
@@ -22,7 +24,7 @@ PROBE_URL_LIFE_S = 600  # as much as two clocks may differ
 _EVERY_HOST = "*,0.0.0.0/0,::/0"
 
 
-def connect(config: Config, endpoint: str) -> S3Store:
+def connect(config: Config, endpoint: str, keys: credentials.Keys | None = None) -> S3Store:
     """The bucket at one endpoint, with obstore's own retries and timeout out of the policy's way."""
     options: ClientConfig = {
         "allow_http": endpoint.startswith("http:"),
@@ -36,31 +38,60 @@ def connect(config: Config, endpoint: str) -> S3Store:
     }
     if authority := config.external.store_authority or (config.tls and config.tls.authority):
         options["root_certificate"] = authority
+    # Given no keys, obstore would look for some at the machine's metadata address.
+    keys = keys or credentials.current(config)
+    signing: S3Config = {"access_key_id": keys.access_key_id, "secret_access_key": keys.secret_access_key}
+    if keys.session_token:
+        signing["session_token"] = keys.session_token
     _hide_aws_variables()
     return S3Store(
         config.bucket,
-        endpoint=endpoint,
+        config=signing,
+        endpoint=config.bucket_url(endpoint),
+        virtual_hosted_style_request=True,  # to obstore it means only that the URL already names the bucket
         region=config.external.store_region,
-        access_key_id=config.secrets.store_access_key,
-        secret_access_key=config.secrets.store_secret_key,
         unsigned_payload=True,  # readers check BLAKE3, so SHA-256 at both ends would buy nothing
         client_options=options,
         retry_config={"max_retries": 0},
     )
 
 
-async def probe(
-    config: Config, endpoints: Sequence[str], ask: Callable[[httpx.AsyncClient, Config, str], Awaitable[T]]
-) -> T:
+@dataclass(frozen=True)
+class Endpoint:
+    """Sends single requests to the bucket, whose answers the caller judges."""
+
+    http: httpx.AsyncClient
+    config: Config
+    url: str
+
+    async def send(
+        self,
+        method: str,
+        key: str,
+        query: Mapping[str, str] | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> httpx.Response:
+        """Uses a signed URL, which does not cover `headers`. A PUT writes one byte."""
+        body = b"?" if method == "PUT" else b""
+        signer = signatures.Signer(self.config, self.url, PROBE_URL_LIFE_S)
+        url = signer.url(method, key, len(body) or None, **(query or {}))
+        return await self.http.request(method, url, content=body, headers=headers)
+
+
+async def probe(config: Config, endpoints: Sequence[str], ask: Callable[[Endpoint], Awaitable[T]]) -> T:
     """Runs `ask` at the first endpoint that answers. It is for requests that obstore cannot make."""
     trust = ssl.create_default_context(cadata=config.external.store_authority or None)
     proxy = config.external.store_proxy or None
     async with httpx.AsyncClient(verify=trust, timeout=None, trust_env=False, proxy=proxy) as http:
 
         async def send(attempt: Attempt) -> T:
+            await credentials.ready(config)
             try:
-                return await ask(http, config, attempt.endpoint)
+                return await ask(Endpoint(http, config, attempt.endpoint))
             except httpx.ConnectError as error:
+                if "CERTIFICATE_VERIFY_FAILED" in str(error):
+                    remedy = "see external.store_authority"
+                    raise Unreachable(f"its certificate is not trusted ({error}); {remedy}") from error
                 raise Unreachable(f"no connection: {error}") from error
             except httpx.TransportError as error:
                 raise TryAgain(type(error).__name__) from error

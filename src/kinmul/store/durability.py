@@ -6,7 +6,7 @@ import os
 
 from kinmul.config import Config, Node
 from kinmul.errors import KinmulError
-from kinmul.store import upload_guard
+from kinmul.store import diagnosis, upload_guard
 from kinmul.store.client import Store
 from kinmul.store.keys import PROBES
 
@@ -43,12 +43,21 @@ async def _note(config: Config, node: Node) -> str:
 async def _problem(config: Config, url: str) -> str:
     store, probe = Store(config, deadline_s=ROUND_TRIP_S, endpoints=[url]), os.urandom(16)
     prefix = f"{PROBES}{probe.hex()}/"
+    name, is_operators = f"bucket '{config.bucket}' at {url}", bool(config.external.store_urls)
+    unusable = f"{name} cannot be written, read and deleted from"
     try:
-        await store.put(f"{prefix}probe", probe)
-        intact = await store.get(f"{prefix}probe") == probe
+        if is_operators and (cause := await diagnosis.why_unusable(config, url)):
+            return f"{unusable}: {cause}"
+        await store.put(key := f"{prefix}probe", probe)
+        intact = await store.get(key) == probe
+        is_public = is_operators and await diagnosis.is_public(config, url, key)
         await store.delete_prefix(prefix)
-        if unsafe := await upload_guard.problem(config, [url]):
-            return f"at {url}, {unsafe}"
+        unsafe = await upload_guard.problem(config, [url])
     except KinmulError as error:
-        return f"bucket '{config.bucket}' at {url} cannot be written, read and deleted from: {error}"
-    return "" if intact else f"{url} returned other bytes than it was given"
+        return f"{unusable}: {error}"
+    found = [
+        unsafe and f"at {url}, {unsafe}",
+        is_public and f"anyone can read {name} without a key; take public access out of its policy",
+        not intact and f"{url} returned other bytes than it was given",
+    ]
+    return ". Also, ".join(each for each in found if each)

@@ -16,6 +16,7 @@ from urllib.parse import parse_qsl, quote, urlencode
 import httpx
 
 from kinmul.config import Config
+from kinmul.store import credentials
 
 _SCOPE = re.compile(r"\d{8}/[^/]*/s3/aws4_request")
 _AUTHORIZATION = re.compile(r"AWS4-HMAC-SHA256 Credential=([^,]+), ?SignedHeaders=([^,]+), ?Signature=(\w+)")
@@ -30,17 +31,20 @@ class Signer:
     """Makes URLs for one endpoint that work for so many seconds from now."""
 
     def __init__(self, config: Config, endpoint: str, seconds: float) -> None:
-        bucket = httpx.URL(f"{endpoint}/{config.bucket}/")
+        bucket = httpx.URL(f"{config.bucket_url(endpoint)}/")
+        keys = credentials.current(config)
         self._url, self._host, self._path = str(bucket), bucket.netloc.decode(), bucket.raw_path.decode()
         self._date = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
         self._scope = f"{self._date[:8]}/{config.external.store_region}/s3/aws4_request"
-        self._secret = _signing_key(config.secrets.store_secret_key, self._scope)
+        self._secret = _signing_key(keys.secret_access_key, self._scope)
         self._arguments = {
             "X-Amz-Algorithm": "AWS4-HMAC-SHA256",
-            "X-Amz-Credential": f"{config.secrets.store_access_key}/{self._scope}",
+            "X-Amz-Credential": f"{keys.access_key_id}/{self._scope}",
             "X-Amz-Date": self._date,
             "X-Amz-Expires": str(int(seconds)),
         }
+        if keys.session_token:
+            self._arguments["X-Amz-Security-Token"] = keys.session_token
 
     def url(self, method: str, key: str, size: int | None = None, **fields: str) -> str:
         """With a size, it takes a body of exactly so many bytes. The key must need no quoting."""

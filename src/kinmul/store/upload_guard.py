@@ -1,7 +1,7 @@
 """Keeps uploads from an operator's bucket that has versions, or lets a signed upload copy another object.
 
-AWS refuses a request with an `x-amz-` header that its signature does not cover. Ceph RGW 16 obeys such a
-header. Whoever holds one upload URL could then copy any object whose key they know into their own cohort.
+AWS refuses a request with an `x-amz-` header that its signature does not cover. Ceph RGW 16 and MinIO
+obey it. Whoever holds one upload URL could then copy any object whose key they know into their own cohort.
 """
 
 import time
@@ -12,7 +12,7 @@ from kinmul.config import Config
 from kinmul.errors import Unavailable
 from kinmul.net import s3_errors
 from kinmul.net.policy import TryAgain
-from kinmul.store import connection, signatures, versions
+from kinmul.store import connection, versions
 from kinmul.store.keys import PROBES
 
 TRUSTED_S = 60  # an operator may change the bucket's policy at any time
@@ -43,25 +43,22 @@ async def problem(config: Config, endpoints: list[str]) -> str:
         return ""
     return (
         f"bucket '{config.bucket}' lets a signed upload copy other people's objects; "
-        "the operator must give it the bucket policy that docs/ceph.md describes"
+        "the operator must deny that with a bucket policy, or on MinIO a user's, as docs/s3.md describes"
     )
 
 
-async def _copies(http: httpx.AsyncClient, config: Config, endpoint: str) -> bool:
+async def _copies(bucket: connection.Endpoint) -> bool:
     """A plain upload comes first, so that a refusal of the second can only be due to its header."""
-    source, target = signatures.upload_urls(
-        config, endpoint, [(_SOURCE, 1), (_TARGET, 1)], connection.PROBE_URL_LIFE_S
-    )
-    if not (plain := await _put(http, source, {})).is_success:
+    if not (plain := await _put(bucket, _SOURCE, {})).is_success:
         raise TryAgain(f"a signed upload got {s3_errors.describe(plain.status_code, plain.text)}")
-    copy = await _put(http, target, {"x-amz-copy-source": f"/{config.bucket}/{_SOURCE}"})
+    copy = await _put(bucket, _TARGET, {"x-amz-copy-source": f"/{bucket.config.bucket}/{_SOURCE}"})
     if not copy.is_success and copy.status_code not in (400, 403, 501):
         raise TryAgain(f"HTTP {copy.status_code} for a signed upload")
     return copy.is_success and bool(copy.content)  # a copy is answered with XML, and an upload with nothing
 
 
-async def _put(http: httpx.AsyncClient, url: str, headers: dict[str, str]) -> httpx.Response:
-    answer = await http.put(url, headers=headers, content=b"?")
+async def _put(bucket: connection.Endpoint, key: str, headers: dict[str, str]) -> httpx.Response:
+    answer = await bucket.send("PUT", key, headers=headers)
     if s3_errors.is_full(answer.status_code, answer.text):
         raise s3_errors.no_room("uploads")
     return answer

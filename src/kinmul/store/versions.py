@@ -9,7 +9,7 @@ import httpx
 from kinmul.config import Config
 from kinmul.errors import Refused, Unavailable
 from kinmul.net.policy import TryAgain
-from kinmul.store import connection, signatures
+from kinmul.store import connection
 from kinmul.store.keys import PROBES
 
 _KEY = f"{PROBES}versions"
@@ -37,20 +37,17 @@ async def refuse(config: Config, what: str) -> None:
             raise Refused("bad-input", f"cannot {what}: {found}")
 
 
-async def _keeps_versions(http: httpx.AsyncClient, config: Config, endpoint: str) -> bool:
+async def _keeps_versions(bucket: connection.Endpoint) -> bool:
     """Asks the bucket. Our key may lack the right to, so a write and a deletion are watched as well."""
 
-    async def send(method: str, key: str, content: bytes = b"", **query: str) -> httpx.Response:
-        signer = signatures.Signer(config, endpoint, connection.PROBE_URL_LIFE_S)
-        answer = await http.request(
-            method, signer.url(method, key, len(content) or None, **query), content=content
-        )
+    async def send(method: str, key: str, **query: str) -> httpx.Response:
+        answer = await bucket.send(method, key, query)
         if answer.status_code in (429, 500, 502, 503, 504):
             raise TryAgain(f"HTTP {answer.status_code} when asked about versions")
         return answer
 
     if _STATUS.search((await send("GET", "", versioning="")).text):
         return True
-    if (await send("PUT", _KEY, b"?")).headers.get("x-amz-version-id", "") not in ("", "null"):
+    if (await send("PUT", _KEY)).headers.get("x-amz-version-id", "") not in ("", "null"):
         return True
     return bool((await send("DELETE", _KEY)).headers.get("x-amz-delete-marker") == "true")

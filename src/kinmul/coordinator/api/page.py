@@ -34,5 +34,5 @@ async def page_file(name: str, service: Served) -> Response:
 
 def _policy(config: Config) -> str:
     """The page holds a token, so this policy lets it connect only to the coordinator and the store."""
-    stores = " ".join(config.store_urls)
+    stores = " ".join(config.bucket_url(url).removesuffix(f"/{config.bucket}") for url in config.store_urls)
     return f"default-src 'self'; connect-src 'self' {stores}; frame-ancestors 'none'; form-action 'none'"

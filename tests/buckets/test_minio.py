@@ -1,0 +1,119 @@
+"""kinmul on a real MinIO, and what `kinmul doctor` says of one that is set up wrongly."""
+
+import asyncio
+import re
+
+import httpx
+import pytest
+
+import kinmul
+from kinmul.errors import Refused
+from kinmul.store import durability, keys
+from kinmul.store.client import Store
+from tests import matrices
+from tests.buckets import minio as rig
+from tests.buckets.mock import config_for
+from tests.client.support import run
+from tests.cluster import running
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with rig.running(tmp_path_factory.mktemp("minio")) as started:
+        yield started
+
+
+def config_of(settings):
+    return config_for(
+        settings["external.store_endpoint"], *(f"{name}={value}" for name, value in settings.items())
+    )
+
+
+def said(settings):
+    return " ".join(durability.problems(config_of(settings)))
+
+
+def test_a_cluster_runs_on_it_and_moves_to_another_bucket_once_this_one_has_versions(minio):
+    settings, a = minio.bucket(lambda text: text.replace("BUCKET", "BUCKET*")), matrices.cohort(200, 3000, 1)
+    old, new = settings["bucket"], f"{settings['bucket']}-new"
+    with running(workers=2, settings=settings) as cluster:
+        client, path = cluster.connect(), cluster.dir / "cluster.toml"
+        job = client.submit(client.upload(a, "a"))
+        assert (job.result(timeout=100)[:] == matrices.product(a, a)).all()
+        assert said(settings) == ""
+
+        minio.mc("version", "enable", f"own/{old}")
+        client.add_user("ada")
+        client.revoke_user("ada")
+        with pytest.raises(kinmul.Refused, match=r"cannot erase ada.*versioning"):
+            client.erase_user("ada")
+        assert "versioning" in run({}, "doctor", "--config", path, status=1).stdout
+
+        cluster.stop()
+        minio.mc("mb", f"own/{new}")
+        minio.mc("mirror", f"own/{old}", f"own/{new}")
+        minio.mc("rb", "--force", f"own/{old}")
+        cluster.start("--workers", "2", "--set", f"bucket={new}")
+        client = cluster.connect()
+        client.erase_user("ada")
+        for each in client.job(job.id), client.submit("a", reuse=False):
+            assert (each.result(timeout=100)[:] == matrices.product(a, a)).all()
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "cause"),
+    [
+        ("secrets.store_access_key", "root", r"copy other people's objects.*MinIO"),
+        ("secrets.store_access_key", "nobody", "correct secrets.store_access_key"),
+        ("secrets.store_secret_key", "mistyped", "correct secrets.store_secret_key"),
+        ("external.store_region", "eu-west-1", "correct external.store_region"),
+    ],
+)
+def test_a_wrong_setting_is_named(minio, name, value, cause):
+    assert re.search(cause, said(minio.bucket() | {name: value}))
+
+
+@pytest.mark.parametrize("right", ["s3:ListBucket", "s3:GetObject", "s3:PutObject", "s3:DeleteObject"])
+def test_a_lacking_right_is_named(minio, right):
+    assert f"denies {right}" in said(minio.bucket(lambda text: text.replace(right, "s3:GetBucketTagging", 1)))
+
+
+@pytest.mark.parametrize(
+    ("commands", "cause"),
+    [
+        (["rb"], "does not exist"),
+        (["version enable"], "versioning"),
+        (["version enable", "version suspend"], "versioning"),
+        (["anonymous set download"], "anyone can read"),
+        (["anonymous set download", "version enable"], "with all its versions. Also, anyone can read"),
+    ],
+)
+def test_a_fault_of_the_bucket_is_named(minio, commands, cause):
+    settings = minio.bucket()
+    for command in commands:
+        minio.mc(*command.split(), f"own/{settings['bucket']}")
+    assert cause in said(settings)
+
+
+def test_its_quota_is_no_room(minio):
+    """N371."""
+    settings = minio.bucket()
+    minio.mc("quota", "set", f"own/{settings['bucket']}", "--size", "1KB")
+    with pytest.raises(Refused, match="the store is full") as refusal:
+        asyncio.run(Store(config_of(settings)).put("probes/large", bytes(2000)))
+    assert refusal.value.reason == "no-room"
+
+
+async def test_virtual_hosted_requests_and_urls_are_signed_rightly(minio):
+    """MinIO serves as its own proxy, so that no name need be resolved."""
+    hosted = {"external.store_endpoint": f"http://{rig.DOMAIN}", "external.store_virtual_hosted": "true"}
+    settings = minio.bucket() | hosted | {"external.store_proxy": minio.url}
+    assert await asyncio.to_thread(said, settings) == ""
+    store, key = Store(config_of(settings)), keys.staged("hosted", 0)
+    [[put]], [[get]] = store.upload_urls([(key, 4)], 600), await store.download_urls([key], 600)
+    assert {put.partition("?")[0], get.partition("?")[0]} == {
+        f"http://{settings['bucket']}.{rig.DOMAIN}/{key}"
+    }
+    with httpx.Client(proxy=minio.url, trust_env=False, timeout=60) as http:
+        http.put(put, content=b"four").raise_for_status()
+        assert http.get(get).content == await store.get(key) == b"four"

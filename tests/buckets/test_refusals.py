@@ -1,0 +1,68 @@
+"""What users are told when an operator's S3 turns a request down, or its settings do not fit."""
+
+import pytest
+
+from kinmul.client.transport.service import ServiceConnection
+from kinmul.client.transport.transfer import Transfer
+from kinmul.coordinator.api import page
+from kinmul.errors import Refused
+from kinmul.ops.configure import fresh, with_settings
+from kinmul.protocol import models
+from kinmul.store import durability
+from kinmul.supervision.children import NodeFailed
+from tests.buckets.mock import config_for, serving
+
+
+def error(status, code, message=""):
+    return status, {}, f"<Error><Code>{code}</Code><Message>{message}</Message></Error>"
+
+
+@pytest.mark.parametrize(
+    ("answer", "reason", "words"),
+    [
+        (error(403, "AccessDenied"), "unauthorized", r"denied the upload.*operator"),
+        (error(400, "XMinioAdminBucketQuotaExceeded"), "no-room", "the store is full"),
+    ],
+)
+def test_an_uploader_is_told_a_denial_from_a_full_store(monkeypatch, answer, reason, words):
+    """N371."""
+    with serving(lambda _: answer) as s3:
+        service = ServiceConnection(s3.url, "token", ca=None, timeout_s=20)
+        monkeypatch.setattr(service, "call", lambda *_: models.Urls(urls=[[f"{s3.url}/kinmul/staging/a/0"]]))
+        with pytest.raises(Refused, match=words) as refusal:
+            Transfer(service, "/urls").put(0, b"chunk")
+    assert refusal.value.reason == reason
+
+
+@pytest.mark.parametrize(
+    ("answer", "cause"),
+    [
+        (error(301, "PermanentRedirect"), "external.store_region"),
+        (error(403, "SecondLevelDomainForbidden"), "external.store_virtual_hosted"),
+        (error(403, "AccessDenied", "Request has expired"), "run NTP"),
+        (error(400, "ExpiredToken"), "external.store_credentials_command"),
+        ((200, {}, "<html>a console</html>"), "does not answer as an S3 does"),
+    ],
+)
+def test_doctor_names_the_cause(answer, cause):
+    with serving(lambda _: answer) as s3:
+        [problem] = durability.problems(config_for(s3.url))
+    assert cause in problem
+
+
+@pytest.mark.parametrize(
+    ("settings", "words"),
+    [
+        (["store_endpoint=s3.example.org"], "must begin with http"),
+        (["store_endpoint=http://127.0.0.1:9", "store_virtual_hosted=true"], "needs a host's name"),
+        (["store_virtual_hosted=true", "store_endpoint=http://[::1]:9"], "needs a host's name"),
+    ],
+)
+def test_settings_that_cannot_work_are_refused(settings, words):
+    with pytest.raises(NodeFailed, match=words):
+        with_settings(fresh([]), [f"external.{each}" for each in settings])
+
+
+def test_the_page_may_fetch_from_a_virtual_host():
+    config = config_for("https://s3.example.org", "external.store_virtual_hosted=true")
+    assert " https://kinmul.s3.example.org;" in page._policy(config)
