@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 import kinmul
+from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.data.chunks import MAX_MARKERS
+from kinmul.data.cohorts.reading import Reading
 from tests import matrices
 from tests.client.support import MISSING, write_bed
 from tests.cluster import wait_until
@@ -181,4 +183,46 @@ def test_nor_does_one_whose_other_cohort_is_refused(cluster, monkeypatch, order,
 def test_a_refused_call_keeps_the_filtered_cohort_that_it_found(client, stored, refused):
     kept = client.cohort("york").filter(keep=["york1", "york2"])
     refused(lambda: kinmul.multiply("york", client=client, keep=["york1", "york2"], p=0), "p=0")
+    kept.delete()
+
+
+def test_a_refusal_gives_up_the_filtering_of_the_other_cohort(cluster, monkeypatch):
+    """N369."""
+    admin, upload, begun = cluster.connect(), kinmul.Client.upload, threading.Event()
+    client = cluster.connect(admin.add_user("filterer"))
+    whole = client.upload(GOOD)
+
+    def in_turn(self, source, progress):
+        if source.samples == 9:
+            assert begun.wait(120)
+            raise kinmul.Refused("no-room", "the quota is used up")
+
+        def held(*counts):
+            begun.set()
+            wait_until(lambda: progress(*counts), "the refusal")
+
+        return upload(self, source, progress=held)
+
+    monkeypatch.setattr(kinmul.Client, "upload", in_turn)
+    with pytest.raises(kinmul.Refused, match="used up"):
+        kinmul.multiply(whole, GOOD[:9], client, maf=0.1)
+    assert [each.id for each in admin.user_data("filterer")] == [whole.id]
+
+
+def test_a_command_with_the_same_filter_outlives_that(client, stored):
+    """Both work on one upload."""
+    york, others = client.cohort("york"), []
+
+    def refuse(*_):
+        raise kinmul.Refused("no-room", "the quota is used up")
+
+    def meanwhile(*_):
+        if not others:
+            with pytest.raises(kinmul.Refused) as refusal:
+                client.upload(chosen, progress=refuse)
+            others.append(refusal)
+
+    [chosen] = read_inputs(york, None, Reading(keep=["york3", "york4"]))
+    kept = client.upload(chosen, progress=meanwhile)
+    assert others and np.array_equal(client.submit(kept).result(), matrices.product(GOOD[3:5], GOOD[3:5]))
     kept.delete()

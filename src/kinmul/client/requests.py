@@ -207,10 +207,8 @@ def _upload(
     failures: list[BaseException] = []
 
     def upload(side: int) -> Cohort:
-        is_own = not isinstance(sources[side], StoredSource)
-
         def advance(chunks: int, _: int) -> None:
-            if is_own and failures and isinstance(failures[0], Refused):
+            if failures and isinstance(failures[0], Refused):
                 raise Refused(failures[0].reason, failures[0].message)
             if failures:
                 raise InterruptedError
@@ -223,7 +221,7 @@ def _upload(
         except BaseException as error:
             failures.append(error)
             raise
-        if is_own:
+        if not isinstance(sources[side], StoredSource):
             uploaded.append(cohort)
         return cohort
 

@@ -131,6 +131,8 @@ def derive(
         markers=source.markers,
         parent=source.parent.id,
     )
+    # Commands with the same filters share an unnamed upload, and one that is refused gives it up.
+    may_pass = ("bad-input",) if name or shared else ("bad-input", "not-found")
     tries = 0
     while not (cohort := (upload := service.call(models.Upload, "POST", "/uploads", request)).cohort):
         tries += 1
@@ -145,7 +147,7 @@ def derive(
         except Refused as refusal:
             if models.NAME_GIVEN_SINCE in refusal.message:  # this caller still waits, so it is not late
                 tries -= 1
-            elif refusal.reason != "bad-input" or tries >= TRIES:
+            elif refusal.reason not in may_pass or tries >= TRIES:
                 abandon(service, upload)
                 raise
         except Corrupt:
