@@ -26,6 +26,7 @@ from kinmul.coordinator.runner import Runner
 from kinmul.data import chunks
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import agreement, marks, memory
+from kinmul.integrity.witness import Witness
 from kinmul.ledger import Ledger, dump
 from kinmul.ledger.marks import Marks, Position
 from kinmul.ledger.records.ownership import JobProgress
@@ -55,9 +56,11 @@ async def mark(site: Site, store: Store | None = None) -> None:
 async def copy_of(site: Site, role: str) -> GoBack:
     held = await site.store.keys(keys.MARKS)
     [row] = site.desk.server.sql("SELECT concat_ws(', ', issued, stored, recalled) FROM marks")
+    [unmarked] = site.desk.server.sql("SELECT quote_nullable(unmarked_from) FROM marks")
 
     async def ledger() -> None:
         site.desk.server.sql(f"UPDATE marks SET (issued, stored, recalled, compared) = ({row}, NULL)")
+        site.desk.server.sql(f"UPDATE marks SET unmarked_from = {unmarked}")
 
     async def store() -> None:
         await site.store.delete_prefix(keys.MARKS)
@@ -132,7 +135,7 @@ async def both_go_back(site: Site, folder: Path) -> tuple[str, GoBack]:
 
 
 async def refusal_after_a_start(site: Site, folder: Path) -> str:
-    await marks.Witness(ledger := site.desk.open().marks, site.store, memory.Memory(ledger, folder)).round()
+    await Witness(ledger := site.desk.open().marks, site.store, memory.Memory(ledger, folder)).round()
     return ledger.refusal
 
 
@@ -211,11 +214,11 @@ async def test_a_mark_that_was_on_its_way_to_an_old_store_does_not_hide_the_loss
 async def test_a_coordinator_witnesses_what_the_store_cannot(
     site: Site, monkeypatch: pytest.MonkeyPatch, store_is: str
 ):
-    witness = marks.Witness(site.desk.open().marks, store := site.store)
+    witness = Witness(site.desk.open().marks, store := site.store)
     await witness.round()
     old = await copy_of(site, "ledger")
     if store_is == "away":
-        monkeypatch.setattr(marks, "AWAY_AFTER_S", 0.1)
+        monkeypatch.setattr("kinmul.integrity.witness.AWAY_AFTER_S", 0.1)
         await witness.witnessed()
     else:
         with_put(store, refuse)
@@ -234,9 +237,9 @@ async def test_a_ledger_that_restarts_while_the_store_is_away_is_used_and_compar
     site: Site, monkeypatch: pytest.MonkeyPatch, disk: str
 ):
     """The old disk lacks only another coordinator's last mark, so this one cannot know."""
-    monkeypatch.setattr(marks, "AWAY_AFTER_S", 0)
+    monkeypatch.setattr("kinmul.integrity.witness.AWAY_AFTER_S", 0)
     monkeypatch.setattr("kinmul.ledger.marks.AWAY_S", 0)
-    witness = marks.Witness((ledger := site.desk.open()).marks, site.store)
+    witness = Witness((ledger := site.desk.open()).marks, site.store)
     await witness.round()
     restart = await copy_of(site, "ledger")
     await mark(site)
@@ -262,13 +265,13 @@ async def test_a_ledger_without_a_mark_is_used_while_the_store_is_away_and_compa
     await ledger.marks._vouch()
     at = await ledger.marks.position()
     assert at.compared
-    await ledger.marks.issue(at, agreed=False)
+    await ledger.marks.note()
     assert "stranger" in await new.findings()
     new.desk.close()
 
 
 @contextlib.asynccontextmanager
-async def without_the_store(site: Site, folder: Path) -> AsyncIterator[tuple[Ledger, marks.Witness]]:
+async def without_the_store(site: Site, folder: Path) -> AsyncIterator[tuple[Ledger, Witness]]:
     """A coordinator that has started with this folder, and has waited for the store for long enough."""
     ledger, store, asked = site.desk.open(), site.store, asyncio.Event()
 
@@ -277,7 +280,7 @@ async def without_the_store(site: Site, folder: Path) -> AsyncIterator[tuple[Led
         await hang()
 
     store.keys = never
-    witness = marks.Witness(ledger.marks, store, memory.Memory(ledger.marks, folder))
+    witness = Witness(ledger.marks, store, memory.Memory(ledger.marks, folder))
     ledger.guard()
     ledger.marks.store_silent_s = witness._silent_s = lambda: 60
     tasks = [asyncio.create_task(witness.round()), asyncio.create_task(asked.wait())]
@@ -346,7 +349,8 @@ async def test_a_coordinator_that_starts_late_knows_a_ledger_that_has_leapt_over
     await mark(site)
     old = await copy_of(site, "ledger")
     kept = memory.Memory(before := site.desk.open().marks, tmp_path)
-    await before.issue(await before.position(), agreed=False)
+    await marks.approve(before, site.store)
+    await before.note()
     await kept._saving
     await (old if disk == "old" else await copy_of(site, "ledger"))()
     site.desk.server.sql("UPDATE mark_gaps SET run = 'an earlier one'")
@@ -354,7 +358,7 @@ async def test_a_coordinator_that_starts_late_knows_a_ledger_that_has_leapt_over
     await marks.approve(site.desk.open().marks, site.store)
 
     async def start_late() -> str:
-        witness = marks.Witness(late := site.desk.open().marks, site.store, memory.Memory(late, tmp_path))
+        witness = Witness(late := site.desk.open().marks, site.store, memory.Memory(late, tmp_path))
         await witness.round()
         return late.refusal
 
@@ -388,14 +392,14 @@ async def test_a_coordinator_that_is_cut_off_from_the_store_heeds_one_that_is_no
     async with without_the_store(site, tmp_path) as (ledger, witness):
         assert await is_used(ledger)
         await witness.witnessed()
-        await marks.Witness(site.desk.open().marks, site.store).round()
+        await Witness(site.desk.open().marks, site.store).round()
         assert not await is_used(ledger)
         await witness.watch()
         with pytest.raises(Unavailable, match="the ledger has gone back"):
             await ledger.users.accounts()
     await right()
     site.desk.server.sql("UPDATE marks SET unverified_from = NULL")
-    await marks.Witness(site.desk.open().marks, site.store).round()
+    await Witness(site.desk.open().marks, site.store).round()
     assert not (await site.desk.open().marks.position()).lacking
 
 
@@ -406,12 +410,12 @@ async def test_a_coordinator_with_the_wrong_bucket_does_not_stop_the_others(
 ):
     site, other = sites
     await mark(site)
-    sound = marks.Witness(ledger := site.desk.open().marks, site.store)
+    sound = Witness(ledger := site.desk.open().marks, site.store)
     if compared:
         await sound.round()
     foreign = Site(other.desk, msgspec.structs.replace(other.bucket_of, cluster_id=site.config.cluster_id))
     await mark(foreign)
-    astray = marks.Witness(site.desk.open().marks, foreign.store)
+    astray = Witness(site.desk.open().marks, foreign.store)
     await astray.round()
     assert "stranger" in astray._ledger.refusal and bool((await ledger.position()).lacking) != compared
     await sound.round()
@@ -675,9 +679,9 @@ async def test_a_restore_whose_ledger_goes_away_once_it_is_loaded(
 
 async def test_an_earlier_versions_ledger_and_bucket_raise_no_alarm_and_get_a_mark(site: Site):
     await site.upload()
-    site.desk.server.sql("DROP TABLE marks; DELETE FROM migrations WHERE name = '100_marks.sql'")
+    site.desk.server.sql("DROP TABLE marks; DELETE FROM migrations WHERE name ~ '^(100|206)_'")
     ledger: Ledger = site.desk.open()
-    service = Mock(ledger=ledger, witness=marks.Witness(ledger.marks, site.store))
+    service = Mock(ledger=ledger, witness=Witness(ledger.marks, site.store))
     service.witness.rest = lambda: asyncio.sleep(0)
     for _ in range(3):
         await maintenance.compare(service)
@@ -693,8 +697,8 @@ async def test_a_new_configuration_for_the_same_ledger_and_bucket_raises_no_alar
 async def test_coordinators_that_mark_at_once_and_late_puts_raise_no_alarm(
     site: Site, monkeypatch: pytest.MonkeyPatch
 ):
-    monkeypatch.setattr(marks, "OLD_MARKS", 1)
-    monkeypatch.setattr(marks, "AWAY_AFTER_S", 600)
+    monkeypatch.setattr("kinmul.integrity.witness.OLD_MARKS", 1)
+    monkeypatch.setattr("kinmul.integrity.witness.AWAY_AFTER_S", 600)
     late: list[str] = []
 
     async def time_out(key: str, _: bytes) -> None:
@@ -702,7 +706,7 @@ async def test_coordinators_that_mark_at_once_and_late_puts_raise_no_alarm(
         raise Unavailable("the PUT timed out")
 
     async def coordinator() -> None:
-        witness = marks.Witness(site.desk.open().marks, site.store)
+        witness = Witness(site.desk.open().marks, site.store)
         for _ in range(8):
             await asyncio.gather(witness.witnessed(), witness.witnessed(), witness.round())
 
@@ -717,5 +721,5 @@ async def test_coordinators_that_mark_at_once_and_late_puts_raise_no_alarm(
         await site.store.put(key, b"?")
     assert not await site.findings()
     await mark(site)
-    await marks.Witness(site.desk.ledger.marks, site.store).round()
+    await Witness(site.desk.ledger.marks, site.store).round()
     assert len(await site.store.keys(keys.MARKS)) == 1 and not await site.findings()

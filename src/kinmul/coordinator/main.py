@@ -21,8 +21,8 @@ from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
-from kinmul.integrity.marks import Witness
 from kinmul.integrity.memory import Memory
+from kinmul.integrity.witness import Witness
 from kinmul.ledger import Ledger
 from kinmul.ledger.replicas import heartbeats
 from kinmul.net.listener import Listener

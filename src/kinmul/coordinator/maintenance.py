@@ -11,7 +11,7 @@ from kinmul.config import MIB
 from kinmul.coordinator.service import Service
 from kinmul.data.chunks import read_index
 from kinmul.errors import Corrupt, KinmulError, Unavailable
-from kinmul.integrity import bucket, marks
+from kinmul.integrity import bucket, witness
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.tables import StoredTile
 from kinmul.ledger.replicas import durability as ledger_durability
@@ -62,7 +62,7 @@ async def compare(service: Service) -> float:
 
 async def watch(service: Service) -> float:
     await service.witness.watch()
-    return marks.COMPARE_EVERY_S
+    return witness.COMPARE_EVERY_S
 
 
 async def claim_bucket(service: Service) -> float:

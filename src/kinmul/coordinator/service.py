@@ -15,7 +15,7 @@ from kinmul.coordinator.results.examiner import Examiner
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.user_limits import Turns
 from kinmul.errors import Refused
-from kinmul.integrity.marks import Witness
+from kinmul.integrity.witness import Witness
 from kinmul.ledger import Ledger
 from kinmul.ledger.access.users import User
 from kinmul.protocol import models

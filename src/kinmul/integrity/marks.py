@@ -11,28 +11,18 @@ While the store can take no mark, the coordinators remember the last number, als
 No key is used twice, and only marks before the recorded one are deleted. See journal/marks.md.
 """
 
-import asyncio
 import contextlib
-import logging
-import time
 from datetime import UTC, datetime
 from typing import NamedTuple
 
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.integrity.memory import Memory
-from kinmul.ledger.marks import Marks, Position
+from kinmul.ledger.marks import Marks
+from kinmul.ledger.witnessing import Position
 from kinmul.store.client import Missing, Store
 from kinmul.store.keys import MARKS
 
-COMPARE_EVERY_S = 1.0
-# After this the store counts as away, and changes are confirmed without a mark. It is longer than the
-# ledger's deadline, so that a silent ledger fails the request instead.
-AWAY_AFTER_S = 6.0
-OLD_MARKS = 16  # are deleted together
 REMEDY = "back, or give that up with `kinmul accept-loss --config FILE`; see docs/operating.md"
 _STORE_IS_BEHIND = "the store is behind the ledger"
-
-log = logging.getLogger(__name__)
 
 
 class Mismatch(Unavailable):
@@ -64,7 +54,7 @@ class Mark(NamedTuple):
 async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
     """Raises `Mismatch`, but only on answers from both. It writes nothing, so a full store passes."""
     at = await ledger.position()
-    if why := _recalled(at):
+    if why := recalled(at):
         raise Mismatch(why)
     held = await _held(store, at)
     newest = max(held, default=Mark(0, at.ledger, ""))
@@ -110,7 +100,7 @@ async def approve(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
 
 async def mark(ledger: Marks, store: Store) -> None:
     """From its return on, the loss of anything that either held before it is noticed, unless it is full."""
-    await _write(ledger, store, (await compare(ledger, store))[0])
+    await write(ledger, store, (await compare(ledger, store))[0])
 
 
 async def accept_loss(ledger: Marks, store: Store) -> str:
@@ -138,105 +128,8 @@ def for_anybody(message: str) -> str:
     return f"{message.partition(':')[0]}. `kinmul doctor` tells the operator what is missing, and what to do"
 
 
-class Witness:
-    """A coordinator's comparisons and marks. Requests that wait at the same time share one mark."""
-
-    def __init__(self, ledger: Marks, store: Store, memory: Memory | None = None) -> None:
-        self._ledger, self._store, self._memory = ledger, store, memory
-        self._is_on_record = False  # the refusal, in the ledger
-        self._waiting: list[asyncio.Future[str]] = []
-        self._owed = False
-        self._began: float | None = None  # the round under way, or the first of those that the store failed
-        ledger.store_silent_s = self._silent_s
-
-    async def witnessed(self) -> None:
-        """Call it between a change and its confirmation. A store that is away or full holds nothing up."""
-        self._owed = True
-        self._ledger.wanted.set()
-        if (wait_s := AWAY_AFTER_S - self._silent_s()) > 0:
-            self._waiting.append(outcome := asyncio.get_running_loop().create_future())
-            await asyncio.wait([outcome], timeout=wait_s)
-            if outcome.done():
-                if failure := outcome.result():
-                    raise Unavailable(failure)
-                if self._owed and self._memory:  # the store may be full
-                    await self._memory.saved()
-                return
-        if self._ledger.refusal or not (at := await self._ledger.position()).compared:
-            raise Unavailable(self._ledger.refusal or "the ledger has just started anew")
-        number = await self._ledger.issue(at, agreed=False)  # which only the coordinators witness
-        await self._ledger.confirmed(at, number)
-        if self._memory:
-            await self._memory.saved()
-
-    async def round(self) -> None:
-        """The refusal is judged afresh each time, so it ends by itself when the right disk is back."""
-        waiting, self._waiting, failure = self._waiting, [], "the change could not be marked in the store"
-        self._ledger.wanted.clear()
-        began = time.monotonic()
-        self._began = self._began or began
-        try:
-            await self._compare_and_mark()
-            failure = ""
-        except Mismatch as error:
-            self._refuse(failure := str(error))
-        except Unavailable as error:
-            failure = str(error)
-            raise
-        finally:
-            if not failure or time.monotonic() - began < AWAY_AFTER_S:
-                self._began = None
-            for outcome in waiting:
-                outcome.set_result(failure)
-
-    async def watch(self) -> None:
-        """A round can wait a minute for the store. Meanwhile others may find fault with the ledger."""
-        if self._silent_s() > COMPARE_EVERY_S:
-            with contextlib.suppress(Unavailable):
-                await self._heed_the_record()
-
-    async def rest(self) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(COMPARE_EVERY_S):
-                await self._ledger.wanted.wait()
-
-    async def _compare_and_mark(self) -> None:
-        owed, self._owed, written = self._owed, False, False
-        try:
-            await self._heed_the_record()
-            at, held = await approve(self._ledger, self._store)
-            self._refuse("")
-            if owed or at.changed:
-                written = await _write(self._ledger, self._store, at)
-        finally:
-            self._owed |= owed and not written
-        if len(old := [each.key for each in held if each.number < at.stored]) >= OLD_MARKS:
-            with contextlib.suppress(Refused):
-                await self._store.delete(old)
-
-    async def _heed_the_record(self) -> None:
-        """It needs no store. A refusal that is written in the ledger goes when that disk does."""
-        at = await self._ledger.position()
-        if why := _recalled(at) or at.lacking:
-            self._refuse(self._ledger.refusal if self._is_on_record else why)
-            self._is_on_record = True
-        elif self._is_on_record:
-            self._refuse("")
-
-    def _silent_s(self) -> float:
-        return time.monotonic() - self._began if self._began else 0
-
-    def _refuse(self, why: str) -> None:
-        if why and why != self._ledger.refusal:
-            log.error("%s", why)
-        elif self._ledger.refusal and not why:
-            log.info("nothing is known to be missing from the ledger or the store any more")
-        self._ledger.refusal = why
-        self._is_on_record &= bool(why)
-
-
-async def _write(ledger: Marks, store: Store, at: Position) -> bool:
-    """False if the store is full."""
+async def write(ledger: Marks, store: Store, at: Position) -> bool:
+    """Makes a mark, after the comparison that gave `at`. False if the store is full."""
     new = Mark(await ledger.issue(at), at.ledger, store.cluster_id)
     try:
         await store.put(new.key, b"?")
@@ -267,8 +160,9 @@ async def _has(store: Store, held: list[Mark], at: Position) -> bool:
     return True
 
 
-def _recalled(at: Position) -> str:
-    return _ledger_lacks(at, Mark(at.recalled, at.ledger, "")) if at.recalled > at.last_mark else ""
+def recalled(at: Position) -> str:
+    """The loss that a coordinator has recorded in the ledger, if any."""
+    return _ledger_lacks(at, Mark(at.recalled, at.ledger, "")) if at.went_back else ""
 
 
 def _ledger_lacks(at: Position, newest: Mark) -> str:

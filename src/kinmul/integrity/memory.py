@@ -5,17 +5,19 @@ remember wrongly would stop the service. So a file that is damaged or cannot be 
 """
 
 import asyncio
+import contextlib
 import logging
 import os
-import time
 from collections import Counter
+from functools import reduce
+from operator import and_, or_
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
 from kinmul import disks
-from kinmul.ledger.marks import Marks
+from kinmul.ledger.marks import Marks, now
 
 FILE = "last-marks"
 WRITE_S = 1.0  # for which an answer may wait, so that a hung disk stops nothing
@@ -26,31 +28,42 @@ log = logging.getLogger(__name__)
 
 
 class Memory:
-    def __init__(self, ledger: Marks, directory: Path) -> None:
-        self._path, self._seen = directory / FILE, ledger.seen
-        self._saved = _read(self._path)
-        self._seen |= Counter(self._saved)
+    def __init__(self, ledger: Marks, directory: Path, *copies: Path) -> None:
+        self._paths, self._seen = [directory / FILE, *copies], ledger.state.seen
+        found = [Counter(_read(path)) for path in self._paths]
+        self._seen |= reduce(or_, found)
+        self._saved = reduce(and_, found)  # in every file
         self._saving: asyncio.Task[None] | None = None
+        self._written = asyncio.Event()  # at the end of each attempt
         self._began, self._failed = 0.0, False
         ledger.on_seen = self._save_soon
 
-    async def saved(self) -> None:
-        """Returns once all that was seen is on the disk, or the disk has had its time."""
-        if self._saving and (left_s := self._began + WRITE_S - time.monotonic()) > 0:
-            await asyncio.wait([self._saving], timeout=left_s)
+    async def saved(self) -> bool:
+        """Waits until all that was seen is in every file, or the disk has had its time. True if it is."""
+        wanted = self._latest()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(self._began + WRITE_S):
+                while self._saving and not self._saving.done() and not wanted <= self._saved:
+                    self._written.clear()
+                    await self._written.wait()
+        return wanted <= self._saved
+
+    def _latest(self) -> Counter[str]:
+        return Counter(dict((+self._seen).most_common(_LEDGERS)))
 
     def _save_soon(self) -> None:
         if self._saving is None or self._saving.done():
-            self._began, self._saving = time.monotonic(), asyncio.create_task(self._save())
+            self._began, self._saving = now(), asyncio.create_task(self._save())
 
     async def _save(self) -> None:
-        while (latest := dict((+self._seen).most_common(_LEDGERS))) != self._saved:
-            self._began = time.monotonic()
-            try:
-                await asyncio.to_thread(_write, self._path, latest)
-            except OSError as error:
+        while (latest := self._latest()) != self._saved:
+            self._began = now()
+            writes = (asyncio.to_thread(_write, path, dict(latest)) for path in self._paths)
+            errors = [error for error in await asyncio.gather(*writes, return_exceptions=True) if error]
+            self._written.set()
+            if errors:
                 if not self._failed:
-                    log.warning("this coordinator cannot note how far the ledger has come: %s", error)
+                    log.warning("this coordinator cannot note how far the ledger has come: %s", errors[0])
                 self._failed = True
                 return
             self._saved, self._failed = latest, False

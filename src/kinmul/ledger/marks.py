@@ -1,24 +1,25 @@
 """The ledger's record of the marks in the store. `integrity/marks.py` explains them."""
 
 import asyncio
-import time
 from collections import Counter
 from collections.abc import Callable, Collection
 
 import msgspec
-from psycopg.errors import UndefinedTable
+from psycopg.errors import UndefinedColumn, UndefinedTable
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.database import Connection, Database, as_json
 from kinmul.ledger.schema import LEDGER_NAME, NoTables
+from kinmul.ledger.witnessing import MarkState, Position
 
 COMPARISON_S = 3.0  # that a call waits for one, within its own deadline
 # A ledger that has restarted is used without the store once that has been silent for so long. A process that
 # has not known the ledger before waits longer, since after a power cut the store is only slower to start.
 AWAY_S, STARTED_S = 6.0, 20.0
 EPOCHS_LOST = 1000  # more than any job can have used up in the part of its history that was lost
+_STARTED_ANEW = "the ledger has just started anew"
 
 # A ledger can go back only if its server starts anew, another takes over, or its tables are loaded anew.
 _RUN = "extract(epoch FROM pg_postmaster_start_time()) || ' ' || 'marks'::regclass::oid"
@@ -32,29 +33,46 @@ def _microseconds(moment: str) -> str:
 # An old ledger's first number goes by the clock, and so leaps over those that it has lost.
 _GAPS = "(SELECT low, high FROM mark_gaps ORDER BY high DESC LIMIT 16) AS gaps"
 
+_LAST_MARK = "least(unverified_from, unmarked_from, issued)"
+
 _READ = f"""
 SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {_IS_COMPARED} AS compared, lacking,
-    unverified_from, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
-    coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false) AS changed
+    unverified_from, {_LAST_MARK} AS last_mark, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
+    coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false)
+        OR unmarked_from IS NOT NULL AS changed
 FROM marks WHERE only_row
+"""
+_ADMITS = f"""
+SELECT FROM marks, coalesce((%(seen)s::jsonb ->> {LEDGER_NAME})::bigint, 0) AS seen
+WHERE only_row AND {_IS_COMPARED} AND seen <= issued
+    AND NOT EXISTS (SELECT FROM {_GAPS} WHERE low < seen AND seen < high)
 """
 
 # By the clock, so that two copies of a ledger which went separate ways never issue the same number.
 _NEXT = f"greatest(issued + 1, {_microseconds('clock_timestamp()')})"
 _SAME_RUN = f"only_row AND {_RUN} = %(run)s"
 
-_NOT_RECALLED = f"{_SAME_RUN} AND recalled <= coalesce(unverified_from, issued)"
-# It locks first, so that it reads the very number before the new one.
-_ISSUE = f"""
-SELECT FROM marks WHERE only_row FOR UPDATE;
-WITH new AS (
-    UPDATE marks SET issued = {_NEXT}, unverified_from = CASE WHEN NOT %(agreed)s THEN unverified_from END
-    WHERE {_NOT_RECALLED} RETURNING issued
-), noted AS (
-    INSERT INTO mark_gaps SELECT %(run)s, marks.issued, new.issued FROM marks, new WHERE only_row
-    ON CONFLICT DO NOTHING
-) SELECT issued FROM new
-"""
+_NOT_RECALLED = f"{_SAME_RUN} AND recalled <= {_LAST_MARK}"
+
+
+def _issuing(condition: str, changes: str) -> str:
+    """Issues a number and reads the result, if the condition holds. Issuing must leave it true.
+
+    It locks first, so that it reads the very number before the new one.
+    """
+    return f"""
+    SELECT FROM marks WHERE only_row FOR UPDATE;
+    WITH new AS (UPDATE marks SET issued = {_NEXT}, {changes} WHERE {condition} RETURNING issued)
+    INSERT INTO mark_gaps SELECT {_RUN}, marks.issued, new.issued FROM marks, new WHERE only_row
+    ON CONFLICT DO NOTHING;
+    {_READ} AND {condition}"""
+
+
+_ISSUE = _issuing(_NOT_RECALLED, "unverified_from = NULL, unmarked_from = NULL")
+_NOTE = _issuing(
+    f"only_row AND recalled <= {_LAST_MARK} AND lacking IS NULL AND EXISTS ({_ADMITS})",
+    "unmarked_from = coalesce(unmarked_from, issued)",
+)
 _AGREED = f"UPDATE marks SET compared = %(run)s, lacking = NULL, unverified_from = NULL WHERE {_NOT_RECALLED}"
 _VOUCH = f"""
 UPDATE marks SET compared = %(run)s, unverified_from = coalesce(unverified_from, issued)
@@ -64,7 +82,7 @@ WHERE {_NOT_RECALLED} AND NOT {_IS_COMPARED} AND lacking IS NULL
 _DISPUTE = f"""
 UPDATE marks SET lacking = %(why)s, compared = NULL
 WHERE {_SAME_RUN} AND (NOT {_IS_COMPARED} OR unverified_from IS NOT NULL) AND lacking IS NULL
-    AND coalesce(unverified_from, issued) = %(last_mark)s
+    AND {_LAST_MARK} = %(last_mark)s
 """
 _RECALL = f"""
 UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL
@@ -76,11 +94,6 @@ SELECT FROM marks WHERE only_row FOR UPDATE;
 UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL,
     unverified_from = least(unverified_from, low)
 FROM {_GAPS} WHERE {_SAME_RUN} AND low < %(number)s AND %(number)s < high
-"""
-_ADMITS = f"""
-SELECT FROM marks, coalesce((%(seen)s::jsonb ->> {LEDGER_NAME})::bigint, 0) AS seen
-WHERE only_row AND {_IS_COMPARED} AND seen <= issued
-    AND NOT EXISTS (SELECT FROM {_GAPS} WHERE low < seen AND seen < high)
 """
 
 _STORED = f"""
@@ -107,7 +120,8 @@ NOTE_LOSS = "INSERT INTO accepted_losses VALUES (clock_timestamp()) ON CONFLICT 
 # If only the store's loss is known, the numbers stay, so that a loss of the ledger's can still be noticed.
 _ACCEPT = f"""
 UPDATE marks SET stored = 0, lacking = NULL WHERE only_row;
-UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), unverified_from = NULL
+UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), unverified_from = NULL,
+    unmarked_from = NULL
 WHERE only_row AND %(went_back)s;
 DELETE FROM mark_gaps WHERE %(went_back)s;
 {NOTE_LOSS};
@@ -116,22 +130,8 @@ UPDATE jobs SET epoch = epoch + {EPOCHS_LOST}, lease_until = NULL WHERE active A
 """
 
 
-class Position(msgspec.Struct, frozen=True):
-    ledger: str
-    run: str
-    issued: int
-    stored: int
-    recalled: int
-    unverified_from: int | None
-    gaps: list[tuple[int, int]]
-    compared: bool  # in this run
-    lacking: str | None
-    changed: bool  # the audit log has an entry that is later than the stored mark
-
-    @property
-    def last_mark(self) -> int:
-        """The latest that the store may hold. What was issued without its answer must not hide a loss."""
-        return self.issued if self.unverified_from is None else self.unverified_from
+def now() -> float:
+    return asyncio.get_running_loop().time()
 
 
 class Marks:
@@ -139,20 +139,24 @@ class Marks:
 
     def __init__(self, database: Database) -> None:
         self._database = database
-        self.seen: Counter[str] = Counter()  # by ledger, the last number that it was seen to have issued
+        self.state = MarkState()
         self.on_seen: Callable[[], None] = lambda: None
-        self._used: set[str] = set()  # the ledgers that were seen in use, and so had been compared
-        self.store_silent_s: Callable[[], float] = float
-        self.refusal = ""
         self.wanted = asyncio.Event()  # somebody waits for a comparison
+
+    @property
+    def refusal(self) -> str:
+        return self.state.refusal
+
+    def store_silent_s(self) -> float:
+        return self.state.silent_s(now())
 
     async def admit(self, connection: Connection | None) -> None:
         """The guard of a coordinator's other calls. A new connection may lead to an old disk."""
-        deadline = time.monotonic() + COMPARISON_S
-        while not self.refusal and connection and not await _admits(connection, self.seen):
-            if time.monotonic() > deadline - COMPARISON_S / 2 and self.store_silent_s() >= AWAY_S:
+        deadline = now() + COMPARISON_S
+        while not self.refusal and connection and not await _admits(connection, self.state.seen):
+            if now() > deadline - COMPARISON_S / 2 and self.store_silent_s() >= AWAY_S:
                 await self._vouch()
-            if time.monotonic() > deadline:
+            if now() > deadline:
                 raise Unavailable(
                     "the ledger has started anew, and is not used until the store has shown that it lacks "
                     "nothing; see whether the store is up"
@@ -164,28 +168,19 @@ class Marks:
 
     async def position(self) -> Position:
         """If this coordinator has seen the ledger further on, it notes that there for all others to see."""
-        seen = self.seen.copy()
-        at = await self._read()
-        if at.recalled <= at.last_mark and any(low < seen[at.ledger] < high for low, high in at.gaps):
-            await self._database.run(_RECALL_GAP, {"run": at.run, "number": seen[at.ledger]})
-            return await self._read()
-        if seen[at.ledger] > max(at.issued, at.recalled):
-            await self._one(_RECALL, {"run": at.run, "number": seen[at.ledger]})
-            return msgspec.structs.replace(at, recalled=seen[at.ledger])
-        self._saw(at.ledger, at.issued)
-        if at.compared:
-            self._used.add(at.ledger)
-        return at
+        return await self._read(_READ, {})
 
     async def agreed(self, at: Position) -> None:
         await self._database.run(_AGREED, {"run": at.run})
-        self._used.add(at.ledger)
+        self.state.used.add(at.ledger)
 
-    async def issue(self, at: Position, *, agreed: bool = True) -> int:
+    async def issue(self, at: Position) -> int:
         """The number of a new mark. It is replicated, so that no failover can forget it."""
-        number = await self._one(_ISSUE, {"run": at.run, "agreed": agreed})
-        self._saw(at.ledger, number)
-        return number
+        return (await self._issue(_ISSUE, {"run": at.run})).issued
+
+    async def note(self) -> Position:
+        """Issues a number that gets no mark, if this coordinator may use the ledger."""
+        return await self._issue(_NOTE, {"seen": as_json(dict(self.state.seen))})
 
     async def stored(self, at: Position, number: int, held: Collection[int]) -> int:
         """Records a mark, if the store `held` the last one beside it. Returns the one that counts now."""
@@ -216,26 +211,38 @@ class Marks:
     async def _vouch(self) -> None:
         """Lets the ledger be used without the store. It is compared as soon as that answers."""
         at = await self.position()
-        if any(number > at.last_mark for ledger, number in self.seen.items() if ledger != at.ledger):
-            return  # another has served since, so this one may be on a new disk
-        if at.ledger in self._used or self.store_silent_s() >= STARTED_S:
+        if self.state.knows_a_later_ledger(at):
+            return
+        if at.ledger in self.state.used or self.store_silent_s() >= STARTED_S:
             await self._database.run(_VOUCH, {"run": at.run})
 
-    async def _read(self) -> Position:
-        try:
-            [at] = await self._database.read(Position, _READ)
-        except UndefinedTable:
-            raise NoTables from None
+    async def _issue(self, sql: str, values: dict[str, object]) -> Position:
+        if (at := await self._read(sql, values)).went_back:
+            raise Unavailable(_STARTED_ANEW)
         return at
 
-    def _saw(self, ledger: str, number: int) -> None:
-        self.seen[ledger] = max(self.seen[ledger], number)
-        self.on_seen()
+    async def _read(self, sql: str, values: dict[str, object]) -> Position:
+        """Runs a call that ends in a reading, and holds that against what this process remembers."""
+        before = self.state.seen.copy()
+        try:
+            found = await self._database.read(Position, sql, values)
+        except (UndefinedTable, UndefinedColumn):  # a disk may be as old as an earlier version
+            raise NoTables from None
+        if not found:
+            raise Unavailable(_STARTED_ANEW)
+        if not (lost := self.state.read(at := found[0], before)):
+            self.on_seen()
+            return at
+        if lost.in_a_gap:
+            await self._database.run(_RECALL_GAP, {"run": at.run, "number": lost.number})
+            return await self._read(sql, values)
+        await self._one(_RECALL, {"run": at.run, "number": lost.number})
+        return msgspec.structs.replace(at, recalled=lost.number)
 
     async def _one(self, sql: str, values: dict[str, object]) -> int:
         for row in await self._database.run(sql, values):
             return int(*row.values())
-        raise Unavailable("the ledger has just started anew")
+        raise Unavailable(_STARTED_ANEW)
 
 
 def present_run(config: Config) -> str:

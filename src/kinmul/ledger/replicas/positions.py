@@ -53,9 +53,10 @@ SELECT (max(least(flush_lsn, sent_lsn)) - '0/0')::bigint AS flushed FROM pg_stat
 WHERE application_name = ANY(%s) AND flush_lsn IS NOT NULL AND sent_lsn IS NOT NULL
 GROUP BY application_name ORDER BY flushed DESC OFFSET %s LIMIT 1
 """
-# An old disk may be from before the last column.
+# An old disk may be from before the last columns.
 _MARKS = """
-SELECT stored, issued, coalesce(unverified_from, issued), recalled,
+SELECT stored, issued,
+    least(unverified_from, (to_jsonb(marks) ->> 'unmarked_from')::bigint, issued), recalled,
     coalesce((to_jsonb(marks) ->> 'confirmed')::bigint, 0)
 FROM marks
 """

@@ -1,0 +1,151 @@
+"""One process's part in the marks, as a state machine without a clock or I/O.
+
+It is told what happens, and decides what to remember, when to refuse, and which changes may be confirmed.
+`ledger/marks.py` and `integrity/witness.py` drive it. See journal/marks.md and journal/witnesses.md.
+"""
+
+from collections import Counter
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+
+CONFIRMED = ""  # as the answer to a change. Any other says why it cannot be
+
+
+class Position(msgspec.Struct, frozen=True):
+    """One reading of the ledger's record of the marks. Its migrations explain the columns."""
+
+    ledger: str
+    run: str
+    issued: int
+    stored: int
+    recalled: int
+    unverified_from: int | None
+    last_mark: int  # the latest that the store may hold. Numbers issued without its answer do not raise it
+    gaps: list[tuple[int, int]]
+    compared: bool  # in this run
+    lacking: str | None
+    changed: bool  # since the stored mark
+
+    @property
+    def went_back(self) -> bool:
+        return self.recalled > self.last_mark
+
+
+class Recall(NamedTuple):
+    """A remembered number that the ledger has lost. It must be recorded there, for all others to see."""
+
+    number: int
+    in_a_gap: bool
+
+
+@dataclass(eq=False)
+class Change:
+    """A committed change whose answer waits."""
+
+    overdue: bool = False  # the store has had its time
+    note: Position | None = None
+    answer: str | None = None
+
+
+@dataclass
+class Round:
+    """One comparison with the store, and a mark if one is needed."""
+
+    began: float
+    changes: list[Change]
+    owed: bool  # a change has had no mark yet
+    written: bool = False
+
+
+class MarkState:
+    def __init__(self) -> None:
+        self.seen: Counter[str] = Counter()  # by ledger, the last number that it was seen to have issued
+        self.used: set[str] = set()  # the ledgers that were seen in use, and so had been compared
+        self.refusal = ""
+        self._is_on_record = False  # the refusal, in the ledger
+        self._silent_since: float | None = None  # the round under way, or the first that the store failed
+        self._owed = False
+        self._for_the_round: list[Change] = []
+        self._for_the_note: list[Change] = []
+
+    # What it remembers
+
+    def read(self, at: Position, before: Counter[str]) -> Recall | None:
+        """Judges a reading, and remembers its number unless that would replace one that is lost.
+
+        `before` is what had been seen when it was asked for. A number seen since may be rightly beyond it.
+        """
+        latest = self.seen[at.ledger]
+        if not at.went_back and any(low < latest < high for low, high in at.gaps):
+            return Recall(latest, in_a_gap=True)
+        if before[at.ledger] > max(at.issued, at.recalled):
+            return Recall(before[at.ledger], in_a_gap=False)
+        self.seen[at.ledger] = max(latest, at.issued)
+        if at.compared:
+            self.used.add(at.ledger)
+        return None
+
+    def knows_a_later_ledger(self, at: Position) -> bool:
+        """Whether another has served since, so that this one may be on a new disk."""
+        return any(number > at.last_mark for ledger, number in self.seen.items() if ledger != at.ledger)
+
+    # When it refuses
+
+    def compared(self, mismatch: str) -> None:
+        """Each comparison judges afresh, so a refusal ends by itself when the right disk is back."""
+        self.refusal = mismatch
+        self._is_on_record &= bool(mismatch)
+
+    def found_on_record(self, mismatch: str) -> None:
+        """Applies what anybody has recorded in the ledger. Such a refusal goes when that disk does."""
+        if self._is_on_record != bool(mismatch):
+            self.refusal, self._is_on_record = mismatch, bool(mismatch)
+
+    def silent_s(self, now: float) -> float:
+        """For how long the store has not answered."""
+        return 0 if self._silent_since is None else now - self._silent_since
+
+    # What it confirms. A round or a note covers only the changes that were committed before it began.
+
+    def changed(self) -> Change:
+        self._owed = True
+        self._for_the_round.append(change := Change())
+        return change
+
+    def waited_enough(self, change: Change) -> None:
+        change.overdue = True
+        self._for_the_note.append(change)
+
+    def round_began(self, now: float) -> Round:
+        begun = Round(now, self._for_the_round, self._owed)
+        self._for_the_round, self._owed = [], False
+        self._silent_since = now if self._silent_since is None else self._silent_since
+        return begun
+
+    def round_ended(self, ended: Round, failure: str, *, was_silent: bool) -> None:
+        self._owed |= ended.owed and not ended.written
+        if not was_silent:
+            self._silent_since = None
+        for change in ended.changes:
+            if change.answer is None and not change.overdue:
+                change.answer = failure
+
+    def note_began(self) -> list[Change]:
+        changes, self._for_the_note = self._for_the_note, []
+        return changes
+
+    def note_ended(self, changes: list[Change], note: Position) -> None:
+        for change in changes:
+            change.note = note
+
+    def note_failed(self, changes: list[Change], failure: str) -> None:
+        for change in changes:
+            change.answer = failure
+
+    def answer(self, change: Change) -> str | None:
+        """`CONFIRMED`, why it cannot be, or None while it must wait."""
+        if self.refusal:
+            return self.refusal
+        return CONFIRMED if change.note else change.answer
