@@ -46,7 +46,8 @@ class Rows:
 
     def _admits(self, seen):
         number = json.loads(seen).get(self.ledger, 0)
-        return self.compared == self.run and number <= self.issued and not self._gap_of(number) and [{}]
+        has_it = number <= self.issued and not self._gap_of(number)
+        return self.compared == self.run and has_it and [{"admitted": 1}]
 
     def _count_on(self):
         before, self.issued = self.issued, max(self.issued + 1, self.clock)
@@ -59,7 +60,7 @@ class Rows:
         self.unverified_from = self.unmarked_from = None
         return self._count_on()
 
-    def _note(self, seen):
+    def _note(self, seen, request):
         if self.recalled > self.last_mark or self.lacking or not self._admits(seen):
             return None
         self.unmarked_from = self.issued if self.unmarked_from is None else self.unmarked_from
@@ -98,6 +99,9 @@ class Rows:
     def _confirmed(self, number):
         self.confirmed = max(self.confirmed, number)
         return [{"confirmed": self.confirmed}]
+
+    def _report(self, name, number):
+        return [{"pg_notify": ""}]
 
     def _since(self, since_s):
         return [{"cohorts": [], "tables": []}]

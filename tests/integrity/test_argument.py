@@ -106,3 +106,17 @@ async def test_a_store_that_lacks_the_recorded_mark_is_noticed(world: World, _):
     await world.play(30, *OF_NODES, *OF_THE_STORE)
     await world.heal()
     assert not is_evident or all_say(world, "the store is behind")
+
+
+@on_random_histories
+async def test_only_jobs_pass_a_frozen_store_and_only_while_every_witness_is_up(world: World, _):
+    await world.play(30, *OF_NODES, *OF_THE_STORE)
+    await world.heal()
+    world.store.awake.clear(), world.requests.clear()
+    if one_is_down := world.luck.random() < 0.3:
+        world.coordinators[0].crash()
+    await world.play(5)
+    await asyncio.sleep(3)
+    assert all(bool(each.confirmed_at) == (each.is_job and not one_is_down) for each in world.requests)
+    await asyncio.sleep(6)
+    assert all(each.confirmed_at for each in world.requests)

@@ -33,6 +33,8 @@ async def test_random_statements_have_the_same_answers_and_effects(desk):  # noq
                     "held": luck.choices(numbers, k=3),
                     "why": "it is behind",
                     "since_s": 0,
+                    "name": "a",
+                    "request": "",
                 }
                 values = {name: value for name, value in values.items() if f"%({name})s" in sql}
                 answer, after = await real.run(sql, values), await real.run(marks._READ)

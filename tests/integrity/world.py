@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import json
 import random
 import selectors
 from dataclasses import dataclass, field
@@ -15,9 +16,12 @@ from kinmul.coordinator import maintenance
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity.memory import FILE, Memory
 from kinmul.integrity.witness import Witness
+from kinmul.ledger import marks
 from kinmul.ledger.marks import Marks, now
 from kinmul.store.client import Missing
 from tests.integrity.rows import Rows
+
+DUTIES = maintenance.compare, maintenance.watch, maintenance.hear_witnesses, maintenance.report_to_witnesses
 
 
 class Loop(asyncio.SelectorEventLoop):
@@ -61,10 +65,14 @@ class Ledger:
         self.luck, self.rows, self.requests = luck, Rows("0"), frozenset[Request]()
         self.disks = [(copy.copy(self.rows), self.requests)]
         self.loses_answers = True
+        self.listeners: list[asyncio.Queue[str]] = []
 
     def execute(self, sql, values):
         found = self.rows.execute(sql, values, clock=int(now() * 1e6))
         self.commit()
+        if message := values.get("request") or (sql == marks._REPORT and found and json.dumps(values)):
+            for listener in self.listeners:
+                listener.put_nowait(message)
         return found
 
     def commit(self, *requests: Request) -> None:
@@ -86,6 +94,13 @@ class Ledger:
         if self.loses_answers and self.luck.random() < 0.005:
             raise Unavailable("the answer was lost")
         return found
+
+    async def listen(self, _):
+        self.listeners.append(messages := asyncio.Queue())
+        while message := await messages.get():
+            await travel(self.luck)
+            if not self.loses_answers or self.luck.random() > 0.02:
+                yield message
 
     async def read(self, kind, sql, values):
         return [msgspec.convert(row, kind) for row in await self.run(sql, values)]
@@ -113,10 +128,12 @@ class Store:
     def __init__(self, luck: random.Random) -> None:
         self.luck, self.disks, self.is_full, self.awake = luck, [frozenset[str]()], False, asyncio.Event()
         self.awake.set()
+        self.slow_s = luck.choice([0, 0.03, 0.3])  # so that jobs are confirmed well before their marks
 
     async def _call(self, operation):
         async def serve():
             await travel(self.luck)
+            await asyncio.sleep(self.slow_s)
             await self.awake.wait()
             return operation(self.disks[-1])
 
@@ -150,10 +167,8 @@ class Coordinator:
         self.crash()
         self.marks = Marks(self.world.ledger)
         memory = Memory(self.marks, Path(self.name), self.files[1])
-        self.witness = Witness(self.marks, self.world.store, memory)
-        self.tasks = [
-            asyncio.create_task(self._repeat(task)) for task in (maintenance.compare, maintenance.watch)
-        ]
+        self.witness = Witness(self.marks, self.world.store, memory, self.name, self.world.names)
+        self.tasks = [asyncio.create_task(self._repeat(task)) for task in DUTIES]
 
     def crash(self) -> None:
         while self.tasks:
@@ -181,7 +196,7 @@ class Coordinator:
             await connection.arrive()
             self.world.uses += [(self, lost) for lost in self.world.lost()]
             ledger.commit(request)
-            await self.witness.witnessed()
+            await self.witness.witnessed(is_job=request.is_job)
             # A known limit is left out: a change that goes to one disk, and gets its number from another.
             if request in ledger.requests or ledger.rows.issued == ledger.went_back_to:
                 request.confirmed_at = now()

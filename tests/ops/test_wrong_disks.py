@@ -90,6 +90,7 @@ def test_a_ledger_that_lacks_only_the_last_revocation_does_not_answer(cluster: C
     Caller(cluster).ask("DELETE", revocation)
     cluster["coordinator-0"].kill()
     (cluster["coordinator-0"].dir / memory.FILE).unlink()
+    next(cluster.dir.glob(f".coordinator-0.*.{memory.FILE}")).unlink()
     swap_disk(ledger, disk)
     ledger.restart()
     wait_until(ledger.ready.exists, "the ledger")
@@ -124,6 +125,28 @@ def test_restarted_coordinators_know_an_old_ledger_while_the_store_is_away(clust
     assert [status(leaver.at(coordinator)) for coordinator in (0, 1)] == [401, 401]
     cluster["store-0"].restart()
     cluster.await_healthy()
+
+
+def test_a_job_that_the_store_never_heard_of_is_missed_by_the_other_coordinator(
+    cluster: Cluster, tmp_path: Path
+):
+    """The one that accepted it stays down, and the other has only the file beside its folder."""
+    ledger, store, cohort = cluster["ledger-0"], cluster["store-0"], cluster.connect().upload(A)
+    disk = copy_disk(ledger, tmp_path / "disk")
+    store.freeze()
+    job = Caller(cluster).ask("POST", "/jobs", a=cohort.id, reuse=False)["id"]
+    for node in *cluster.role("coordinator"), store:
+        node.kill()
+    (cluster["coordinator-1"].dir / memory.FILE).unlink()
+    swap_disk(ledger, disk)
+    for node in ledger, store, cluster["coordinator-1"]:
+        node.restart()
+    refusal(Caller(cluster).at(1), "the ledger has gone back")
+
+    swap_disk(ledger, disk)
+    ledger.restart(), cluster["coordinator-0"].restart()
+    cluster.await_healthy()
+    assert np.array_equal(cluster.connect().job(job).result(120)[:], product(A, A))
 
 
 def test_an_old_store_does_not_start_until_its_loss_is_accepted(cluster: Cluster, tmp_path: Path):

@@ -21,13 +21,14 @@ from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
-from kinmul.integrity.memory import Memory
+from kinmul.integrity.memory import FILE, Memory
 from kinmul.integrity.witness import Witness
 from kinmul.ledger import Ledger
 from kinmul.ledger.replicas import heartbeats
 from kinmul.net.listener import Listener
 from kinmul.net.tls import api_context
 from kinmul.store.client import Store
+from kinmul.supervision import history
 
 log = logging.getLogger(__name__)
 
@@ -56,7 +57,9 @@ async def serve(config: Config, node: Node, folder: Path, directory: Path) -> No
     ledger.guard()
     engine = Engine(config, node)
     runner = Runner(config, node.name, ledger, store, engine)
-    witness = Witness(ledger.marks, store, Memory(ledger.marks, directory))
+    witnesses = [each.name for each in config.nodes_of("coordinator")]
+    memory = Memory(ledger.marks, directory, history.outside(config, node, directory, FILE))
+    witness = Witness(ledger.marks, store, memory, node.name, witnesses)
     service = Service(config, node.name, ledger, store, runner, Examiner(store), witness)
     try:
         with runner.watchdog.watching(folder):
@@ -67,6 +70,9 @@ async def serve(config: Config, node: Node, folder: Path, directory: Path) -> No
                 await _migrate(ledger)
                 tasks.create_task(_repeat(maintenance.compare, service))
                 tasks.create_task(_repeat(maintenance.watch, service))
+                if len(witnesses) > 1:
+                    tasks.create_task(_repeat(maintenance.hear_witnesses, service))
+                    tasks.create_task(_repeat(maintenance.report_to_witnesses, service))
                 if crash := noted_crash(folder):
                     await runner.report(crash)
                 service.migrated.set()

@@ -65,6 +65,17 @@ async def watch(service: Service) -> float:
     return witness.COMPARE_EVERY_S
 
 
+async def hear_witnesses(service: Service) -> float:
+    await service.witness.listen()
+    return 0.5
+
+
+async def report_to_witnesses(service: Service) -> float:
+    with contextlib.suppress(Unavailable):  # whoever asked then waits for the store
+        await service.witness.report()
+    return 0
+
+
 async def claim_bucket(service: Service) -> float:
     """Earlier versions left no marker, and a ledger of theirs may never sign another upload."""
     if (await service.ledger.identity()).has_data:

@@ -1,7 +1,7 @@
-"""The last number that a coordinator saw the ledger issue, kept on its own disk.
+"""The last number that a coordinator saw the ledger issue, kept in its folder and beside that.
 
-That makes it a witness also after it has restarted, for when the store is away. To forget is safe, and to
-remember wrongly would stop the service. So a file that is damaged or cannot be written only leaves it silent.
+That makes it a witness also after it has restarted. To forget raises no alarm, and to remember wrongly would
+stop the service. So a file that is damaged or cannot be written only leaves it silent.
 """
 
 import asyncio

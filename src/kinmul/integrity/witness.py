@@ -8,12 +8,13 @@ import asyncio
 import contextlib
 import contextvars
 import logging
+from collections.abc import Collection
 
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import marks
 from kinmul.integrity.memory import Memory
 from kinmul.ledger.marks import Marks, now
-from kinmul.ledger.witnessing import CONFIRMED, Change, Position, Round
+from kinmul.ledger.witnessing import CONFIRMED, Change, Position, Report, Round
 from kinmul.store.client import Store
 
 COMPARE_EVERY_S = 1.0
@@ -26,16 +27,30 @@ log = logging.getLogger(__name__)
 
 
 class Witness:
-    def __init__(self, ledger: Marks, store: Store, memory: Memory | None = None) -> None:
+    def __init__(
+        self,
+        ledger: Marks,
+        store: Store,
+        memory: Memory | None = None,
+        name: str = "",
+        witnesses: Collection[str] = (),
+    ) -> None:
         self._ledger, self._store, self._memory = ledger, store, memory
+        self._name, self._others = name, {*witnesses} - {name}
         self._state = ledger.state
+        self._asked = asyncio.Event()  # for a report
         self._waiting: dict[Change, asyncio.Future[str]] = {}
         self._noting: asyncio.Task[None] | None = None
         self._logged = ""  # the refusal
 
-    async def witnessed(self) -> None:
-        """Call it between a change and its confirmation. A store that is away or full holds nothing up."""
-        change = self._state.changed()
+    async def witnessed(self, *, is_job: bool = False) -> None:
+        """Returns once the loss of a committed change would be noticed. Call it before confirming one.
+
+        A store that is full holds nothing up, and one that is away only for a while. A new job does not wait
+        for the store at all, if every coordinator is up.
+        """
+        change = self._state.changed(is_job=is_job)
+        self._note_soon()
         answer = self._waiting[change] = asyncio.get_running_loop().create_future()
         self._ledger.wanted.set()
         try:
@@ -73,6 +88,23 @@ class Witness:
             with contextlib.suppress(Unavailable):
                 await self._apply_recorded_mismatch()
 
+    async def listen(self) -> None:
+        """Hears the other witnesses, until the connection to the ledger is lost."""
+        async for report in self._ledger.reports():
+            if report.run:
+                self._state.heard(report)
+                self._act()
+            elif report.name != self._name:
+                self._asked.set()
+
+    async def report(self) -> None:
+        """Waits to be asked, and tells the others how far the ledger has come, once that is on this disk."""
+        await self._asked.wait()
+        self._asked.clear()
+        at = await self._apply_recorded_mismatch()
+        if not self._state.refusal and await self._synced():
+            await self._ledger.report(Report(self._name, at.run, at.issued))
+
     async def rest(self) -> None:
         """Returns when the next round is due."""
         with contextlib.suppress(TimeoutError):
@@ -104,10 +136,9 @@ class Witness:
     async def _make_notes(self) -> None:
         while changes := self._state.note_began():
             try:
-                at = await self._ledger.note()
+                at = await self._ledger.note(self._name if self._others else "")
                 await self._ledger.confirmed(at, at.issued)  # the disk syncs meanwhile
-                await self._synced()
-                self._state.note_ended(changes, at)
+                self._state.note_ended(changes, at, is_synced=await self._synced())
             except Exception as error:
                 if not isinstance(error, Unavailable):
                     log.exception("a change could not be noted")
@@ -126,5 +157,5 @@ class Witness:
             else:
                 log.info("nothing is known to be missing from the ledger or the store any more")
         for change, waiter in self._waiting.items():
-            if not waiter.done() and (answer := self._state.answer(change)) is not None:
+            if not waiter.done() and (answer := self._state.answer(change, self._others)) is not None:
                 waiter.set_result(answer)

@@ -36,6 +36,7 @@ _LEFT_OUT = (
     "store_room",
     "totals",
     "turns",
+    "witnesses",
 )
 
 _COLUMNS = """

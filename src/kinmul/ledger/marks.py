@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 
 import msgspec
 from psycopg.errors import UndefinedColumn, UndefinedTable
@@ -12,7 +12,7 @@ from kinmul.errors import Unavailable
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.database import Connection, Database, as_json
 from kinmul.ledger.schema import LEDGER_NAME, NoTables
-from kinmul.ledger.witnessing import MarkState, Position
+from kinmul.ledger.witnessing import MarkState, Position, Report
 
 COMPARISON_S = 3.0  # that a call waits for one, within its own deadline
 # A ledger that has restarted is used without the store once that has been silent for so long. A process that
@@ -43,7 +43,7 @@ SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {_IS_CO
 FROM marks WHERE only_row
 """
 _ADMITS = f"""
-SELECT FROM marks, coalesce((%(seen)s::jsonb ->> {LEDGER_NAME})::bigint, 0) AS seen
+SELECT 1 AS admitted FROM marks, coalesce((%(seen)s::jsonb ->> {LEDGER_NAME})::bigint, 0) AS seen
 WHERE only_row AND {_IS_COMPARED} AND seen <= issued
     AND NOT EXISTS (SELECT FROM {_GAPS} WHERE low < seen AND seen < high)
 """
@@ -69,7 +69,8 @@ def _issuing(condition: str, changes: str) -> str:
 
 
 _ISSUE = _issuing(_NOT_RECALLED, "unverified_from = NULL, unmarked_from = NULL")
-_NOTE = _issuing(
+_ASK = "SELECT pg_notify('witnessed', %(request)s) WHERE %(request)s <> '';"
+_NOTE = _ASK + _issuing(
     f"only_row AND recalled <= {_LAST_MARK} AND lacking IS NULL AND EXISTS ({_ADMITS})",
     "unmarked_from = coalesce(unmarked_from, issued)",
 )
@@ -104,6 +105,14 @@ SELECT stored FROM marks WHERE {_SAME_RUN}
 
 _CONFIRMED = f"""
 UPDATE marks SET confirmed = greatest(confirmed, %(number)s) WHERE {_SAME_RUN} RETURNING confirmed
+"""
+
+# It is only a message, so it waits for no disk.
+_REPORT = f"""
+SET LOCAL synchronous_commit = off;
+INSERT INTO witnesses SELECT %(name)s, %(run)s, %(number)s FROM marks WHERE {_SAME_RUN}
+ON CONFLICT (name) DO UPDATE SET run = excluded.run, number = excluded.number
+RETURNING pg_notify('witnessed', to_json(witnesses)::text)
 """
 
 _SINCE = """
@@ -178,9 +187,22 @@ class Marks:
         """The number of a new mark. It is replicated, so that no failover can forget it."""
         return (await self._issue(_ISSUE, {"run": at.run})).issued
 
-    async def note(self) -> Position:
-        """Issues a number that gets no mark, if this coordinator may use the ledger."""
-        return await self._issue(_NOTE, {"seen": as_json(dict(self.state.seen))})
+    async def note(self, asker: str = "") -> Position:
+        """Issues a number that gets no mark, if this coordinator may use the ledger.
+
+        With its name as `asker`, the other witnesses are asked to report.
+        """
+        request = asker and as_json(Report(asker))
+        return await self._issue(_NOTE, {"seen": as_json(dict(self.state.seen)), "request": request})
+
+    async def report(self, report: Report) -> None:
+        """Tells the other witnesses, unless that run has ended."""
+        await self._database.run(_REPORT, msgspec.structs.asdict(report), confirm=False)
+
+    async def reports(self) -> AsyncIterator[Report]:
+        """What the witnesses say, until the connection is lost."""
+        async for payload in self._database.listen("witnessed"):
+            yield msgspec.json.decode(payload, type=Report)
 
     async def stored(self, at: Position, number: int, held: Collection[int]) -> int:
         """Records a mark, if the store `held` the last one beside it. Returns the one that counts now."""

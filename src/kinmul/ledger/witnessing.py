@@ -5,6 +5,7 @@ It is told what happens, and decides what to remember, when to refuse, and which
 """
 
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -40,12 +41,25 @@ class Recall(NamedTuple):
     in_a_gap: bool
 
 
+class Report(msgspec.Struct, frozen=True):
+    """A witness has synced this number of that run. One without a run asks the others for their reports."""
+
+    name: str
+    run: str = ""
+    number: int = 0
+
+    def covers(self, note: Position) -> bool:
+        return self.run == note.run and self.number >= note.issued
+
+
 @dataclass(eq=False)
 class Change:
     """A committed change whose answer waits."""
 
+    is_job: bool  # then the witnesses may stand in for the store at once
     overdue: bool = False  # the store has had its time
     note: Position | None = None
+    is_synced: bool = False  # its note, to this coordinator's files
     answer: str | None = None
 
 
@@ -69,6 +83,7 @@ class MarkState:
         self._owed = False
         self._for_the_round: list[Change] = []
         self._for_the_note: list[Change] = []
+        self._reports: dict[str, Report] = {}
 
     # What it remembers
 
@@ -109,14 +124,17 @@ class MarkState:
 
     # What it confirms. A round or a note covers only the changes that were committed before it began.
 
-    def changed(self) -> Change:
+    def changed(self, *, is_job: bool) -> Change:
         self._owed = True
-        self._for_the_round.append(change := Change())
+        self._for_the_round.append(change := Change(is_job))
+        if is_job:
+            self._for_the_note.append(change)
         return change
 
     def waited_enough(self, change: Change) -> None:
         change.overdue = True
-        self._for_the_note.append(change)
+        if not change.is_job:
+            self._for_the_note.append(change)
 
     def round_began(self, now: float) -> Round:
         begun = Round(now, self._for_the_round, self._owed)
@@ -136,16 +154,23 @@ class MarkState:
         changes, self._for_the_note = self._for_the_note, []
         return changes
 
-    def note_ended(self, changes: list[Change], note: Position) -> None:
+    def note_ended(self, changes: list[Change], note: Position, *, is_synced: bool) -> None:
         for change in changes:
-            change.note = note
+            change.note, change.is_synced = note, is_synced
 
     def note_failed(self, changes: list[Change], failure: str) -> None:
         for change in changes:
             change.answer = failure
 
-    def answer(self, change: Change) -> str | None:
-        """`CONFIRMED`, why it cannot be, or None while it must wait."""
+    def heard(self, report: Report) -> None:
+        self._reports[report.name] = report
+
+    def answer(self, change: Change, others: Collection[str]) -> str | None:
+        """`CONFIRMED`, why it cannot be, or None while it must wait. `others` are the other witnesses."""
         if self.refusal:
             return self.refusal
-        return CONFIRMED if change.note else change.answer
+        if note := change.note:
+            reported = {name for name, report in self._reports.items() if report.covers(note)}
+            if change.overdue or (change.is_synced and reported.issuperset(others)):
+                return CONFIRMED
+        return change.answer

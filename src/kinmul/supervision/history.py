@@ -1,5 +1,6 @@
 """Telling a node's first start from a start on an emptied folder, by a marker kept outside that folder."""
 
+import contextlib
 import os
 import re
 from pathlib import Path
@@ -54,8 +55,18 @@ def refuse_if_emptied(config: Config, node: Node, directory: Path) -> None:
         )
 
 
-def _markers(config: Config, node: Node, directory: Path) -> tuple[Path, Path]:
+def outside(config: Config, node: Node, directory: Path, kind: str) -> Path:
+    """A place for a file of this kind that outlives the node's folder."""
+    beside, in_state = _markers(config, node, directory, kind)
+    if os.access(beside.parent, os.W_OK):
+        return beside
+    with contextlib.suppress(OSError):  # writing the file will tell
+        in_state.parent.mkdir(parents=True, exist_ok=True)
+    return in_state
+
+
+def _markers(config: Config, node: Node, directory: Path, kind: str = "held-data") -> tuple[Path, Path]:
     """Beside the node's folder, or with the user's own state where that cannot be written."""
-    name = f".{node.name}.{config.cluster_id}.held-data"
+    name = f".{node.name}.{config.cluster_id}.{kind}"
     state = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"))
     return directory.absolute().parent / name, state / "kinmul" / name

@@ -51,11 +51,12 @@ _LARGE_ANSWER = re.compile(
     "GET /metrics|GET /v1/(audit|cohorts|groups|jobs|queue|shared-jobs|workers)"
     "|GET /v1/.+/(data|labels|manifest|pairs|text|timeline)|POST /v1/.+/(above|tiles|urls)"
 )
-# The requests that confirm nothing. The answer to any other waits for a mark in the store.
+# The requests that confirm nothing. The answer to any other waits until its loss would be noticed.
 _UNMARKED = re.compile(
     "(GET|HEAD) .*|POST /v1/(plans|uploads)"
     "|POST /v1/[^/]+/[^/]+/(above|arrived|corrupt|counts|derive|tiles|urls)"
 )
+_SUBMISSION = "POST /v1/jobs"  # it stores nothing that cannot be computed again, except in the ledger
 
 
 def new_token() -> str:
@@ -143,7 +144,7 @@ class RequestGate:
 
             async def confirm(message: Message) -> None:
                 if message.get("status", 400) < 400 and not _UNMARKED.fullmatch(_request_line(scope)):
-                    await self._service.witness.witnessed()
+                    await self._service.witness.witnessed(is_job=_request_line(scope) == _SUBMISSION)
                 await send(message)
 
             large = _LARGE_ANSWER.fullmatch(_request_line(scope))

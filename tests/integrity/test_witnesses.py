@@ -1,0 +1,82 @@
+"""Jobs are confirmed on the coordinators' word, through a real PostgreSQL, while the store never answers."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from pathlib import Path
+from unittest.mock import AsyncMock, MagicMock, Mock
+
+import httpx
+import pytest
+from starlette.responses import Response
+
+from kinmul.coordinator.api.gate import RequestGate
+from kinmul.integrity import memory
+from kinmul.integrity.witness import Witness
+from tests import needs
+from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
+from tests.ledger.desk import Desk
+from tests.ledger.test_connections import pooler  # noqa: F401 (a fixture)
+
+
+async def hang(*_: object) -> None:
+    await asyncio.Event().wait()
+
+
+async def repeat(duty) -> None:
+    while True:
+        await duty()
+
+
+@pytest.fixture(params=["server", pytest.param("pooler", marks=needs.program("pgbouncer"))])
+async def witnesses(request, desk, tmp_path: Path, monkeypatch) -> AsyncIterator[list[Witness]]:  # noqa: F811
+    monkeypatch.setattr("kinmul.integrity.witness.AWAY_AFTER_S", 600)
+    monkeypatch.setattr(memory, "WRITE_S", 600)
+    await desk.ledger.marks.agreed(await desk.ledger.marks.position())
+    through, made = Desk(request.getfixturevalue(request.param)), []
+    for name in "abc":
+        (tmp_path / name).mkdir()
+        kept = memory.Memory(ledger := through.open().marks, tmp_path / name, tmp_path / name / "second")
+        made.append(Witness(ledger, Mock(keys=hang), kept, name, "abc"))
+    tasks = [asyncio.create_task(repeat(duty)) for w in made for duty in (w.round, w.listen, w.report)]
+    while request.param == "server" and len(desk.server.sql(LISTENING)) < len(made):
+        await asyncio.sleep(0.02)
+    yield made
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    through.close()
+
+
+LISTENING = "SELECT pid FROM pg_stat_activity WHERE query ~ 'LISTEN witnessed$' AND state = 'idle'"
+
+
+async def test_each_confirmed_job_is_in_both_files_of_every_witness(witnesses, desk, tmp_path: Path):  # noqa: F811
+    async def submit(witness: Witness) -> None:
+        for _ in range(5):
+            before = await desk.ledger.marks.position()
+            await witness.witnessed(is_job=True)
+            numbers = [memory._read(file)[before.ledger] for file in tmp_path.glob("*/*")]
+            assert len(numbers) == 6 and min(numbers) > before.issued
+
+    revocation = asyncio.create_task(witnesses[0].witnessed())
+    await asyncio.wait_for(asyncio.gather(*map(submit, 3 * witnesses)), 120)
+    assert revocation.cancel(), "it did not wait for the store"
+
+
+async def test_a_coordinator_that_cannot_write_one_file_has_not_saved(desk, tmp_path: Path):  # noqa: F811
+    kept = memory.Memory(ledger := desk.ledger.marks, tmp_path, tmp_path / "absent" / "second")
+    await ledger.issue(await ledger.position())
+    assert not await kept.saved()
+
+
+@pytest.mark.parametrize(
+    "line", ["POST /v1/jobs", "POST /v1/jobs/j/cancel", "DELETE /v1/jobs/j", "POST /v1/uploads/c/complete"]
+)
+async def test_only_a_submission_counts_as_a_job(line: str):
+    service = MagicMock(witness=AsyncMock(), ledger=AsyncMock())
+    service.config.secrets.admin_token = "token"
+    gate = RequestGate(Response(), service)
+    transport = httpx.ASGITransport(lambda scope, *rest: gate(scope | {"state": {}}, *rest))
+    async with httpx.AsyncClient(transport=transport, base_url="http://127.0.0.1") as client:
+        await client.request(*line.split(), headers={"Authorization": "Bearer token"})
+    service.witness.witnessed.assert_awaited_once_with(is_job=line == "POST /v1/jobs")
