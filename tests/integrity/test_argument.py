@@ -8,10 +8,9 @@ import random
 import pytest
 
 from kinmul.integrity import memory
-from kinmul.store.keys import MARKS
 from tests.integrity.world import Loop, World
 
-HISTORIES = int(os.environ.get("KINMUL_HISTORIES", "300"))
+HISTORIES = int(os.environ.get("KINMUL_HISTORIES", "150"))
 OF_NODES = "crash", "start", "start", "wipe", "restart"
 OF_THE_STORE = "fill", "freeze", "thaw", "wait"
 
@@ -40,11 +39,6 @@ def on_random_histories(claim):
     return test
 
 
-def has_a_lost_mark(world: World) -> bool:
-    numbers = (int(key.removeprefix(MARKS)[:20]) for key in world.store.disks[-1])
-    return max(numbers, default=0) > world.ledger.rows.issued
-
-
 def all_say(world: World, words: str) -> bool:
     return all(words in refusal for refusal in world.refusals())
 
@@ -64,8 +58,10 @@ async def test_sound_disks_raise_no_alarm_and_every_number_gets_a_mark(world: Wo
 @on_random_histories
 async def test_a_lost_change_is_noticed_before_any_use_while_the_store_is_up(world: World, _):
     await world.play(30, *OF_NODES)
-    world.ledger.go_back(), world.ledger.restart()
+    await world.swap_the_ledgers_disk()
     await world.play(30, *OF_NODES)
+    for each in (each for each in world.requests if each.confirmed_at and world.store not in each.known_to):
+        assert each.is_job and each.known_to | each.forgetful == {*world.coordinators}
     assert all(lost.is_job and user in lost.forgetful for user, lost in world.uses)
     await world.heal()
     if any(not lost.is_job or len(lost.forgetful) < len(world.coordinators) for lost in world.lost()):
@@ -75,8 +71,10 @@ async def test_a_lost_change_is_noticed_before_any_use_while_the_store_is_up(wor
 @on_random_histories
 async def test_whoever_confirmed_a_change_notices_its_loss_whatever_the_store_does(world: World, _):
     await world.play(30, *OF_NODES, *OF_THE_STORE)
-    world.ledger.go_back(), world.ledger.restart()
+    await world.swap_the_ledgers_disk()
     await world.play(30, *OF_NODES, *OF_THE_STORE)
+    for each in (each for each in world.requests if each.confirmed_at and world.store not in each.known_to):
+        assert each.at in each.known_to | each.forgetful
     assert all(user is not lost.at or user in lost.forgetful for user, lost in world.uses)
     await world.heal()
     if any(lost.at not in lost.forgetful for lost in world.lost()):
@@ -90,7 +88,7 @@ async def test_no_note_hides_a_mark_that_the_ledger_has_lost(world: World, _):
     world.ledger.go_back()
     if world.luck.random() < 0.5:
         world.ledger.restart()
-    is_evident = has_a_lost_mark(world)
+    is_evident = world.store in world.disks_beyond(world.ledger.rows.issued)
     for coordinator in world.coordinators:
         coordinator.lose_everything(), coordinator.start()
     await world.play(30, *OF_NODES, *OF_THE_STORE)

@@ -19,6 +19,7 @@ from kinmul.integrity.witness import Witness
 from kinmul.ledger import marks
 from kinmul.ledger.marks import Marks, now
 from kinmul.store.client import Missing
+from kinmul.store.keys import MARKS
 from tests.integrity.rows import Rows
 
 DUTIES = maintenance.compare, maintenance.watch, maintenance.hear_witnesses, maintenance.report_to_witnesses
@@ -55,6 +56,7 @@ class Request:
     is_job: bool
     began: float
     confirmed_at: float | None = None
+    known_to: set[object] = field(default_factory=set)  # whose disks could show its loss at that moment
     forgetful: set["Coordinator"] = field(default_factory=set)  # who have lost their process and files since
 
 
@@ -196,10 +198,11 @@ class Coordinator:
             await connection.arrive()
             self.world.uses += [(self, lost) for lost in self.world.lost()]
             ledger.commit(request)
+            before = ledger.rows.issued
             await self.witness.witnessed(is_job=request.is_job)
             # A known limit is left out: a change that goes to one disk, and gets its number from another.
             if request in ledger.requests or ledger.rows.issued == ledger.went_back_to:
-                request.confirmed_at = now()
+                request.confirmed_at, request.known_to = now(), self.world.disks_beyond(before)
 
 
 class World:
@@ -212,6 +215,20 @@ class World:
 
     def lost(self) -> list[Request]:
         return [each for each in self.requests if each.confirmed_at and each not in self.ledger.requests]
+
+    def disks_beyond(self, number: int) -> set[object]:
+        """The store if it has a later mark, and the coordinators that have a later number in both files."""
+        reached = {
+            self.store: max((int(key.removeprefix(MARKS)[:20]) for key in self.store.disks[-1]), default=0)
+        }
+        for each in self.coordinators:
+            reached[each] = min(self.files.get(path, {}).get(Rows.ledger, 0) for path in each.files)
+        return {holder for holder, latest in reached.items() if latest > number}
+
+    async def swap_the_ledgers_disk(self) -> None:
+        self.ledger.go_back(), self.ledger.restart()
+        for coordinator in self.coordinators:
+            await self._strike(self.luck.choice(["none", "crash", "start", "wipe"]), coordinator)
 
     async def play(self, steps: int, *faults: str) -> None:
         """Sends requests, and now and then strikes with one of these faults."""
