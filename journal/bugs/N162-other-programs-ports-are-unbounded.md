@@ -18,7 +18,7 @@ and Ray's to the pool as well. A store's S3 port takes 2,048 connections from on
 so their networks must be named. Taking every private network for the pool's would have let in the researchers too. Closing all the ports that a worker might
 choose, up to 9999, would have closed 8080 and 9100 for other programs, so the rules end at 7999. Accounts on the cluster's own machines are not kept out.
 
-**Test.** `tests/ops/test_firewall.py` runs a job on four network namespaces that have loaded the rules, and tries every listening port from a fifth.
+**Test.** `tests/deploy/test_firewall.py` runs a job on four network namespaces that have loaded the rules, and tries every listening port from a fifth.
 The rules for several ledgers are only loaded, and no Ceph has run behind them.
 
 **For users.** Load `cluster.nft` on every machine.

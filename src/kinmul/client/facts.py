@@ -88,6 +88,7 @@ def of_job(job: models.JobInfo) -> dict[str, str]:
         "archived": _archive(job),
         "shared with": ", ".join(job.shared_with),
         "kept until": job.expires_at and moment(job.expires_at),
+        "version": job.version,
     }
     return {name: str(fact) for name, fact in facts.items() if fact}
 

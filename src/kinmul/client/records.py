@@ -69,6 +69,7 @@ class JobReport(TypedDict):
     started_at: str | None
     ended_at: str | None
     expires_at: str | None
+    version: str | None  # of the kinmul that planned its table
 
 
 class StepRecord(TypedDict):

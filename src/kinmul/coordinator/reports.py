@@ -82,6 +82,7 @@ def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> m
         started_at=job.started_at,
         ended_at=job.ended_at,
         expires_at=job.expires_at,
+        version=job.version,
     )
 
 

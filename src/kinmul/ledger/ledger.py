@@ -11,6 +11,7 @@ from kinmul.ledger.records import room
 from kinmul.ledger.records.archive import Archive
 from kinmul.ledger.records.cohorts import Cohorts
 from kinmul.ledger.records.erasure import Erasure
+from kinmul.ledger.records.figures import Figures
 from kinmul.ledger.records.garbage import Garbage
 from kinmul.ledger.records.jobs import Jobs
 from kinmul.ledger.records.members import Members, known_machines
@@ -34,6 +35,7 @@ class Ledger:
         self.tables = Tables(self._requests)
         self.garbage = Garbage(self._requests, config.policy)
         self.archive = Archive(self._requests)
+        self.figures = Figures(self._requests, room.configured_bytes(config))
         self.members = Members(self._running)
         self._sequels = {"097_machines.sql": known_machines(config)}
 

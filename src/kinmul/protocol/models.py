@@ -457,6 +457,7 @@ class JobInfo(ResponseBody):
     started_at: datetime | None
     ended_at: datetime | None
     expires_at: datetime | None
+    version: str | None = None  # of the kinmul that planned its table
 
 
 class Span(ResponseBody):

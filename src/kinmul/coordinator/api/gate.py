@@ -122,8 +122,7 @@ class RequestGate:
             if isinstance(error, Queued):
                 response.headers[models.QUEUED_HEADER] = "1"
             await response(scope, receive, answer)
-        route = getattr(scope.get("route"), "name", "none")
-        self._service.metrics.requests.labels(route, status).observe(time.monotonic() - began)
+        self._service.metrics.answered(scope.get("route"), status, time.monotonic() - began)
 
     async def _pass(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["path"] == "/healthz" and "challenge" in Request(scope).query_params:

@@ -52,7 +52,7 @@ async def issue_certificate(
 async def metrics(service: Served) -> Response:
     """Returns metrics for Prometheus. Any user may read them, since they name no user, cohort or job."""
     jobs, workers = await service.ledger.jobs.counts(), await list_workers(service)
-    service.metrics.unarchived.set(await service.ledger.archive.size_bytes())
+    await service.metrics.read_ledger(service.ledger)
     return Response(
         service.metrics.render(jobs, workers, len(service.warnings)), media_type=CONTENT_TYPE_LATEST
     )

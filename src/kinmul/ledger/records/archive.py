@@ -138,6 +138,12 @@ class Archive:
         [row] = await self._database.run(sql, confirm=False)
         return int(row["size"])
 
+    async def longest_wait_s(self) -> float:
+        """How long ago the oldest table that is not wholly archived was done."""
+        sql = f"SELECT max(extract(epoch FROM now() - ended_at))::float8 AS waited FROM jobs WHERE {_BEHIND}"
+        [row] = await self._database.run(sql, confirm=False)
+        return float(row["waited"] or 0)
+
 
 def unarchived_tiles(config: Config) -> dict[str, int]:
     """How many each done table has. For a process that is not a coordinator."""

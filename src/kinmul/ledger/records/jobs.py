@@ -124,6 +124,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     started_at: datetime | None
     ended_at: datetime | None
     expires_at: datetime | None
+    version: str
 
 
 # `t` is the job that computed the table. The subqueries run only if some job in the answer is queued.
@@ -141,7 +142,7 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     j.a, j.b, j.state, j.plan, j.transposed,
     j.id <> t.id AS reused, j.stripes, j.needs, j.owner, j.epoch, j.progress, j.forecast_s,
     t.repairing, t.repair_waits_for, t.error, t.bearable_losses,
-    t.table_bytes, j.accepted_at, j.started_at, j.ended_at, j.expires_at,
+    t.table_bytes, j.accepted_at, j.started_at, j.ended_at, j.expires_at, t.version,
     CASE WHEN t.triangle THEN t.grid_rows::bigint * (t.grid_rows + 1) / 2
         ELSE t.grid_rows::bigint * t.grid_columns END AS tiles_total,
     t.tiles_committed, t.tiles_decoded, t.tiles_repeated, t.tiles_unarchived, t.no_room, j.table_id,

@@ -1,6 +1,7 @@
 """Backing up a running cluster, and restoring into a fresh one."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
@@ -12,6 +13,7 @@ from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.integrity import agreement, claims, marks
 from kinmul.ledger import Ledger, dump, schema
 from kinmul.ledger.access.withdrawals import Ended, Withdrawn
+from kinmul.ledger.records.figures import note_whole_backup
 from kinmul.ops.backup.archive import Archive, SnapshotManifest, new_name
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.backup.later import withdrawals_since
@@ -86,6 +88,9 @@ async def back_up(config: Config, archive: Archive, *, progress: Progress) -> Tr
         history=dumped.history,
     )
     archive.commit(draft, name, manifest)
+    if not lost:
+        with contextlib.suppress(Unavailable):  # only a metric needs it, and that then errs on the safe side
+            await asyncio.to_thread(note_whole_backup, config, name)
     report = fetcher.report
     report.snapshot, report.objects, report.lost = name, len(wanted), manifest.lost
     report.unanswered = sorted(lost & fetcher.unanswered)

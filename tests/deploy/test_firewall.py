@@ -23,7 +23,7 @@ def init(folder, *options):
 def test_a_job_runs_behind_the_rules_and_a_researcher_reaches_only_the_api_and_the_store():
     with tempfile.TemporaryDirectory(prefix="kinmul-test-") as scratch, logs.watched(Path(scratch)):
         Path(scratch).chmod(0o755)  # under root, PostgreSQL runs as another user
-        argv = ["unshare", "--net", sys.executable, "-m", "tests.ops.firewalled", scratch]
+        argv = ["unshare", "--net", sys.executable, "-m", "tests.deploy.firewalled", scratch]
         run = subprocess.run(argv, capture_output=True, text=True, env={**os.environ, "no_proxy": "*"})
         assert run.returncode == 0, run.stderr
 

@@ -1,0 +1,6 @@
+-- When an upload began. It stays unknown for earlier ones.
+ALTER TABLE cohorts ADD COLUMN begun_at timestamptz;
+ALTER TABLE cohorts ALTER COLUMN begun_at SET DEFAULT now();
+
+-- When a backup ended with all that a restore needs.
+ALTER TABLE snapshots ADD COLUMN whole_at timestamptz;
