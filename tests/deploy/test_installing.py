@@ -39,7 +39,8 @@ def test_the_main_job_runs(packaged, tmp_path, monkeypatch):
     shutil.rmtree(source)
     [package] = venv.glob("lib/*/site-packages/kinmul")
     assert len(list(package.rglob("*.so"))) == (ROOT / "pyproject.toml").read_text().count("ext-modules]]")
-    assert call(command := venv / "bin/kinmul", "--version").strip() == kinmul.__version__
+    command = venv / "bin/kinmul"
+    assert call(command, "--version").strip() == kinmul.__version__
     np.save("a.npy", a := matrices.cohort(300, 2000, 1))
     np.save("b.npy", b := matrices.cohort(200, 2000, 2))
     monkeypatch.setattr(tests.cluster, "KINMUL", [str(command)])

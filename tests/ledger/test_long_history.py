@@ -4,6 +4,7 @@ import contextlib
 import inspect
 import itertools
 from collections.abc import AsyncIterator
+from datetime import timedelta
 from typing import Any
 from unittest import mock
 
@@ -20,6 +21,7 @@ from kinmul.ledger.database import Database
 from kinmul.ledger.records import cohorts, garbage
 from kinmul.ledger.records.archive import Archive
 from kinmul.ledger.records.erasure import Erasure
+from kinmul.ledger.records.figures import Figures
 from kinmul.ledger.records.jobs import Jobs
 from kinmul.ledger.records.ownership import JobProgress, Ownership
 from kinmul.ledger.records.tables import Tables
@@ -56,7 +58,19 @@ class Meter:
         return {name: most for name, most in self.most.items() if most > rows}
 
 
-PARTS = (Archive, Audit, cohorts.Cohorts, Erasure, garbage.Garbage, Jobs, Ownership, Sharing, Tables, Users)
+PARTS = (
+    Archive,
+    Audit,
+    cohorts.Cohorts,
+    Erasure,
+    Figures,
+    garbage.Garbage,
+    Jobs,
+    Ownership,
+    Sharing,
+    Tables,
+    Users,
+)
 METHODS = {
     method.__qualname__
     for part in PARTS
@@ -144,6 +158,9 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     assert await ledger.archive.depending_on(BUSIEST, cohort.id) == [done]
     assert await ledger.archive.needed([done, job_id(0), "unknown"]) == {done}
     await ledger.archive.size_bytes()
+    await ledger.archive.longest_wait_s()
+    now = (await ledger.figures.condition()).settled_at
+    await ledger.figures.waits(now - timedelta(minutes=1), now)
     await ledger.archive.refused(done, "no room")
     await ledger.archive.archived(done, table.tiles[:2])
     await ledger.tables.can_be_repaired(done)
