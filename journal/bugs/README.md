@@ -307,4 +307,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N320 | [A period, size or count that cannot work was accepted](N320-settings-out-of-range.md) | a tester |
 | N321 | [A node that Slurm pre-empts does not archive its tiles](N321-a-preempted-node-does-not-archive.md) | a tester |
 | N369 | [A refusal leaves an unfinished filtered cohort in the quota](N369-a-refusal-leaves-a-half-filtered-cohort.md) | a tester |
+| N370 | [Beside a long job, a researcher's tiny jobs pay for another's batch](N370-tiny-jobs-pay-for-anothers-batch.md) | a tester |
 | N371 | [On MinIO uploads stay off, its quota is an outage, and a denial is a full store](N371-minios-answers-are-misread.md) | the review |

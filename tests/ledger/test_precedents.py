@@ -3,6 +3,7 @@
 import pytest
 
 from kinmul.ledger import Ledger
+from kinmul.ledger.records.jobs import SUMMED_JOBS
 from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import TILES, Desk
 
@@ -27,3 +28,13 @@ async def test_a_job_that_has_passed_a_large_one_counts_until_that_ends(
     assert (await ledger.jobs.precedents("ann", None, [])).served == [(10, 2560)]
     await ledger.ownership.commit(large, 1, TILES, JobProgress(), finished=True)
     assert (await ledger.jobs.precedents("ann", None, [])).served == []
+
+
+async def test_the_work_that_has_passed_is_given_in_full_or_not_at_all(desk: Desk, ledger: Ledger):
+    """N370. A part of it would let one job after another starve the large one."""
+    await run(desk, "admin", 100)
+    for count in range(SUMMED_JOBS):
+        if count in (0, 30, SUMMED_JOBS - 1):
+            assert (await ledger.jobs.precedents("ann", None, [])).served_work == 2560 * count
+        await ledger.ownership.commit(await run(desk, "ann", 10), 1, TILES, JobProgress(), finished=True)
+    assert (await ledger.jobs.precedents("ann", None, [])).served_work is None

@@ -65,3 +65,26 @@ def test_small_jobs_pass_large_ones_and_batches_but_a_large_job_gets_its_turn():
     assert fairness.rank(5, small, [large], rate) < big
     assert fairness.rank(5, small, [], rate) < fairness.rank(0, small, [small] * 100, rate)
     assert fairness.rank(big, small, [], rate) > big
+
+
+def test_a_tiny_job_during_anothers_batch_does_not_put_its_researcher_behind_afterwards():
+    """N370."""
+    tiny, medium, long = 1e11, 1e14, 1e18
+    running = fairness.rank(0, long, [], RATE), long
+    last_of_batch = fairness.rank(1, medium, [medium] * 100, RATE, running), medium
+    first = fairness.rank(101, tiny, [], RATE, last_of_batch), tiny
+    second = fairness.rank(110, tiny, [], RATE, running, [first], tiny)
+    assert (
+        fairness.rank(110, tiny, [], RATE, running) < second < fairness.rank(110, medium, [], RATE, running)
+    )
+
+
+def test_one_job_after_another_passes_a_large_one_with_no_more_than_its_work():
+    small, large, passed = 1e13, 1e15, []
+    running = fairness.rank(0, large, [], RATE), large
+    while (rank := fairness.rank(1, small, [], RATE, running, passed[-20:], small * len(passed))) < running[
+        0
+    ]:
+        passed.append((rank, small))
+        assert small * len(passed) <= large
+    assert len(passed) > 20

@@ -179,7 +179,13 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         forecast_s=cost.cold_seconds,
         bearable_losses=service.runner.bearable_losses,
         rank=fairness.rank(
-            time.time(), cost.multiply_adds, before.unfinished, rate, before.in_service, before.served
+            time.time(),
+            cost.multiply_adds,
+            before.unfinished,
+            rate,
+            before.in_service,
+            before.served,
+            before.served_work,
         ),
     )
     job = await jobs.accept(resolved.job_request, work)

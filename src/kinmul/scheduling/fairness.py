@@ -26,15 +26,18 @@ def rank(
     pool_rate: float,
     in_service: Ranked | None = None,
     own_served: Iterable[Ranked] = (),
+    served_work: float | None = None,
 ) -> float:
     """Seconds since 1970; lower goes first. Work is in multiply-adds, and the rate in those a second.
 
     `in_service` is the most urgent running job, and `own_served` are this researcher's finished jobs
-    that have passed any which still runs.
+    that have passed any which still runs, or the latest of them. `served_work` is that of all, if known.
     """
     work_s = RESEARCHERS / max(pool_rate, 1e9)
-    starts = [now, *(its_rank for its_rank, other in own_served if other <= SAME_SIZE * work)]
-    if in_service:
-        starts.append(in_service[0] - in_service[1] * work_s)
+    clock = max(now, in_service[0] - in_service[1] * work_s) if in_service else now
+    start = max([clock, *(its_rank for its_rank, other in own_served if other <= SAME_SIZE * work)])
+    if served_work is not None:
+        # The clock falls back when somebody's batch ends. Ranks from before then hold that batch's work too.
+        start = min(start, clock + served_work * work_s)
     ahead = sum(other for other in own_unfinished if other <= SAME_SIZE * work)
-    return max(starts) + (ahead + work) * work_s
+    return start + (ahead + work) * work_s

@@ -78,6 +78,7 @@ class Precedents(msgspec.Struct, frozen=True):
     unfinished: list[float]  # multiply-adds of each
     in_service: tuple[float, float] | None  # the rank and multiply-adds of anybody's most urgent running job
     served: list[tuple[float, float]]  # the same of the user's latest done jobs that passed one still running
+    served_work: float | None  # the multiply-adds of all such jobs, unless there are too many to add up
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -173,23 +174,29 @@ _REUSABLE = """
 """
 
 
+SUMMED_JOBS = 200  # of a user's, and as many deleted ones. It bounds the rows that a submission reads
+
+
 def _latest_own(deleted: str) -> str:
     """The user's jobs that may have passed one which still runs. Deleted ones have an index of their own."""
-    return f"""(SELECT rank, work, state FROM jobs WHERE user_name = %(user)s AND {deleted}
-        AND accepted_at > (SELECT min(accepted_at) FROM running) ORDER BY accepted_at DESC LIMIT 20)"""
+    return f"""(SELECT rank, work, state, accepted_at FROM jobs WHERE user_name = %(user)s AND {deleted}
+        AND accepted_at > (SELECT min(accepted_at) FROM running)
+        ORDER BY accepted_at DESC LIMIT {SUMMED_JOBS})"""
 
 
 # A popular table has thousands of jobs, so only the newest few with each content are looked at.
 _PRECEDENTS = f"""
 WITH running AS MATERIALIZED (
     SELECT rank, work, accepted_at FROM jobs
-    WHERE active AND state = 'running' AND NOT computed AND waits_for_bytes IS NULL)
+    WHERE active AND state = 'running' AND NOT computed AND waits_for_bytes IS NULL),
+own AS ({_latest_own("NOT deleted")} UNION ALL {_latest_own("deleted")})
 SELECT {_KEY_TAKEN} AS key_taken,
     (SELECT coalesce(json_agg(work), '[]') {_UNFINISHED}) AS unfinished,
     (SELECT json_build_array(rank, work) FROM running ORDER BY rank LIMIT 1) AS in_service,
     (SELECT coalesce(json_agg(json_build_array(rank, work)), '[]') FROM (
-        {_latest_own("NOT deleted")} UNION ALL {_latest_own("deleted")}) AS latest
-        WHERE state = 'done') AS served,
+        SELECT * FROM own WHERE state = 'done' ORDER BY accepted_at DESC LIMIT 40) AS latest) AS served,
+    (SELECT coalesce(sum(work) FILTER (WHERE state = 'done'), 0)::float8 FROM own
+        HAVING count(*) < {SUMMED_JOBS}) AS served_work,
     (SELECT coalesce(json_agg(found), '[]') FROM (
         SELECT DISTINCT ON (table_id) recent.* FROM unnest(%(contents)s::text[]) AS wanted, LATERAL (
             SELECT j.id, j.table_id, t.content, t.plan, t.table_bytes {_REUSABLE} AND j.content = wanted
