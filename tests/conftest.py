@@ -49,7 +49,7 @@ LONGEST = (
     "worker/test_common_bug.py",
     "store/test_power_cuts.py",
     "worker/test_limits.py",
-    "store/test_orphans.py",
+    "folder/test_conversion.py",
     "store/test_access.py",
 )
 

@@ -1,8 +1,6 @@
 """A worker's tile files, and copying them to the store."""
 
 import asyncio
-import contextlib
-import sqlite3
 from pathlib import Path
 
 import pytest
@@ -131,22 +129,6 @@ async def test_a_tile_that_is_damaged_on_its_way_is_sent_again(
     await files.put("damaged", digest(ONE), ONE)
     assert await Copier(files, store).answer(Copy((("damaged", digest(ONE), 1),))) == Copied(stored=(0,))
     assert await store.get(keys.table_tile("damaged", digest(ONE))) == ONE
-
-
-@pytest.mark.parametrize("holds_it", [True, False])
-async def test_a_write_that_a_killed_store_node_left_without_its_folder_is_completed(
-    tmp_path: Path, stores: Stores, holds_it: bool
-):
-    """The object can be read, but no listing reaches it, so the store would erase its bytes as nameless."""
-    job, files, store = f"cut-{holds_it}", TileFiles(tmp_path, 1000), client.Store(stores.config)
-    await store.put(key := keys.table_tile(job, digest(ONE)), ONE)
-    with contextlib.closing(sqlite3.connect(stores.root / "store-0/data/names.sqlite")) as names, names:
-        assert names.execute("DELETE FROM kinmul WHERE name = ?", [job]).rowcount == 1
-    assert key not in await store.keys("tables/") and await store.get(key) == ONE
-    if holds_it:
-        await files.put(job, digest(ONE), ONE)
-    assert await Copier(files, store).answer(Copy(((job, digest(ONE), 1),))) == Copied(stored=(0,))
-    assert [each for each in await store.keys("tables/") if job in each] == [key]
 
 
 async def test_unchecked_tiles_leave_room_for_one_that_is_checked(tmp_path, monkeypatch):

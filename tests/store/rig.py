@@ -1,4 +1,4 @@
-"""Real store nodes with nothing around them, and ways to hurt them. One is SeaweedFS; three are Ceph."""
+"""Real store nodes with nothing around them, and ways to hurt them. One is a folder; three are Ceph."""
 
 import asyncio
 import contextlib
@@ -246,7 +246,11 @@ def short_of_copies(stores: Stores, objects: dict[str, bytes], *names: str) -> s
 
 
 def _object_files(directory: Path) -> list[Path]:
-    return [*directory.glob("data/volumes/*"), *directory.glob("data/osd/block*")]
+    folders = [each for name in ("drafts", "objects") for each in os.walk(directory / "data" / name)]
+    return [
+        *(Path(top, name) for top, _, names in folders for name in names),
+        *directory.glob("data/osd/block*"),
+    ]
 
 
 def written(path: Path) -> Iterator[tuple[int, bytes]]:

@@ -39,15 +39,14 @@ OWN_KEY = {  # with which nobody else could read the object
     "x-amz-server-side-encryption-customer-key-md5": "cLyPS3KoaSFGi/joRB3OUQ==",
 }
 EVERYBODY = "http://acs.amazonaws.com/groups/global/AllUsers"
-HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 
 
-SEAWEED, CEPH = ["plain", "tls"], ["ceph", "ceph with tls"]
-on_seaweed = pytest.mark.parametrize("stores", SEAWEED, indirect=True)
+FOLDER, CEPH = ["plain", "tls"], ["ceph", "ceph with tls"]
+on_a_folder = pytest.mark.parametrize("stores", FOLDER, indirect=True)
 on_ceph = pytest.mark.parametrize("stores", CEPH, indirect=True)
 
 
-@pytest.fixture(scope="module", params=SEAWEED + CEPH)
+@pytest.fixture(scope="module", params=FOLDER + CEPH)
 def stores(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stores]:
     stores = Stores.of(tmp_path_factory.mktemp("access"), 3 if request.param in CEPH else 1)
     if "tls" in request.param:
@@ -73,7 +72,7 @@ def listening(stores: Stores) -> list[tuple[str, int]]:
 def test_only_its_own_ports_are_open_and_only_on_loopback(stores: Stores) -> None:
     node = stores.node(NAME)
     ports = node.ports[: PORTS["store"] - stores.config.runs_ceph]
-    used = len(ports) - stores.config.runs_ceph  # an OSD keeps one for when it has been given up
+    used = len(ports) - 1 if stores.config.runs_ceph else 1  # an OSD keeps one for when it has been given up
     own = {(node.host, port) for port in ports}
     assert set(listening(stores)) <= own and len(listening(stores)) == used
     for osd in stores.part(NAME, "ceph-osd"):
@@ -102,7 +101,7 @@ def stranger(stores: Stores) -> str:
     return "other.pem"
 
 
-@on_seaweed
+@on_a_folder
 async def test_no_port_gives_or_changes_anything_without_a_credential(stores: Stores, stranger: str) -> None:
     paths = ["", "kinmul", "kinmul?list-type=2", f"kinmul/{KEY}", f"buckets/kinmul/{KEY}", "ui/index.html"]
     paths += ["dir/assign", "dir/status", "col/delete?collection=kinmul", "submit", "metrics", "debug/pprof/"]
@@ -122,8 +121,6 @@ async def test_no_port_gives_or_changes_anything_without_a_credential(stores: St
     assert answered("http", None) | answered("https", None) | answered("https", stranger) == set()
     assert await Store(stores.config).get(KEY) == SECRET
     assert await Store(stores.config).keys("tables/") == [KEY]
-    with httpx.Client(verify=inner_context(stores, own_certificate(stores))) as http:
-        assert http.get(f"https://127.0.0.1:{stores.node(NAME).port + 4}/status").json()["Volumes"]
 
 
 def test_the_s3_key_administers_nothing(stores: Stores, http: httpx.Client) -> None:
@@ -216,30 +213,6 @@ def test_cephs_own_ports_want_its_key_and_with_tls_encryption(stores: Stores, tm
     assert lists_objects("--ms-client-mode=crc") == (not stores.config.tls)
 
 
-@on_seaweed
-@pytest.mark.parametrize("offset", [1, 3, 5, 7])
-def test_grpc_takes_neither_plain_text_nor_a_stranger(stores: Stores, offset: int, stranger: str) -> None:
-    def greeted(context: ssl.SSLContext | None) -> bool:
-        """gRPC opens with a SETTINGS frame."""
-        node = stores.node(NAME)
-        with (
-            contextlib.suppress(OSError),
-            socket.create_connection((node.host, node.port + offset), 10) as raw,
-            context.wrap_socket(raw) if context else raw as line,
-        ):
-            line.sendall(HTTP2_PREFACE)
-            return line.recv(9)[3:4] == b"\4"
-        return False
-
-    def tls(pem: str | None) -> ssl.SSLContext:
-        context = inner_context(stores, pem)
-        context.set_alpn_protocols(["h2"])
-        return context
-
-    assert greeted(tls(own_certificate(stores)))
-    assert [greeted(None), greeted(tls(None)), greeted(tls(stranger))] == [False] * 3
-
-
 async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
     stores: Stores, http: httpx.Client
 ) -> None:
@@ -303,7 +276,8 @@ def test_no_secret_is_in_a_command_line_a_log_or_a_file_that_others_can_read(sto
             "X-Amz-Signature",
         ]
     assert not any(secret in text for text in texts for secret in secrets)
-    assert [(directory / name).stat().st_mode & 0o077 for name in ("data", "run")] == [0, 0]
+    private = "data", "run" if stores.config.runs_ceph else f"data/objects/{KEY}"
+    assert [(directory / name).stat().st_mode & 0o077 for name in private] == [0, 0]
 
 
 async def test_replicas_catch_up_over_tls_and_clients_trust_only_their_authority(tmp_path: Path) -> None:

@@ -1,7 +1,6 @@
 import asyncio
 import os
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -10,6 +9,7 @@ from kinmul import disks
 from kinmul.config import MIB
 from kinmul.store import durability
 from kinmul.store.client import Store
+from tests.check.mutants import Mutant
 from tests.store.images import Image, mounted
 from tests.store.rig import Stores, chunk, unreadable
 
@@ -59,11 +59,13 @@ async def test_confirmed_objects_survive_a_power_cut_of_all_replicas(tmp_path: P
         assert await unreadable(Store(stores.config), objects) == []
 
 
-async def test_without_synchronous_folders_the_same_cut_loses_objects(tmp_path: Path) -> None:
+async def test_without_syncing_the_same_cut_loses_objects(tmp_path: Path, monkeypatch) -> None:
+    careless = Mutant("bundled/folder/server.py", "def main(", "os.fsync = lambda _: None\ndef main(", "")
+    for name, value in careless.install(tmp_path).items():
+        monkeypatch.setenv(name, value)
     with mounted(tmp_path, "ext4", 2048 * MIB) as image, Stores.of(image.point, 1) as stores:
-        subprocess.run(["chattr", "-R", "-S", image.point / NAME / "data"], check=True)
         objects = await confirmed_until_a_power_cut(stores, image, "cut")
-        last = dict(list(objects.items())[-8:])  # each lost object takes half a minute to be given up
+        last = dict(list(objects.items())[-8:])
         assert await unreadable(Store(stores.config), last)
 
 

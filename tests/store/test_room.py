@@ -7,7 +7,6 @@ from collections import Counter
 from pathlib import Path
 
 import httpx
-import psutil
 import pytest
 
 from kinmul.config import MIB
@@ -16,6 +15,7 @@ from kinmul.ledger import Ledger
 from kinmul.ledger.connect import short_connection
 from kinmul.store import durability, keys
 from kinmul.store.client import Store
+from kinmul.supervision.children import alive
 from tests.cluster import wait_until
 from tests.store.images import mounted
 from tests.store.rig import Stores, fill, on_disks, short_of_copies, unreadable, until
@@ -24,7 +24,7 @@ NAME = "store-0"
 
 
 async def fill_to_the_brim(store: Store) -> tuple[dict[str, bytes], dict[str, bytes]]:
-    """Two tables, mixed in every volume: four parts of one to keep, and one part of one to delete."""
+    """Two tables, written in turn: four parts of one to keep, and one part of one to delete."""
     kept, spare = {}, {}
     with pytest.raises(Refused) as refusal:
         for index in range(2000):
@@ -121,7 +121,7 @@ async def test_a_disk_filled_by_someone_else_loses_nothing(tmp_path: Path) -> No
         hog = asyncio.to_thread(subprocess.run, ["fallocate", "-l", "1G", image.point / "hog"])
         await asyncio.gather(write_until_refused(), hog)
         [[url]] = store.upload_urls([(keys.staged("cohort", 0), 1)], 60)
-        assert "<Code>AccessDenied<" in httpx.put(url, content=b"x").text
+        assert "<Code>QuotaExceeded<" in httpx.put(url, content=b"x").text
         assert await unreadable(store, objects) == []
         (image.point / "hog").unlink()
         await until(lambda: takes_a_write(store))
@@ -230,21 +230,9 @@ async def test_deleted_objects_give_their_space_back(tmp_path: Path) -> None:
         assert await unreadable(store, kept) == []
 
 
-async def test_a_compaction_does_not_outlive_a_killed_supervisor(tmp_path: Path) -> None:
-    with Stores.of(tmp_path, 1, "policy.erase_within_s=1") as stores:
-        async with asyncio.timeout(90):
-            while not any(map(is_compaction, family := stores.family(NAME))):
-                await asyncio.sleep(0.01)
+def test_no_server_outlives_a_killed_supervisor(tmp_path: Path) -> None:
+    with Stores.of(tmp_path, 1) as stores:
+        servers = stores.part(NAME, "kinmul.bundled.folder.server")
+        assert servers
         stores.processes[NAME].kill()
-
-        async def ended() -> bool:
-            return not any(map(is_compaction, family))
-
-        await until(ended)
-
-
-def is_compaction(process: psutil.Process) -> bool:
-    try:
-        return process.name() == "weed" and "shell" in process.cmdline()
-    except psutil.NoSuchProcess:
-        return False
+        wait_until(lambda: not any(map(alive, servers)), "the servers to end")

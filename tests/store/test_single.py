@@ -2,9 +2,7 @@
 
 import asyncio
 import contextlib
-import os
 import random
-import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,9 +11,11 @@ import msgspec
 import pytest
 
 from kinmul.config import External
-from kinmul.errors import Corrupt, Unavailable
+from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.store import durability, keys
 from kinmul.store.client import Missing, Store
+from tests.check.mutants import Mutant
+from tests.cluster import wait_until
 from tests.store.rig import Stores, chunk, fill, unreadable
 
 NAME = "store-0"
@@ -154,10 +154,12 @@ async def test_an_operators_own_s3_serves_in_place_of_the_nodes(stores: Stores) 
     assert "'other' at" in problem and "cannot be written" in problem
 
 
-async def test_objects_of_a_vanished_volume_are_corrupt_until_put_again(stores: Stores, store: Store) -> None:
+async def test_objects_whose_files_have_vanished_are_corrupt_until_put_again(
+    stores: Stores, store: Store
+) -> None:
     objects = await fill(store, "vanished", 20)
     stores.kill(NAME)
-    for path in (stores.root / NAME).rglob("*kinmul_*"):
+    for path in (stores.root / NAME).glob("data/objects/tables/vanished/*"):
         path.unlink()
     stores.start(NAME)
     failures = await asyncio.gather(*map(store.get, objects), return_exceptions=True)
@@ -166,19 +168,23 @@ async def test_objects_of_a_vanished_volume_are_corrupt_until_put_again(stores: 
     assert await unreadable(store, objects) == []
 
 
-async def test_a_restart_does_not_go_through_the_objects(stores: Stores, store: Store) -> None:
-    await fill(store, "many", 3000, 10)
-    stores.kill(NAME)
-    # A filer replays its last minute of changes, if it lived long enough to save them. That would be counted
-    # below, although it does not grow with the store.
-    with contextlib.closing(sqlite3.connect(stores.root / NAME / "data" / "names.sqlite")) as names, names:
-        names.execute("DELETE FROM filemeta WHERE directory LIKE '/topics/.system/log/%'")
-    stores.start(NAME)
-
-    def bytes_read() -> int:
-        return sum(process.io_counters().read_chars for process in stores.part(NAME, "filer"))
-
-    assert bytes_read() < os.path.getsize(stores.root / NAME / "data" / "names.sqlite") / 2
+async def test_a_restart_does_not_wait_for_a_count_of_the_objects(tmp_path: Path, monkeypatch) -> None:
+    endless = Mutant("bundled/folder/node.py", "counted = sum(", "time.sleep(1e6); counted = sum(", "")
+    with Stores.of(tmp_path, 1, "store.capacity_bytes=2000000") as stores:
+        objects, tally = (
+            await fill(store := Store(stores.config), "many", 1, 2_000_000),
+            tmp_path / NAME / "data/bytes-held",
+        )
+        wait_until(
+            lambda: tally.exists() and int(tally.read_text() or 0) > 2_000_000, "the tally to be saved"
+        )
+        stores.kill(NAME)
+        for name, value in endless.install(tmp_path).items():
+            monkeypatch.setenv(name, value)
+        stores.start(NAME)
+        assert await unreadable(store, objects) == []
+        with pytest.raises(Refused, match="is full"):
+            await fill(store, "more", 1)
 
 
 def test_a_folder_of_the_earlier_store_is_refused_with_the_way_forward(tmp_path: Path) -> None:

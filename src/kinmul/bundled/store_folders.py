@@ -10,7 +10,8 @@ from kinmul.supervision.children import NodeFailed
 def require_usable(config: Config, directory: Path) -> None:
     """Refuses, and changes nothing, if the folder holds another kind of store."""
     data = directory / "data"
-    if (data / "names").exists() or (config.runs_ceph and (data / "volumes").exists()):
+    of_one_node = any((data / name).exists() for name in ("objects", "volumes", "converting"))
+    if (data / "names").exists() or (config.runs_ceph and of_one_node):
         raise NodeFailed(
             f"{directory} was made by an earlier kinmul, or for a single store node, and this store cannot "
             "read it; nothing was changed. Run `kinmul backup` with that version and configuration, and then "

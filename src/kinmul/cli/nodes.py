@@ -85,7 +85,7 @@ def init(
     coordinator: Annotated[list[str] | None, _hosts("Serves the API.")] = None,
     head: Annotated[list[str] | None, _hosts("Ray's head; a second one stands by.")] = None,
     ledger: Annotated[list[str] | None, _hosts("PostgreSQL; three replicate.")] = None,
-    store: Annotated[list[str] | None, _hosts("One runs SeaweedFS; three or more run Ceph.")] = None,
+    store: Annotated[list[str] | None, _hosts("One serves a folder; three or more run Ceph.")] = None,
     etcd: Annotated[list[str] | None, _hosts("Default: beside each replicated ledger.")] = None,
     host: Annotated[str | None, typer.Option(help="The machine for every role not placed otherwise.")] = None,
     drivers: Annotated[int, typer.Option(min=1, help=_DRIVERS)] = 1,

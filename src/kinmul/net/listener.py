@@ -59,10 +59,16 @@ class Listener:
                     raise OSError(errno.EADDRINUSE, f"another program listens at {host}:{port}")
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         server = socket.create_server((host, port), family=family, backlog=BACKLOG, reuse_port=reserved)
+        self.accept(server, protocol, tls)
+        return int(server.getsockname()[1])
+
+    def accept(
+        self, server: socket.socket, protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None
+    ) -> None:
+        """Serves the connections of a socket that listens already."""
         server.setblocking(False)
         self._keep(accepting := asyncio.create_task(self._accept(server, protocol, tls)))
         accepting.add_done_callback(lambda _: server.close())
-        return int(server.getsockname()[1])
 
     def vouch_for(self, peer: tuple[Any, ...] | None) -> None:
         """Call it with a connection's remote address once that has shown a credential."""

@@ -21,6 +21,7 @@ from typing import Literal, TypeVar
 import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError
 from obstore.store import S3Store
+from xxhash import xxh3_128_hexdigest
 
 from kinmul.config import MIB, Config
 from kinmul.data import chunks
@@ -99,7 +100,8 @@ class Store:
         self.cluster_id = config.cluster_id
         self._config, self._deadline_s = config, deadline_s
         self._endpoints = list(endpoints or config.store_urls)
-        self._is_seaweed = not (config.external.store_urls or config.runs_ceph)
+        self._is_folder = not (config.external.store_urls or config.runs_ceph)
+        self._may_be_seaweed = bool(config.external.store_urls)
         # A folder stays until its prefix is deleted, and a listing can have 1,000 keys, so it is made once.
         self._listed: deque[str] = deque(maxlen=256)
         self._given_up_until: dict[str, float] = {}
@@ -123,7 +125,8 @@ class Store:
         async def write(bucket: S3Store, attempt: Attempt) -> None:
             nonlocal sent, sending
             if (mode := await _write_mode(bucket, attempt, key, data, check=check)) is None:
-                await _restore_folder(bucket, key)
+                if self._may_be_seaweed:
+                    await _restore_folder(bucket, key)
                 return
             slow = time.monotonic() - attempt.began > attempt.hedge_delay_s
             while slow and sending:  # this endpoint is slow too, so wait for the attempt that is sending
@@ -139,8 +142,7 @@ class Store:
             if check and not await _arrived(bucket, attempt, key, data, etag):
                 raise TryAgain(f"{key} was damaged on its way")  # the next attempt replaces it
             folder = key.rpartition("/")[0]
-            # An operator's own S3 may be SeaweedFS too.
-            if not (self._config.runs_ceph or key.startswith(PROBES) or folder in self._listed):
+            if self._may_be_seaweed and not (key.startswith(PROBES) or folder in self._listed):
                 await _restore_folder(bucket, key)
                 self._listed.append(folder)
 
@@ -249,7 +251,7 @@ class Store:
     ) -> T:
         async def send(attempt: Attempt) -> T:
             await credentials.ready(self._config)
-            with _translating(key, seaweed=self._is_seaweed):
+            with _translating(key):
                 return await operation(self._bucket(attempt.endpoint), attempt)
 
         order = ATTEMPTS_PER_ENDPOINT * random.sample(self._endpoints, len(self._endpoints))
@@ -268,7 +270,7 @@ class Store:
                     self._reads, key, partial(self._read, key=key, digest=digest, size=size)
                 )
             except Unavailable:
-                if self._is_seaweed or not digest_of(key):
+                if self._is_folder or not digest_of(key):
                     raise
                 fresh = Store(
                     self._config, deadline_s=LAST_TRY_SHARE * self._deadline_s, endpoints=self._endpoints
@@ -328,7 +330,7 @@ class Store:
         try:
             data = await _download(bucket, attempt, key, size)
         except _Broken:
-            if not self._is_seaweed:
+            if not self._is_folder:
                 raise  # a replica may be away, and a replicated store repairs its own objects
             data = await _read_again(bucket, attempt, key, size)
         if digest is not None and not holds(key, data, digest):
@@ -399,15 +401,21 @@ async def _restore_folder(bucket: S3Store, key: str) -> None:
 
 
 async def _arrived(bucket: S3Store, attempt: Attempt, key: str, data: Data, etag: str | None) -> bool:
-    """Most stores answer a write with the MD5 of what they got. From the others it is read back.
+    """Whether the store has `data`. Most answer a write with its MD5, and the folder with its XXH3.
 
+    From the others it is read back.
     That shows only that the store has what the buffer holds now. So the digest is tested after it.
     """
-    md5 = await asyncio.to_thread(hashlib.md5, data, usedforsecurity=False)
-    same = md5.hexdigest() == (etag or "").strip('"') or await _download(bucket, attempt, key) == data
+    kind, _, given = (etag or "").strip('"').rpartition("-")
+    same = given == await asyncio.to_thread(xxh3_128_hexdigest if kind == "xxh3" else _md5, data)
+    same = same or await _download(bucket, attempt, key) == data
     if (digest := digest_of(key)) and not await asyncio.to_thread(holds, key, data, digest):
         raise Changed(key)
     return same
+
+
+def _md5(data: Data) -> str:
+    return hashlib.md5(data, usedforsecurity=False).hexdigest()
 
 
 async def _download(bucket: S3Store, attempt: Attempt, key: str, size: int | None = None) -> bytes:
@@ -429,7 +437,7 @@ async def _read_again(bucket: S3Store, attempt: Attempt, key: str, size: int | N
     """
 
     async def prove_health() -> None:
-        with contextlib.suppress(Refused), _translating(_PROBE, seaweed=True):  # a full store can still read
+        with contextlib.suppress(Refused), _translating(_PROBE):  # a full store can still read
             await obstore.put_async(bucket, _PROBE, b"?")
         try:
             await _download(bucket, attempt, _PROBE)
@@ -445,7 +453,7 @@ async def _read_again(bucket: S3Store, attempt: Attempt, key: str, size: int | N
 
 
 @contextlib.contextmanager
-def _translating(key: str, *, seaweed: bool = False) -> Iterator[None]:
+def _translating(key: str) -> Iterator[None]:
     """obstore gives an error's status and S3 code only in its text."""
     try:
         yield
@@ -455,9 +463,8 @@ def _translating(key: str, *, seaweed: bool = False) -> Iterator[None]:
         raise Missing(f"the store does not hold {key}") from error
     except BaseError as error:
         text, summary = str(error), str(error).partition("\n")[0][:300]
-        denied = seaweed and "performing PUT" in text and "<Code>AccessDenied<" in text
         status = int(found[1]) if (found := _STATUS.search(text)) else 0
-        if denied or s3_errors.is_full(status, text):
+        if s3_errors.is_full(status, text):
             raise s3_errors.no_room(key) from error
         if 300 <= status < 500:
             summary = f"{key}: {s3_errors.describe(status, text)}"

@@ -26,6 +26,7 @@ R = TypeVar("R")
 Progress = Callable[[int, int], None]  # told how many of how many are done
 
 STREAMS = 16  # a stream idles for a round trip and the store's own delay before each chunk
+_RESTARTED = b"the store has restarted"  # which ends all URLs of the single store, unless it has TLS
 BATCH = 128  # chunks signed at once
 SIGNED_PER_STREAM = 16  # at most, since tiles that are not archived yet are hurried once they are asked for
 PART = 1 << 18  # bytes, after each of which a transfer reports progress and asks if it is still wanted
@@ -149,7 +150,7 @@ class Transfer:
         return min(BATCH, SIGNED_PER_STREAM * self._streams.limit)
 
     def _request(
-        self, chunk: int, data: bytes | None, judge: Callable[[int, bytes], T], *, signed_twice: bool = False
+        self, chunk: int, data: bytes | None, judge: Callable[[int, bytes], T], *, signings: int = 1
     ) -> T:
         urls, connections = self._urls(chunk), self._service.connections
         http, broken = connections.trusting(self._authority), []
@@ -160,7 +161,9 @@ class Transfer:
             try:
                 status, body = _exchange(http, urls[attempt.slot % len(urls)], data, attempt, timeout_s)
                 expired = httpx.codes.is_client_error(status) and b"expired" in body.lower()
-                if not signed_twice and (expired or status == httpx.codes.FORBIDDEN):
+                if expired and _RESTARTED in body and 2**signings < self._service.timeout_s:
+                    raise _Expired
+                if signings == 1 and (expired or status == httpx.codes.FORBIDDEN):
                     raise _Expired  # Ceph RGW answers an expired URL only with "AccessDenied"
                 if expired:
                     raise TryAgain("its clock is ahead of the coordinators'")
@@ -175,7 +178,8 @@ class Transfer:
             with self._streams.one():
                 return connections.chunks.call_blocking(2 * [*map(address, urls)], send, timeout_s=timeout_s)
         except _Expired:
-            return self._request(chunk, data, judge, signed_twice=True)
+            time.sleep(2 ** (signings - 1) - 1)  # a coordinator's clock may be behind the store's
+            return self._request(chunk, data, judge, signings=signings + 1)
 
     def _urls(self, chunk: int) -> list[str]:
         """A chunk's signed URLs. They are handed out only once, so a retry gets a fresh signature."""
@@ -232,8 +236,6 @@ def _exchange(
             if data is None:
                 raise _Broken("is cut short") from None
             raise
-    if data is not None and "SeaweedFS" in reply.headers.get("server", "") and b"expired" not in body:
-        body = body.replace(b">AccessDenied<", b">QuotaExceeded<")  # the bundled one says so when it is full
     return reply.status_code, body
 
 

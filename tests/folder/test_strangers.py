@@ -11,11 +11,11 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
-from kinmul.bundled.seaweed import front
 from kinmul.net.listener import Listener
 from kinmul.store import keys
 from kinmul.store.client import Store
-from tests.cluster import local_configuration, of_those_left
+from tests.check.mutants import Mutant
+from tests.cluster import of_those_left, wait_until
 from tests.store.rig import Stores, chunk
 
 NAME = "store-0"
@@ -33,7 +33,6 @@ def connection(stores: Stores) -> socket.socket:
 
 
 def forged(framing: str) -> bytes:
-    """For a service other than s3, SeaweedFS reads 10 MiB of the body before it looks at the key."""
     now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
     credential = f"Credential=x/{now[:8]}/us-east-1/iam/aws4_request"
     return (
@@ -60,14 +59,16 @@ async def test_a_forged_request_is_refused_before_its_body(stores, framing, afte
 async def test_half_sent_requests_leave_descriptors_for_those_with_the_key(stores):
     port, (key, data) = stores.node(NAME).port, chunk("served", 3_000_000)
     lists = of_those_left(lambda process: (process, process.net_connections()), stores.family(NAME))
-    [server] = {
+    servers = {
         process for process, held in lists for one in held if (one.status, one.laddr.port) == ("LISTEN", port)
     }
-    limits = server.rlimit(resource.RLIMIT_NOFILE)
+    assert servers
     with contextlib.ExitStack() as held:
-        held.callback(server.rlimit, resource.RLIMIT_NOFILE, limits)
-        server.rlimit(resource.RLIMIT_NOFILE, (FILES, limits[1]))
-        for _ in range(FILES):
+        for server in servers:
+            limits = server.rlimit(resource.RLIMIT_NOFILE)
+            held.callback(server.rlimit, resource.RLIMIT_NOFILE, limits)
+            server.rlimit(resource.RLIMIT_NOFILE, (FILES // len(servers), limits[1]))
+        for _ in range(2 * FILES):  # the servers' shares are not quite equal
             held.enter_context(connection(stores)).sendall(b"GET / HTTP/1.1\r\nHost: s\r\n")
         await Store(stores.config).put(key, data, check=True)
         assert await Store(stores.config).get(key) == data
@@ -86,25 +87,34 @@ def test_an_upload_to_an_expired_url_is_told_so(stores):
 
 
 async def test_an_upload_that_falls_silent_is_ended_at_both_sides(tmp_path, monkeypatch):
-    monkeypatch.setattr(front, "TICK_S", 0.5)
-    monkeypatch.chdir(tmp_path)
-    config, listener, heard = local_configuration({"store": 1}), Listener(), asyncio.Queue[bytes]()
-    url = httpx.URL(Store(config).upload_urls([(keys.staged("slow", 0), 4)], 600)[0][0])
-    half = b"PUT %b HTTP/1.1\r\nHost: %b\r\nContent-Length: 4\r\n\r\nfo" % (url.raw_path, url.netloc)
+    hasty = Mutant("bundled/folder/gateway.py", "SILENT_TICKS = 30, 4", "SILENT_TICKS = 0.5, 4", "")
+    for name, value in hasty.install(tmp_path).items():
+        monkeypatch.setenv(name, value)
+    with Stores.of(tmp_path, 1) as stores, connection(stores) as caller:
+        url = httpx.URL(Store(stores.config).upload_urls([(keys.staged("slow", 0), 4_000_000)], 600)[0][0])
+        head = b"PUT %b HTTP/1.1\r\nHost: %b\r\nContent-Length: 4000000\r\n\r\n" % (url.raw_path, url.netloc)
+        caller.sendall(head + bytes(2_000_000))
+        assert caller.recv(100) == b""
+        wait_until(lambda: not any((tmp_path / NAME / "data/drafts").iterdir()), "the draft to go")
+        assert await Store(stores.config).keys(keys.STAGING) == []
 
-    async def gateway(reader, writer):
-        with contextlib.closing(writer):
-            heard.put_nowait(await reader.read())
 
-    async with await asyncio.start_unix_server(gateway, front.SOCKET), asyncio.timeout(60):
-        port = listener.start(
-            "127.0.0.1", 0, lambda: front._Caller(listener, config.secrets.store_secret_key), None
+def test_an_unsigned_form_is_not_written_to_disk(stores):
+    def written() -> int:
+        return sum(
+            each.io_counters().write_bytes for each in stores.part(NAME, "kinmul.bundled.folder.server")
         )
-        reader, writer = await asyncio.open_connection("127.0.0.1", port)
-        with contextlib.closing(writer):
-            writer.write(half)
-            assert (await reader.read(), await heard.get()) == (b"", half)
-        await listener.close()
+
+    before = written()
+    with connection(stores) as caller, contextlib.suppress(ConnectionError):
+        caller.sendall(
+            b"POST /kinmul HTTP/1.1\r\nHost: store\r\nContent-Length: 1000000000000\r\n"
+            b"Content-Type: multipart/form-data; boundary=b\r\n\r\n"
+            b'--b\r\nContent-Disposition: form-data; name="file"; filename="f"\r\n\r\n'
+        )
+        for _ in range(128):
+            caller.sendall(bytes(1 << 20))
+    assert written() == before
 
 
 async def test_a_caller_does_not_give_way_for_the_time_in_which_the_server_was_too_busy(monkeypatch):

@@ -1,1 +1,0 @@
-"""A store on one machine: stock SeaweedFS, which comes with `pip install`."""
