@@ -4,11 +4,11 @@ import contextlib
 import os
 import socket
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import cache
 from typing import Any
 
-from psycopg import AsyncConnection, Connection, Error, OperationalError, pq
+from psycopg import AsyncConnection, AsyncCursor, Connection, Error, OperationalError, pq
 from psycopg.conninfo import make_conninfo
 from psycopg.errors import Diagnostic
 
@@ -154,7 +154,7 @@ def current_connection(config: Config, deadline_s: float = 4) -> Iterator[Connec
 
 def barrier(config: Config, connection: Connection[Any]) -> None:
     """As `confirm`, for a synchronous connection."""
-    if not is_replicated(config) and not config.external.ledger_dsn:
+    if not _may_have_standbys(config):
         return
     with _noting_notices(connection) as notices, cut_after(connection, BARRIER_S):
         [(waited,)] = connection.execute(_BARRIER)
@@ -165,19 +165,26 @@ def is_replicated(config: Config) -> bool:
     return not config.external.ledger_dsn and len(config.nodes_of("ledger")) > 1
 
 
-async def confirm(config: Config, connection: AsyncConnection[Any]) -> None:
-    """Returns once everything that `connection` has written or seen is on a standby, if there are any.
+def _may_have_standbys(config: Config) -> bool:
+    return is_replicated(config) or bool(config.external.ledger_dsn)
 
-    Call it outside a transaction, before passing on any answer, a refusal included. A commit whose wait
-    for the standbys was cancelled reports success and becomes visible, and a deposed primary goes on
-    answering from its old rows; neither can get a new write acknowledged. The caller sets the deadline.
+
+async def confirm(
+    config: Config, connection: AsyncConnection[Any], sql: str = "", values: Mapping[str, Any] | None = None
+) -> AsyncCursor[Any]:
+    """Runs `sql`. If there are standbys, one then holds all that `connection` has written or seen.
+
+    Use it before passing on any answer, a refusal included. A commit whose wait for the standbys was
+    cancelled reports success and becomes visible, and a deposed primary goes on answering from its old rows;
+    neither can get a new write acknowledged. The caller sets the deadline.
     """
-    if not is_replicated(config) and not config.external.ledger_dsn:
-        return
+    if not _may_have_standbys(config):
+        return await connection.execute(sql, values)
     with _noting_notices(connection) as notices:
-        row = await (await connection.execute(_BARRIER)).fetchone()
-        await connection.commit()
+        cursor = await connection.execute(f"{_BARRIER}; {sql}", values)  # one transaction, so one commit
+    row = await cursor.fetchone()
     _require_waited(config, bool(row and next(iter(row.values() if isinstance(row, dict) else row))), notices)
+    return cursor
 
 
 @contextlib.contextmanager

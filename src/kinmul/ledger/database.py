@@ -139,12 +139,13 @@ class Database:
         self, connection: Connection, sql: str, values: Mapping[str, Any] | None, confirm: bool
     ) -> list[Row]:
         try:
-            cursor = await connection.execute(sql, values)
+            if confirm:
+                cursor = await connect.confirm(self._config, connection, sql, values)
+            else:
+                cursor = await connection.execute(sql, values)
             while cursor.nextset():
                 pass
             rows = await cursor.fetchall() if cursor.description else []
-            if confirm:
-                await connect.confirm(self._config, connection)
         except BaseException:
             await connection.close()
             raise
