@@ -13,6 +13,14 @@ single store. That cannot be done for Ceph 16, whose gateway cannot share a port
 pass N19's challenge, since they cannot be told from a proxy or a router: a relay at the address of a stopped proxy on another machine, one behind a
 proxy, and one that reaches its coordinator through a third machine. So does whoever has read the tokens' hashes, as in a backup. Only TLS covers these.
 
-**Test.** `tests/cases/impostor_hears_a_signed_request.py`, which is expected to fail.
+**The single store** now refuses, without TLS, whatever was signed before it held its port: with 503 if the caller has the key, which signs again, and as expired if it is a URL.
+It first waits until no other program holds a connection at that port, since an impostor could keep one and go on hearing fresh requests. A signature has only whole seconds,
+so the store listens 0.2 to 1.2 s after it took the port. Its start is kept by the boot clock, so setting the time does not move it. That costs two things: a signed URL ends with a
+restart, and a machine whose clock is behind the store's is refused for that long after one. The client asks for new URLs meanwhile.
 
-**For users.** Without TLS, whoever takes the port of a node that is down can repeat the signed requests that it hears, and gets the token of a browser or of `curl`. Use `--tls` on any machine that strangers share.
+**Still open at the store.** A signer whose clock is over 0.1 s ahead of the store's leaves that much of the outage uncovered. An impostor reads the body of an upload that is sent to it, and can
+answer in the store's place. Ceph's gateways take a request for 15 minutes as before.
+
+**Test.** `tests/folder/test_impostors.py` repeats six kinds of request at the single store.
+
+**For users.** Without TLS, whoever takes the port of a node that is down reads what is sent there, can repeat signed requests to a worker or to Ceph, and gets the token of a browser or of `curl`. Use `--tls` on any machine that strangers share.

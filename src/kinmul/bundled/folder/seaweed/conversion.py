@@ -51,6 +51,7 @@ def convert(layout: Layout, bucket: str) -> None:
         for path in [*data.glob(f"{_NAMES}*"), *data.glob("master")]:
             path.rename(old / path.name)
         shutil.rmtree(layout.directory / "run", ignore_errors=True)
+        (layout.directory / "erased").unlink(missing_ok=True)
         disks.sync(old, data)
         (data / _CONVERTING).rename(layout.objects)
         disks.sync(data)
