@@ -49,6 +49,8 @@ class Job:
     frequency: float = 0.45  # of the counted allele
     reducer: str = "table"
     missing: bool = False
+    minimum: float | None = None
+    copies: int = 0  # of one sample, at the start of each cohort. Every ninth sample is then one too
     form: Form | None = None  # for the kernel, where it would choose another for such small blocks
 
 
@@ -77,6 +79,16 @@ JOBS = {
         "monomial", 2, 2, range(1, 5), THREE_WORDS, markers=9001, reducer="grm", missing=True
     ),
     "grm rare": Job("grid", 2, 2, (0, 3, 4, 5), THREE_WORDS, markers=33_001, frequency=0.01, reducer="grm"),
+    "screen": Job("grid", 2, 2, range(4), WORDS, 9001, reducer="kinship", minimum=0.2, copies=1),
+    "screen parity": Job(
+        "grid", 2, 2, (0, 3, 4, 5), WORDS, 9001, reducer="kinship", missing=True, minimum=0.2, copies=1
+    ),
+    "crowded": Job(
+        "grid", 2, 2, (0, 3, 4, 5), WORDS, 9001, reducer="kinship", missing=True, minimum=0.2, copies=140
+    ),
+    "crowded textbook": Job(
+        "lagrange", 2, 2, range(2, 6), WORDS, 9001, reducer="kinship", minimum=0.2, copies=60
+    ),
     "long parity": Job("grid", 2, 2, (0, 1, 2, 7), WORDS, markers=200_001),
 }
 
@@ -150,7 +162,10 @@ class Rig:
         top, left = tile // 2 * TILE[0], tile % 2 * TILE[1]
         a, b = self.codes[0][top : top + TILE[0]], self.codes[1][left : left + TILE[1]]
         if self.job.reducer == "kinship":
-            return np.array_equal(storage.expand_records(self._stored(digest), PAIR), _pairs(a, b, top, left))
+            pairs = _pairs(a, b, top, left)
+            if self.job.minimum:  # which only the copies reach
+                pairs = pairs[pairs["ibs0"] == 0]
+            return np.array_equal(storage.expand_records(self._stored(digest), PAIR), pairs)
         padding = (0, TILE[0] - len(a)), (0, TILE[1] - len(b))
         if self.job.reducer == "grm":
             values = np.frombuffer(storage.expand(self._stored(digest))).reshape(-1, *TILE)[0]
@@ -197,13 +212,16 @@ def _draw(job: Job, samples: int) -> np.ndarray:
     draws = np.frombuffer(np.random.default_rng(samples).bytes(samples * job.markers), np.uint8)
     shares = np.cumsum([(1 - job.frequency) ** 2, 2 * job.frequency * (1 - job.frequency)])
     codes = (draws >= int(256 * shares[0])).view(np.int8) + (draws >= int(256 * shares[1]))
+    if job.copies:
+        rows = codes.reshape(samples, job.markers)
+        rows[: job.copies] = rows[::9] = np.random.default_rng(0).integers(0, 3, job.markers)
     if job.missing:
         codes[draws % 16 == 0] = 3
     return codes.reshape(samples, job.markers)
 
 
 def _plan(job: Job, a: CohortFacts, b: CohortFacts, rounding: terms.Rounding | None) -> Plan:
-    reducer = BY_KIND[job.reducer]()
+    reducer = BY_KIND[job.reducer](job.minimum)
     return Plan(
         a=a,
         b=b,

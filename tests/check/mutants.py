@@ -32,7 +32,7 @@ class Mutant:
 
     @property
     def needs_compiled_kernel(self) -> bool:
-        return self.file.endswith((".h", "native.py", "library.py", "forms.py"))
+        return self.file.endswith((".h", "native.py", "library.py", "forms.py", "pairs.py"))
 
 
 _BUGS = {
@@ -259,6 +259,25 @@ _BUGS = {
     },
     "analyses/storage.py": {
         "entries stored in 16 bits": ("(laid_out, b", '(laid_out.astype("<u2").astype("<i4"), b', "long"),
+    },
+    "analyses/screen.py": {
+        "the screen adds the missing calls": ("(norm_a - lost_a)", "(norm_a + 9 * lost_a)", "screen parity"),
+        "the screen loses a column": (
+            "        if within:",
+            "        kept &= j > 0\n        if within:",
+            "screen",
+        ),
+    },
+    "arithmetic/kernel/pairs.py": {
+        "a recount skips its last byte": ("len(some), width,", "len(some), width - 1,", "screen"),
+    },
+    "worker/tasks/screening.py": {
+        "the other products in reverse": ("for each in others]", "for each in others[::-1]]", "crowded"),
+        "a recount takes the first band": (
+            "range(real.start, real.start + height)",
+            "range(height)",
+            "screen parity",
+        ),
     },
     "analyses/grm.py": {
         "frequencies count the missing calls": ("counts[:, :3].sum(axis=1)", "counts.sum(axis=1)", "grm"),

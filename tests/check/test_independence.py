@@ -80,6 +80,18 @@ async def test_the_product_the_check_and_verify_run_no_code_of_each_other(job, r
     assert not among(verify, *PRODUCT, "check/", "worker/")
 
 
+async def test_the_checker_of_a_screened_tile_screens_and_recounts_by_its_own_code(recorder, tmp_path):
+    rig = Rig(JOBS["screen parity"], tmp_path)
+    await rig.start()
+    with recorder.watching() as product:
+        digests = await rig.make_tiles()
+    with recorder.watching() as check:
+        assert [await rig.check(tile) for tile in digests] == ["done"] * 4
+    makers = "analyses/screen.py", "arithmetic/kernel/pairs.py", "worker/tasks/screening.py"
+    assert all(among(product, part) for part in makers) and not among(product, "check/pairs.py")
+    assert among(check, "check/pairs.py:recount") and among(check, *PRODUCT, *makers) <= HOUSEKEEPING
+
+
 def test_the_two_c_libraries_have_no_header_in_common():
     for folder in (PACKAGE / "arithmetic" / "kernel" / "c", PACKAGE / "check" / "c"):
         files = list(folder.glob("*.[ch]"))

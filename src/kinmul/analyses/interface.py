@@ -40,6 +40,9 @@ class ExactTile:
     # If the reducer `centres`: how, and the totals of these samples of A and of B.
     centring: Centring | None = None
     totals: Sequence[NDArray[np.int64]] = ()
+    # If the reducer `screens`, in place of all products but the first: a line for each pair that may reach
+    # the minimum, in order. It has the pair's row and column in this tile, and then its counts.
+    recounted: NDArray[np.integer] | None = None
 
     @property
     def unpadded(self) -> list[Entries]:
@@ -79,6 +82,10 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         """The genotype codings of A and of B in each product that `reduce` takes."""
         raise NotImplementedError
+
+    def screens(self, markers: int, missing_share: float) -> bool:
+        """Whether a new plan should code only the first of those products. See `screen.py`."""
+        return False
 
     def centres(self, *, has_missing: bool) -> bool:
         """Whether it can do without its terms, by centring the plain table. See `centring.py`."""

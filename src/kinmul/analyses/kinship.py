@@ -16,7 +16,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kinmul.analyses import storage
+from kinmul.analyses import screen, storage
 from kinmul.analyses.interface import ExactTile, Reducer
 from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, GenotypeCoding
 
@@ -66,8 +66,16 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
             return (DOSAGE, DOSAGE), hethet
         return (CENTRED, CENTRED), hethet, (CALLED, CALLED), (HETEROZYGOUS, CALLED), (CALLED, HETEROZYGOUS)
 
+    def screens(self, markers: int, missing_share: float) -> bool:
+        return screen.pays(self.minimum, markers, missing_share)
+
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:
         """PAIR records, ordered by row and then column."""
+        if tile.recounted is not None:
+            pairs = np.array(tile.recounted, "<i4", order="C").reshape(-1).view(PAIR)
+            pairs["row"] += tile.rows.start
+            pairs["column"] += tile.columns.start
+            return pairs[~(coefficients(pairs) < (self.minimum or 0))]
         products, (a_counts, b_counts) = tile.unpadded, tile.counts
         step = max(1, _STEP // len(tile.columns))
         found = [np.empty(0, PAIR)]
@@ -96,9 +104,7 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
     def describe_reduction(self) -> str:
         kept = "" if self.minimum is None else f", keeping pairs of at least {self.minimum:g}"
-        return (
-            f"Two workers derived the coefficients' counts from the products independently and agreed{kept}."
-        )
+        return f"Two workers derived the coefficients' counts independently and agreed{kept}."
 
     def _calls(self, tile: ExactTile, pairs: NDArray[np.void]) -> NDArray[np.void]:
         """CALLS records of the samples that a reader cannot judge by their pairs alone.

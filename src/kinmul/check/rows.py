@@ -32,6 +32,11 @@ class Chunking:
         real = range(self.samples)[span.start : span.stop]
         return range(real[0] // self.height, real[-1] // self.height + 1) if real else range(0)
 
+    def locate(self, samples: NDArray[np.intp]) -> tuple[list[int], NDArray[np.intp]]:
+        """The chunks that hold these samples, and each sample's row when those chunks are laid end to end."""
+        chunks, nth = np.unique(samples // self.height, return_inverse=True)
+        return chunks.tolist(), nth * self.height + samples % self.height
+
     def cut(
         self, span: range, chunks: Mapping[int, NDArray[np.uint8]]
     ) -> tuple[range, list[NDArray[np.uint8]]]:

@@ -49,7 +49,7 @@ class Sums:
         return Sketch(self._weights, self._sums.reshape(TRIALS, -1))
 
     def _add_in_c(self, weights: NDArray[np.uint8], parts: Sequence[NDArray[np.uint8]]) -> None:
-        starts = np.concatenate([part.ctypes.data + self._width * np.arange(len(part)) for part in parts])
+        starts = row_starts(parts)
         # C takes four rows at a time, so the last row is repeated with a weight of zero.
         rows = np.concatenate([starts, np.repeat(starts[-1], -len(starts) % 4)], dtype=np.int64)
         padded = np.zeros((TRIALS, len(rows)), np.uint8)
@@ -68,6 +68,11 @@ class Sums:
                 values = table.take(rows[top : top + 256, left : left + 128], axis=0)
                 sums = (factors @ values.reshape(len(values), -1)).astype(np.int32).reshape(TRIALS, -1, 4)
                 self._sums[:, :, left : left + sums.shape[1]] += sums.swapaxes(1, 2)
+
+
+def row_starts(parts: Sequence[NDArray[np.uint8]]) -> NDArray[np.int64]:
+    """The address of each row of these contiguous arrays."""
+    return np.concatenate([part.ctypes.data + part.shape[1] * np.arange(len(part)) for part in parts])
 
 
 def count_codes(packed: NDArray[np.uint8]) -> NDArray[np.int64]:

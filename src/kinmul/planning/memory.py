@@ -71,8 +71,10 @@ class MemoryBudget:
 def tile_task_bytes(plan: Plan) -> int:
     entries = math.prod(plan.tile_shape)
     made = entries * (
-        plan.entry_type.itemsize * len(plan.products) + (4 if plan.reducer.stores_product else 32)
+        plan.entry_type.itemsize * plan.most_products + (4 if plan.reducer.stores_product else 32)
     )
+    if plan.screened:  # a recount holds the tile's rows
+        made += (sum(plan.tile_shape) + 4 * chunk_rows(plan.markers)) * row_bytes(plan.markers)
     return 2 * plan.needed * piece_bytes(plan) + made + 3 * 4 * TRIALS * plan.markers + terms_bytes(plan)
 
 
@@ -84,6 +86,7 @@ def product_bytes(plan: Plan) -> int:
     tall, wide = plan.stripe_bands
     rows = tall * plan.tile_shape[0] + wide * plan.tile_shape[1] + 4 * chunk_rows(plan.markers)
     reduced = 32 * (plan.systematic and not plan.reducer.stores_product)
+    reduced += 4 * plan.systematic * (plan.most_products - len(plan.products))
     inputs = rows * row_bytes(plan.markers) + terms_bytes(plan)
     return inputs + (16 + reduced) * math.prod(plan.reply_shape) + _reply_bytes(plan)
 

@@ -183,6 +183,20 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return self.a.markers
 
     @property
+    def has_missing(self) -> bool:
+        return self.a.missing + self.b.missing > 0
+
+    @cached_property
+    def most_products(self) -> int:
+        """That a tile may hold."""
+        return max(len(self.products), len(self.reducer.codings(has_missing=self.has_missing)))
+
+    @property
+    def screened(self) -> bool:
+        """Whether only the first of the reducer's products is coded. See `analyses/screen.py`."""
+        return len(self.products) < self.most_products
+
+    @property
     def tile_shape(self) -> tuple[int, int]:
         height, width = self.block_shape
         return (height, width) if self.systematic else (self.p * height, self.q * width)

@@ -141,6 +141,9 @@ def workers_for(needed: int) -> int:
 
 def products_of(request: Request) -> tuple[Product, ...]:
     codings = request.reducer.codings(has_missing=bool(request.a.missing or request.b.missing))
+    missing_share = sum(side.missing / (side.samples * side.markers) for side in (request.a, request.b)) / 2
+    if request.reducer.screens(request.a.markers, missing_share):
+        codings = codings[:1]
     bounds = request.rounding.bounds if request.rounding else ()
     products = [Product(CALLED, CALLED, -bound, bound, limb) for limb, bound in enumerate(bounds)]
     if codings and (rounding := request.rounding) and rounding.leaves_out_some(request.a.markers):

@@ -11,6 +11,10 @@ from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol import models
 
 _FILTERS = {"geno": "a missing call rate above {}", "maf": "a minor allele frequency below {}"}
+_SCREENED = (
+    "Pairs were screened by one product, with a bound that loses none, and the remaining pairs were counted "
+    "exactly from their genotypes."
+)
 
 
 def provenance(
@@ -46,6 +50,7 @@ def methods(plan: Plan, a: CohortFacts, b: CohortFacts, version: str, *, inputs:
         _arithmetic(plan),
         "Every tile of every product was verified against the original genotypes by Freivalds' test, which "
         f"a wrong tile passes with probability below 2^{ERROR_BOUND_LOG2}.",
+        _SCREENED if plan.screened else "",
         plan.reducer.describe_reduction(),
         plan.rounding.describe() if plan.rounding else "",
         f"The BLAKE3 content hash of the input is {a.digest}."

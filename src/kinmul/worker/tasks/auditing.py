@@ -67,8 +67,12 @@ async def _compare(
 ) -> Ending:
     """The replies are right. So the checker was wrong, unless the disputed tile is not what they make."""
     plan, threads = context.plan, context.equipment.tile_threads
-    # The second time shows a reducer that does not repeat itself, with which nobody could agree.
-    first, reduced = [await reducing.reduce(context, tile, products, effort) for _ in range(2)]
+    products, first = await reducing.make(context, tile, products, effort)
+    if len(products) > len(plan.products) and not await sketching.passes(context, tile, products, effort):
+        detail = f"tile {tile} fails its check, also when {context.equipment.name} completes it. {_REMEDY}"
+        return Ending(status="error", detail=detail)
+    # This shows a reducer that does not repeat itself, or two screens that differ. Nobody could agree then.
+    reduced = await reducing.reduce(context, tile, products, effort)
 
     def is_right(piece: Piece) -> bool:
         try:

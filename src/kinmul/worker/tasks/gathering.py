@@ -56,6 +56,8 @@ def pack(plan: Plan, products: Products, stored: bytes) -> bytes:
 def unpack(plan: Plan, piece: Piece) -> Products:
     (height, width), count = plan.tile_shape, len(plan.products)
     packed = _parts(plan, piece)[0]
+    if storage.expanded_bytes(packed) > count * height * width * plan.entry_type.itemsize:
+        count = plan.most_products
     if not storage.holds(packed, count * height * width * np.dtype(plan.entry_type).itemsize):
         raise Unreadable(piece.tag.point)
     try:
@@ -94,9 +96,10 @@ class Gathered:
         ]
 
     def products(self, tile: int) -> Products:
+        """The coded ones, without any that a screened tile's maker has added."""
         plan, layers, point = self.plan, iter(self.layers()), self.plan.point_of(tile)
         if point in self.pieces:
-            return unpack(plan, self.pieces[point])
+            return unpack(plan, self.pieces[point])[: len(plan.products)]
         products = []
         for product in plan.products:
             pieces = {prime: next(layers) for prime in product.primes_from(plan.primes)}
@@ -109,7 +112,7 @@ class Gathered:
     def _residues(self, point: int, piece: Piece) -> list[Residues]:
         plan, layers, offset = self.plan, [], 0
         if is_tile(plan, point):
-            products = zip(plan.products, unpack(plan, piece), strict=True)
+            products = zip(plan.products, unpack(plan, piece), strict=False)
             return [
                 (entries % prime).astype(residue_type(prime))
                 for product, entries in products

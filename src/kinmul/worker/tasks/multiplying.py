@@ -66,7 +66,7 @@ async def _make(
         return await threads.run(effort, lambda: _pieces(*work))
     products = await threads.run(effort, lambda: _raw_products(*work))
     tile = plan.tile_at(task.stripe, task.point) if sync else None
-    return await tile_tasks.finish(context, tile, products, effort)
+    return await tile_tasks.finish(context, tile, products, effort, threads)
 
 
 def _limbs(plan: Plan, counts: bytes) -> list[Terms]:

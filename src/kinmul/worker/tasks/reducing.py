@@ -1,5 +1,6 @@
 """Running a job's reducer on one tile's products."""
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -11,24 +12,52 @@ from kinmul.analyses.terms import unpack_counts
 from kinmul.arithmetic import kernel
 from kinmul.check.sums import count_codes
 from kinmul.errors import KinmulError
-from kinmul.worker.resources.turns import Effort
-from kinmul.worker.tasks import marker_counts, sketching
+from kinmul.worker.resources.turns import Effort, Threads
+from kinmul.worker.tasks import marker_counts, screening, sketching
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.gathering import Products
 
 
+async def make(
+    context: JobContext, tile: int, products: Products, effort: Effort, threads: Threads | None = None
+) -> tuple[Products, NDArray[np.generic]]:
+    """From a tile's coded products: all that its checker needs, and what its stored bytes expand to.
+
+    Any further counting runs on `threads`, which a task names if it has a product's turn.
+    """
+    if not context.plan.screened:
+        return products, await reduce(context, tile, products, effort)
+    exact = await _exact(context, tile, products, effort)
+    if (recounted := await screening.recount(context, exact, threads, effort)) is None:
+        products = [*products, *await screening.other_products(context, exact, threads, effort)]
+    return products, await _lay_out(context, replace(exact, products=products, recounted=recounted), effort)
+
+
 async def reduce(context: JobContext, tile: int, products: Products, effort: Effort) -> NDArray[np.generic]:
-    """What the tile's stored bytes must expand to."""
-    plan, equipment = context.plan, context.equipment
-    if plan.reducer.stores_product:
+    """What the tile's stored bytes must expand to, as a checker finds it."""
+    if context.plan.reducer.stores_product:
         return np.ascontiguousarray(products[0])
+    exact = await _exact(context, tile, products, effort)
+    if len(products) < context.plan.most_products:
+        exact = replace(
+            exact, recounted=await sketching.recount(context, tile, products[0], exact.counts, effort)
+        )
+    return await _lay_out(context, exact, effort)
+
+
+async def _exact(context: JobContext, tile: int, products: Products, effort: Effort) -> ExactTile:
+    plan = context.plan
     rows, columns = plan.samples_of(tile)
     counts, totals = [], []
     if plan.centred_by:
         totals = [await _totals(context, side, span, effort) for side, span in enumerate((rows, columns))]
     if plan.reducer.needs_counts:
         counts = [await _counts(context, side, span, effort) for side, span in enumerate((rows, columns))]
-    exact = ExactTile(products, rows, columns, plan.markers, counts, plan.rounding, context.centring, totals)
+    return ExactTile(products, rows, columns, plan.markers, counts, plan.rounding, context.centring, totals)
+
+
+async def _lay_out(context: JobContext, exact: ExactTile, effort: Effort) -> NDArray[np.generic]:
+    plan, equipment = context.plan, context.equipment
     return await equipment.tile_threads.run(
         effort, lambda: equipment.drill.reduced(plan.reducer.laid_out(exact))
     )

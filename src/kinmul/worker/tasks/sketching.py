@@ -5,7 +5,7 @@ belong to a tile, and what their codes stand for, comes from `kinmul.check`.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -16,6 +16,8 @@ from kinmul.analyses.grm import GrmReducer
 from kinmul.check import codings, freivalds, rows, terms
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Expectation, Sketch
+from kinmul.check.pairs import candidates
+from kinmul.check.pairs import recount as recount_pairs
 from kinmul.check.sums import Sums
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import marker_counts
@@ -39,11 +41,13 @@ def tile_rows(context: JobContext, tile: int) -> tuple[range, range]:
     return rows.of_tile(tile, (down * plan.block_shape[0], across * plan.block_shape[1]), plan.b.samples)
 
 
-async def required(context: JobContext, effort: Effort) -> list[Required]:
-    """What each of a tile's products must be."""
+async def required(context: JobContext, effort: Effort, *, completed: bool = False) -> list[Required]:
+    """What each of a tile's products must be. A screened tile has only the first, unless `completed`."""
     plan, each = context.plan, codings.EACH_GENOTYPE
     has_missing = plan.a.missing + plan.b.missing > 0
     pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)
+    if plan.screened and plan.reducer.kind == "kinship" and not completed:
+        pairs = pairs[:1]
     ordinary = [Required(((left,), (right,)), freivalds.expected) for left, right in pairs]
     if not (isinstance(reducer := plan.reducer, GrmReducer) and (rounding := plan.rounding)):
         return ordinary
@@ -69,7 +73,8 @@ async def passes(
     context: JobContext, tile: int, products: list[NDArray[np.signedinteger]], effort: Effort
 ) -> bool:
     """Freivalds' test of each of a tile's products."""
-    for product, entries in zip(await required(context, effort), products, strict=True):
+    wanted = await required(context, effort, completed=len(products) > 1)
+    for product, entries in zip(wanted, products, strict=True):
         left, right = await _tile_sketches(context, tile, product, effort)
         test = partial(freivalds.passes, entries, left, right, product.expected)
         if not await context.equipment.tile_threads.run(effort, test):
@@ -77,6 +82,35 @@ async def passes(
             return False
         del left, right, test  # or they would still be held while the next are made
     return True
+
+
+async def recount(
+    context: JobContext,
+    tile: int,
+    entries: NDArray[np.signedinteger],
+    counts: Sequence[NDArray[np.int64]],
+    effort: Effort,
+) -> NDArray[np.integer]:
+    """A screened tile's `recounted`, by the check's own screen and count. `entries` must have passed."""
+    plan, equipment, spans = context.plan, context.equipment, tile_rows(context, tile)
+    [product] = await required(context, effort)
+    screen = partial(
+        candidates, entries, product.views[0][0], counts, plan.markers, plan.reducer.minimum or 0
+    )
+    pairs = await equipment.tile_threads.run(effort, screen)
+    if plan.reducer.within:
+        pairs = pairs[spans[0].start + pairs[:, 0] < spans[1].start + pairs[:, 1]]
+    if not len(pairs):
+        return np.empty((0, 7), np.int64)
+    parts, places = [], []
+    for side, source in enumerate(await context.sides()):
+        indices, within_them = (await _chunking(context, side)).locate(spans[side].start + pairs[:, side])
+        loaded = await equipment.inputs.load(source, indices, effort)
+        await equipment.tile_threads.run(effort, partial(equipment.inputs.verify, source, loaded))
+        parts.append([loaded[index].reshape(-1, -(-plan.markers // 4)) for index in indices])
+        places.append(within_them)
+    found = await equipment.tile_threads.run(effort, partial(recount_pairs, parts, np.column_stack(places)))
+    return np.column_stack([pairs, found])
 
 
 async def prepare(context: JobContext, tile: int, effort: Effort) -> None:

@@ -19,7 +19,7 @@ from kinmul.protocol.replies import Piece, Tag, seal
 from kinmul.protocol.tasks import DECODED, Check, Decode, Fault, Status
 from kinmul.protocol.vouchers import voucher
 from kinmul.worker.resources.room import Claim
-from kinmul.worker.resources.turns import Effort
+from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.segments.held import Result
 from kinmul.worker.tasks import reducing, sketching
 from kinmul.worker.tasks.context import JobContext
@@ -53,12 +53,14 @@ class Finished(NamedTuple):
         return len(self.packed) + (0 if self.stored is self.packed else len(self.stored))
 
 
-async def finish(context: JobContext, tile: int | None, products: Products, effort: Effort) -> Finished:
+async def finish(
+    context: JobContext, tile: int | None, products: Products, effort: Effort, threads: Threads | None = None
+) -> Finished:
     plan, equipment = context.plan, context.equipment
     if tile is None:
         return Finished(await equipment.tile_threads.run(effort, lambda: pack(plan, products, b"")), b"", "")
     products[0] = equipment.drill.decoded(products[0])
-    reduced = await reducing.reduce(context, tile, products, effort)
+    products, reduced = await reducing.make(context, tile, products, effort, threads)
 
     def store() -> Finished:
         name = digest(stored := storage.compress(reduced))

@@ -1,0 +1,62 @@
+"""Rules out most pairs of a kinship job by its first product alone.
+
+A pair's distance is its two samples' squared norms over their shared markers, less twice that product. A
+sample's norm there is at least its whole norm less the other's missing calls. And a pair reaches the kinship
+t only if its distance is at most (2 − 4t) · min(het), where a whole sample's het is never less than the
+shared. journal/screening-kinship.md has the proof.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.interface import ExactTile
+
+_STEP = 1 << 17  # entries at a time, so that the temporaries stay in the cache
+# Two machines recount a pair in about the time that the other products take for so many entries.
+_ENTRIES_PER_RECOUNT = 32
+
+
+def pays(minimum: float | None, markers: int, missing_share: float) -> bool:
+    """Whether few pairs of strangers would survive. A wrong guess costs only time.
+
+    Their kinship is under 2 / √markers in 49 cases of 50, and the bound adds the share of missing calls.
+    """
+    return minimum is not None and minimum > 2 / math.sqrt(markers) + missing_share
+
+
+def most_survivors(tile: ExactTile) -> int:
+    """Beyond this the other products are quicker. They also pay for each row, which counts in a thin tile."""
+    height, width = len(tile.rows), len(tile.columns)
+    return height * width // _ENTRIES_PER_RECOUNT + 2 * (height + width)
+
+
+def survivors(
+    tile: ExactTile, minimum: float, *, has_missing: bool, within: bool, most: float = math.inf
+) -> NDArray[np.intp] | None:
+    """The (row, column) of each pair that may reach the minimum, in order. None if they are over `most`."""
+    # A distance is a whole number, so the 1 more than covers the rounding here and in the kinship itself.
+    (norm_a, lost_a, reach_a), (norm_b, lost_b, reach_b) = (
+        (
+            zeros + twos if has_missing else ones + 4 * twos,  # of CENTRED, or of DOSAGE
+            tile.markers - (zeros + ones + twos),
+            (max(0.0, 2 - 4 * minimum) * ones).astype(np.int64) + 1,
+        )
+        for zeros, ones, twos, _ in (counts.T for counts in tile.counts)
+    )
+    # A first pass takes the mean of the two reaches for the lesser, so that rows and columns come apart.
+    bar_a = ((2 * (norm_a - lost_a) - reach_a) // 4).astype(np.int32)
+    bar_b = ((2 * (norm_b - lost_b) - reach_b) // 4).astype(np.int32)
+    product, step, found, count = tile.unpadded[0], max(1, _STEP // len(tile.columns)), [], 0
+    for top in range(0, len(tile.rows), step):
+        near = product[top : top + step] - bar_b >= bar_a[top : top + step, None]
+        i, j = np.divmod(np.flatnonzero(near) + top * len(tile.columns), len(tile.columns))
+        least = norm_a[i] - lost_b[j] + norm_b[j] - lost_a[i] - 2 * product[i, j].astype(np.int64)
+        kept = least <= np.minimum(reach_a[i], reach_b[j])
+        if within:
+            kept &= i + tile.rows.start < j + tile.columns.start
+        found.append(np.stack([i[kept], j[kept]], axis=1))
+        if (count := count + len(found[-1])) > most:
+            return None
+    return np.concatenate(found)
