@@ -3,8 +3,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kinmul.check import freivalds
+from kinmul.check import freivalds, library
 from tests import matrices
+
+
+@pytest.fixture(scope="module", params=library.usable_paths(), autouse=True)
+def path(request):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("KINMUL_CHECK", request.param)
+        yield request.param
 
 
 def sketch_of(rows):
@@ -37,6 +44,16 @@ def test_sums_are_exact_at_the_largest_weights_and_entries():
         assert set(freivalds.observed(entries, full[:, :300], full)) == {value * 255 * 255 * 300 * 20_000}
     sketch = freivalds.Sketch(full, np.full((freivalds.TRIALS, 200_000), 510 * 20_000, np.int32))
     assert set(freivalds.expected(sketch, sketch)) == {(510 * 20_000) ** 2 * 200_000}
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (15, 17), (16, 16), (255, 513), (257, 511), (530, 1040)], ids=str)
+def test_every_entry_is_weighed_at_any_shape(shape):
+    entries = np.random.default_rng(0).integers(-(2**31), 2**31, shape, np.int32)
+    left, right = map(freivalds.fresh_weights, shape)
+    wanted = ((left @ entries.astype(np.int64)).astype(object) * right.astype(object)).sum(axis=1).tolist()
+    assert freivalds.observed(entries, left, right) == freivalds.observed(entries.T, right, left) == wanted
+    with pytest.raises(ValueError, match="do not fit"):
+        freivalds.observed(entries, left, right[:, 1:])
 
 
 def test_the_bound_is_under_the_promised_one():

@@ -3,14 +3,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kinmul.check import codings, sums, trial
+from kinmul.check import codings, library, sums, trial
 from kinmul.check.freivalds import TRIALS
 from tests.kernel import plain
 
 CODINGS = [codings.ALLELES, codings.ALLELES_LESS_ONE, codings.IS_HETEROZYGOUS, codings.IS_CALLED]
 
 
-@pytest.fixture(scope="module", params=sums.usable_paths(), autouse=True)
+@pytest.fixture(scope="module", params=library.usable_paths(), autouse=True)
 def path(request):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("KINMUL_CHECK", request.param)

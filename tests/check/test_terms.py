@@ -7,7 +7,8 @@ import pytest
 
 from kinmul.arithmetic.coding import encode
 from kinmul.check import codings, freivalds, terms, trial
-from kinmul.check.sums import Sums, usable_paths
+from kinmul.check.library import usable_paths
+from kinmul.check.sums import Sums
 from kinmul.data.packing import pack
 from kinmul.protocol.tasks import Audit
 from kinmul.worker import service

@@ -7,7 +7,7 @@ import pytest
 
 from kinmul.arithmetic.kernel import chosen, library
 from kinmul.arithmetic.kernel.operand import Share
-from kinmul.check import sums
+from kinmul.check.library import usable_paths
 from tests import needs
 
 
@@ -18,7 +18,7 @@ def test_every_path_that_the_cpu_has_was_built():
     flags = set(Path("/proc/cpuinfo").read_text().split())
     needs = {"avx512vnni": {"avx512bw", "avx512vl", "avx512_vnni"}, "avx2": {"avx2"}, "numpy": set()}
     wanted = [name for name in needs if needs[name] <= flags]
-    assert [kernel.name() for kernel in chosen.usable()] == sums.usable_paths() == wanted
+    assert [kernel.name() for kernel in chosen.usable()] == usable_paths() == wanted
 
 
 def test_the_environment_can_name_a_path(monkeypatch, kernel):

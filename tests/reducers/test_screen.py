@@ -10,8 +10,8 @@ from kinmul.analyses.interface import ExactTile
 from kinmul.analyses.kinship import KinshipReducer
 from kinmul.arithmetic.kernel import Stop, count_codes
 from kinmul.arithmetic.kernel import pairs as makers
+from kinmul.check import library
 from kinmul.check import pairs as checkers
-from kinmul.check import sums
 from kinmul.data.chunks import MAX_MARKERS
 from kinmul.data.packing import pack
 from kinmul.worker import service
@@ -88,7 +88,7 @@ def test_every_path_recounts_as_a_direct_count_does(markers, monkeypatch):
         np.testing.assert_array_equal(
             makers.count_pairs(parts, parts, pairs, markers, Stop(), path), expected
         )
-    for path in sums.usable_paths():
+    for path in library.usable_paths():
         monkeypatch.setenv("KINMUL_CHECK", path)
         np.testing.assert_array_equal(checkers.recount([parts, parts], pairs), expected)
 

@@ -37,7 +37,10 @@ class AboveReducer(Reducer, frozen=True, tag="above"):
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:
         """ENTRY records, ordered by row and then column."""
         [entries] = tile.unpadded
-        rows, columns = np.divmod(np.flatnonzero(entries >= math.ceil(self.minimum or 0)), len(tile.columns))
+        least = math.ceil(self.minimum or 0)
+        reaching = np.flatnonzero(entries.max(axis=1) >= least)  # one pass that writes nothing
+        nth, columns = np.divmod(np.flatnonzero(entries[reaching] >= least), len(tile.columns))
+        rows = reaching[nth]
         found = np.empty(len(rows), ENTRY)
         found["row"], found["column"] = rows + tile.rows.start, columns + tile.columns.start
         found["value"] = entries[rows, columns]

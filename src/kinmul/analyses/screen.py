@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.interface import ExactTile
 
-_STEP = 1 << 17  # entries at a time, so that the temporaries stay in the cache
+_STEP = 1 << 16  # entries at a time, so that the temporaries stay in the cache
 # Two machines recount a pair in about the time that the other products take for so many entries.
 _ENTRIES_PER_RECOUNT = 32
 
@@ -48,9 +48,12 @@ def survivors(
     # A first pass takes the mean of the two reaches for the lesser, so that rows and columns come apart.
     bar_a = ((2 * (norm_a - lost_a) - reach_a) // 4).astype(np.int32)
     bar_b = ((2 * (norm_b - lost_b) - reach_b) // 4).astype(np.int32)
-    product, step, found, count = tile.unpadded[0], max(1, _STEP // len(tile.columns)), [], 0
+    product, step = tile.unpadded[0], max(1, _STEP // len(tile.columns))
+    found, count = [np.empty((0, 2), np.intp)], 0
     for top in range(0, len(tile.rows), step):
         near = product[top : top + step] - bar_b >= bar_a[top : top + step, None]
+        if not near.any():
+            continue
         i, j = np.divmod(np.flatnonzero(near) + top * len(tile.columns), len(tile.columns))
         least = norm_a[i] - lost_b[j] + norm_b[j] - lost_a[i] - 2 * product[i, j].astype(np.int64)
         kept = least <= np.minimum(reach_a[i], reach_b[j])

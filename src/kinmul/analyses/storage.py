@@ -25,7 +25,7 @@ def expand(data: bytes | memoryview) -> bytes:
     return bytes(blosc.decompress(data))
 
 
-def expanded_bytes(data: bytes | memoryview) -> int:
+def expanded_bytes(data: bytes) -> int:
     """From Blosc's header."""
     return int.from_bytes(data[4:8], "little")
 

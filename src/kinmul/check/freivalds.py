@@ -12,6 +12,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.check.library import call, path
+
 TRIALS = 10
 ERROR_BOUND_LOG2 = -7 * TRIALS
 
@@ -55,6 +57,10 @@ def expected(left: Sketch, right: Sketch) -> list[int]:
 
 def observed(entries: NDArray[np.integer], left: NDArray[np.uint8], right: NDArray[np.uint8]) -> list[int]:
     """sᵀ·C·r for each trial, exactly, for any entries of up to 32 bits, and for signed ones of 64."""
+    if (left.shape, right.shape) != tuple((TRIALS, size) for size in entries.shape):
+        raise ValueError(f"weights of {left.shape} and {right.shape} do not fit entries of {entries.shape}")
+    if entries.dtype == np.int32 and path() != "numpy":
+        return _observed_in_c(entries, left, right)
     if entries.dtype == np.int64:
         halves = (entries >> 32).astype(np.int32), entries.astype(np.uint32)
         upper, lower = (observed(half, left, right) for half in halves)
@@ -73,3 +79,14 @@ def observed(entries: NDArray[np.integer], left: NDArray[np.uint8], right: NDArr
         for half, shift in ((sums >> 27, 27), (sums & ((1 << 27) - 1), 0)):  # 2²⁸ rows · 255 · 2²⁷ < 2⁶³
             totals += np.einsum("tr,rt->t", left, half, dtype=np.int64).astype(object) << shift
     return list(totals)
+
+
+def _observed_in_c(
+    entries: NDArray[np.integer], left: NDArray[np.uint8], right: NDArray[np.uint8]
+) -> list[int]:
+    totals, weights = (
+        np.empty((TRIALS, 16), np.uint8),
+        (np.ascontiguousarray(each, np.uint8) for each in (left, right)),
+    )
+    call(f"weigh_entries_{path()}", np.ascontiguousarray(entries), *entries.shape, *weights, totals)
+    return [int.from_bytes(total.tobytes(), "little", signed=True) for total in totals]

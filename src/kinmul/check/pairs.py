@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.check import sums
+from kinmul.check import library, sums
 from kinmul.check.codings import Coding
 
 _SCALE = 1 << 20
@@ -36,7 +36,7 @@ def candidates(
     own = [side @ squares - squares.max() * (markers - side[:, :3].sum(axis=1)) for side in counts]
     entries, halves = entries[: len(own[0]), : len(own[1])], (own[1] // 2).astype(np.int32)
     found = [np.empty((0, 2), np.intp)]
-    step = max(_ROWS, (1 << 17) // len(halves))
+    step = max(_ROWS, (1 << 16) // len(halves))
     best = np.concatenate(
         [(entries[top : top + step] - halves).max(axis=1) for top in range(0, len(entries), step)]
     )
@@ -60,15 +60,17 @@ def recount(sides: Sequence[Sequence[NDArray[np.uint8]]], pairs: NDArray[np.intp
     sides = [[np.ascontiguousarray(part, np.uint8) for part in side] for side in sides]
     [width] = {part.shape[1] for side in sides for part in side}
     tallies = np.empty((len(pairs), 5), np.int64)
-    if sums.path() == "numpy":
+    if library.path() == "numpy":
         first, second = ([row for part in side for row in part] for side in sides)
         for at, (row, column) in enumerate(pairs):
             tallies[at] = _tally(first[row], second[column])
     else:
         order = np.argsort(pairs[:, 1] // _ROWS, kind="stable")
         starts = [sums.row_starts(side)[chosen] for side, chosen in zip(sides, pairs[order].T, strict=True)]
-        wide = sums.path() != "avx2" and sums.call("runs_vector_popcount")
-        sums.call("tally_pairs_wide" if wide else "tally_pairs", *starts, order, len(pairs), width, tallies)
+        wide = library.path() != "avx2" and library.call("runs_vector_popcount")
+        library.call(
+            "tally_pairs_wide" if wide else "tally_pairs", *starts, order, len(pairs), width, tallies
+        )
     lacking, first_only, second_only, both, opposite = tallies.T
     return np.column_stack([4 * width - lacking, both, opposite, first_only + both, second_only + both])
 

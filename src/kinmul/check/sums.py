@@ -4,17 +4,14 @@ A packed byte holds four markers, the first in its lowest two bits. Sums are kep
 `sums[trial, position, byte]` is for marker 4 · byte + position.
 """
 
-import ctypes
-import importlib.util
-import os
 from collections.abc import Sequence
-from functools import cache
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.check.codings import EACH_GENOTYPE, Coding
 from kinmul.check.freivalds import TRIALS, Sketch
+from kinmul.check.library import call, path
 
 MOST_ROWS = ((1 << 31) - 1) // (2 * 255)  # whose weighted sums fit 32 bits
 _CELL = 16  # as in c/sums.c, which writes whole cells
@@ -96,32 +93,3 @@ def count_by_marker(packed: NDArray[np.uint8], markers: int) -> NDArray[np.int64
         sums.add(0, [packed])
         counts.append(sums.sketch().sums[0].reshape(4, -1).T.ravel()[:markers])
     return np.stack([*counts, len(packed) - np.sum(counts, axis=0)], axis=1, dtype=np.int64)
-
-
-@cache
-def usable_paths() -> list[str]:
-    """The fastest first. Without a compiler the package is installed with numpy's alone."""
-    return [*(name for name in ("avx512vnni", "avx2") if _library() and call(f"runs_{name}")), "numpy"]
-
-
-def path() -> str:
-    """The fastest, unless KINMUL_CHECK names another."""
-    wanted = os.environ.get("KINMUL_CHECK") or usable_paths()[0]
-    if wanted not in usable_paths():
-        raise ValueError(f"KINMUL_CHECK is {wanted!r}, but this machine can run only {usable_paths()}")
-    return wanted
-
-
-def call(function: str, *arguments: NDArray[np.generic] | int) -> int:
-    """ctypes lets other threads run meanwhile."""
-    converted = [
-        ctypes.c_int64(each) if isinstance(each, int) else ctypes.c_void_p(each.ctypes.data)
-        for each in arguments
-    ]
-    return int(getattr(_library(), function)(*converted))
-
-
-@cache
-def _library() -> ctypes.CDLL | None:
-    spec = importlib.util.find_spec("kinmul.check._compiled")
-    return ctypes.CDLL(spec.origin) if spec else None

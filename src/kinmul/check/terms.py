@@ -12,7 +12,7 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.check import sums
+from kinmul.check import library
 from kinmul.check.freivalds import TRIALS, Sketch
 
 _SLAB = 4096  # markers whose terms are worked out at a time, so that only the result is large
@@ -66,14 +66,14 @@ def digit(terms: NDArray[np.int64], *, place: int, places: int, bits: int) -> ND
 def expected(left: Sketch, right: Sketch, terms: NDArray[np.int32]) -> list[int]:
     """sᵀ·C·r for each trial. Each sketch is three, end to end: of where the genotype is 0, 1 and 2."""
     lefts, rights = (each.sums.reshape(TRIALS, 3, 4, -1) for each in (left, right))
-    if sums.path() == "numpy":
+    if library.path() == "numpy":
         return _expected_in_numpy(lefts, rights, terms, left.weights.shape[1])
     markers, stride = terms.shape[2], lefts.shape[3]
     if rights.shape != lefts.shape or terms.shape[:2] != (3, 3) or markers > 4 * stride:
         raise ValueError(f"terms of shape {terms.shape} do not fit sketches of {lefts.shape}, {rights.shape}")
     lefts, rights, terms = (np.ascontiguousarray(each, np.int32) for each in (lefts, rights, terms))
     totals = np.empty((TRIALS, 16), np.uint8)
-    sums.call("weigh_terms", lefts, rights, stride, terms, markers, totals)
+    library.call("weigh_terms", lefts, rights, stride, terms, markers, totals)
     return [int.from_bytes(total.tobytes(), "little", signed=True) for total in totals]
 
 

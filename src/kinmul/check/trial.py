@@ -2,10 +2,11 @@
 
 import numpy as np
 
-from kinmul.check import terms
+from kinmul.check import pairs, terms
 from kinmul.check.codings import ALLELES_LESS_ONE
-from kinmul.check.freivalds import TRIALS, Sketch
-from kinmul.check.sums import Sums, count_codes, path
+from kinmul.check.freivalds import TRIALS, Sketch, observed
+from kinmul.check.library import path
+from kinmul.check.sums import Sums, count_codes
 
 
 class WrongSums(ArithmeticError):
@@ -20,11 +21,30 @@ def prove() -> None:
                 f"the {path()} check miscounts {height} rows of {4 * width:,} markers on this machine; "
                 "take it out of the pool, or try KINMUL_CHECK=numpy"
             )
-    if not _weighs_terms():
-        raise WrongSums(
-            f"the {path()} check miscounts sums of terms on this machine; take it out of the pool, or try "
-            "KINMUL_CHECK=numpy"
-        )
+    for what, is_right in (
+        ("sums of terms", _weighs_terms),
+        ("tiles", _weighs_entries),
+        ("pairs", _recounts),
+    ):
+        if not is_right():
+            raise WrongSums(
+                f"the {path()} check miscounts {what} on this machine; take it out of the pool, or try "
+                "KINMUL_CHECK=numpy"
+            )
+
+
+def _weighs_entries() -> bool:
+    rng = np.random.default_rng(0)
+    entries = rng.integers(-(1 << 31), 1 << 31, (261, 37), np.int32)
+    left, right = (rng.integers(0, 256, (TRIALS, size), np.uint8) for size in entries.shape)
+    return observed(entries, left, right) == list((left @ entries.astype(np.int64) * right).sum(axis=1))
+
+
+def _recounts() -> bool:
+    a, b = codes = np.random.default_rng(0).integers(0, 4, (2, 333, 4))
+    rows, shared = [(codes @ [1, 4, 16, 64]).astype(np.uint8)], (a < 3) & (b < 3)
+    wanted = [int(each[shared].sum()) for each in (shared, a * b == 1, abs(a - b) == 2, a == 1, b == 1)]
+    return np.array_equal(pairs.recount([rows, rows], np.array([[0, 1]])), [wanted])
 
 
 def _weighs_terms() -> bool:

@@ -1,4 +1,5 @@
-/* The check's count of single pairs of packed rows. Like sums.c, it takes nothing from the product's kernel. */
+/* The check's count of single pairs of packed rows. Like sums.c, it takes nothing from the product's kernel.
+ */
 #include <stdint.h>
 #include <string.h>
 
@@ -46,15 +47,16 @@ static inline __attribute__((always_inline)) void tally(const uint8_t *const *fi
     }
 }
 
-__attribute__((target("popcnt"))) void tally_pairs(const uint8_t *const *firsts, const uint8_t *const *seconds,
-                                                   const int64_t *places, int64_t pairs, int64_t width,
-                                                   struct tally *out) {
+__attribute__((target("popcnt"))) void tally_pairs(const uint8_t *const *firsts,
+                                                   const uint8_t *const *seconds, const int64_t *places,
+                                                   int64_t pairs, int64_t width, struct tally *out) {
     tally(firsts, seconds, places, pairs, width, out);
 }
 
-__attribute__((target("avx512vpopcntdq"))) void
-tally_pairs_wide(const uint8_t *const *firsts, const uint8_t *const *seconds, const int64_t *places,
-                 int64_t pairs, int64_t width, struct tally *out) {
+__attribute__((target("avx512vpopcntdq"))) void tally_pairs_wide(const uint8_t *const *firsts,
+                                                                 const uint8_t *const *seconds,
+                                                                 const int64_t *places, int64_t pairs,
+                                                                 int64_t width, struct tally *out) {
     tally(firsts, seconds, places, pairs, width, out);
 }
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -15,7 +16,7 @@ from kinmul.arithmetic.kernel import Entries, Residues, residue_type
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.planning import costs
 from kinmul.planning.plan import Plan
-from kinmul.protocol import replies
+from kinmul.protocol import bitpacking, replies
 from kinmul.protocol.replies import Piece, Tag
 from kinmul.protocol.tasks import DECODED, Audit, Check, Decode, Fault, Source
 from kinmul.worker.peers import StillComing
@@ -49,22 +50,39 @@ def pack(plan: Plan, products: Products, stored: bytes) -> bytes:
     """
     if plan.reducer.stores_product:
         return stored or storage.compress_tile(products[0])
-    packed = storage.compress(np.concatenate(products, dtype=plan.entry_type))
-    return b"".join([len(packed).to_bytes(_LENGTH_BYTES), packed, stored])
+    if _is_bit_packed(plan):
+        parts = [part for product in products for part in bitpacking.pack(product)]
+    else:
+        parts = [memoryview(storage.compress(np.concatenate(products, dtype=plan.entry_type)))]
+    return b"".join([sum(map(len, parts)).to_bytes(_LENGTH_BYTES), *parts, stored])
 
 
 def unpack(plan: Plan, piece: Piece) -> Products:
-    (height, width), count = plan.tile_shape, len(plan.products)
-    packed = _parts(plan, piece)[0]
-    if storage.expanded_bytes(packed) > count * height * width * plan.entry_type.itemsize:
-        count = plan.most_products
-    if not storage.holds(packed, count * height * width * np.dtype(plan.entry_type).itemsize):
-        raise Unreadable(piece.tag.point)
     try:
-        entries = np.frombuffer(storage.expand(packed), plan.entry_type)
-        return list(entries.reshape(count, height, width))
+        return (_unpack_bits if _is_bit_packed(plan) else _expand)(plan, _parts(plan, piece)[0])
     except (RuntimeError, ValueError):
         raise Unreadable(piece.tag.point) from None
+
+
+def _is_bit_packed(plan: Plan) -> bool:
+    return not plan.reducer.stores_product and plan.entry_type.itemsize == 4
+
+
+def _unpack_bits(plan: Plan, packed: memoryview) -> Products:
+    products: Products = []
+    while len(products) < len(plan.products) or (packed and len(products) < plan.most_products):
+        entries, packed = bitpacking.unpack(packed, math.prod(plan.tile_shape))
+        products.append(entries.reshape(plan.tile_shape))
+    if packed or len(products) not in (len(plan.products), plan.most_products):
+        raise ValueError("it holds another number of products")
+    return products
+
+
+def _expand(plan: Plan, packed: memoryview) -> Products:
+    shape = len(plan.products), *plan.tile_shape
+    if not storage.holds(packed, math.prod(shape) * plan.entry_type.itemsize):
+        raise ValueError("it has another size")
+    return list(np.frombuffer(storage.expand(packed), plan.entry_type).reshape(shape))
 
 
 def stored_part(plan: Plan, piece: Piece) -> memoryview:
