@@ -11,6 +11,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Where decoding happens](where-decoding-happens.md)
 - [The check](the-check.md)
 - [A check that shares no code with the product](a-check-of-its-own.md)
+- [What an entry costs outside the kernel](what-an-entry-costs.md)
 - [Who may check a tile](who-may-check.md)
 - [Multiplying genotypes by genotypes](multiplying-genotypes.md)
 - [Real genotypes, and what a spare costs](real-genotypes-and-spares.md)
@@ -100,6 +101,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Files that list only variant sites](absent-sites.md)
 - [Kinship as plink2 gives it](kinship-as-plink2-gives-it.md)
+- [Screening kinship by one product](screening-kinship.md)
 - [An unrelated set, degrees of relationship, and verifying a .kin0 file](an-unrelated-set.md)
 - [Reducing on the workers, and keeping sparse answers small](reducing-on-the-workers.md)
 - [The browser makes the heat map](the-heat-map.md)

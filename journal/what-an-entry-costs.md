@@ -1,6 +1,6 @@
 # What an entry costs outside the kernel
 
-At 512 markers the kernel takes about 2 ns for an entry, and the steps around it took 5. They are timed by `python -m benchmarks.entry_costs`: a tile of 2,048², the best of 15, in nanoseconds of one pinned Zen 5 core of a busy machine.
+At 512 markers the kernel takes about 2 ns for an entry, and the steps around it took 4. They are timed by `python -m benchmarks.entry_costs`: a tile of 2,048², the best of 15, in nanoseconds of one pinned Zen 5 core of a busy machine.
 There a read of the tile takes 0.06, and a copy 0.16 to 0.20.
 
 | step, for a product that is not stored | before | now | floor |
