@@ -15,7 +15,7 @@ $(BIN)/uv:
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet uv
 
-.venv/installed: $(BIN)/uv pyproject.toml requirements.txt $(shell find src -name "*.[ch]")
+.venv/installed: $(BIN)/uv pyproject.toml requirements.txt src/kinmul/__init__.py $(shell find src -name "*.[ch]")
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python -r requirements.txt
 	find src -name "_compiled.*" -delete
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps --reinstall --editable .

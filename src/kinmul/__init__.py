@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     from kinmul.client.results.table import Table
     from kinmul.client.verify.verification import Verified, verify
 
-__version__ = "0.1.0"
+__version__ = "0.2.0"  # raise it for every release, together with the first line of CHANGELOG.md
 __all__ = [
     "Client",
     "Cohort",
