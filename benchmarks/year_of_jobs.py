@@ -95,7 +95,7 @@ _JOB = {
 }
 
 _TILES = f"""
-INSERT INTO tiles (job_id, tile, good, digest, size_bytes, checked_at)
+INSERT INTO segments (job_id, tile, good, digest, size_bytes, checked_at)
 SELECT {_id("j", "n")}, tile, true, {_digest("n", "tile")}, 4e6, now() - mod(n, 3600) * interval '1 s'
 FROM {_JOBS}, generate_series(0, CASE WHEN mod(n, 100) = 0 THEN 199 ELSE mod(n, 3) END) AS tile
 WHERE source = n AND NOT unfinished

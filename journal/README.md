@@ -59,6 +59,8 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 ## The ledger and the store
 
 - [Archiving behind the job](archiving-behind-the-job.md)
+- [The segment's format, and gateways](the-segments-format.md)
+- [Tasks of many tiles](tasks-of-many-tiles.md)
 - [Every ledger call is one message](one-message-transactions.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)

@@ -184,8 +184,8 @@ SCHEDULING = {
     ),
     "waiting is explained": ("job.py", "if self.finished:", "if True:", "promise 5"),
     "a takeover resumes": (
-        "state.py",
-        " if tile not in done",
+        "batching.py",
+        " if tile not in settled",
         "",
         "promise 6: a committed tile was made again",
     ),
@@ -216,8 +216,8 @@ SAFEGUARDS |= {
         r"promise 6: w\d+ has \d+ tasks",
     )
     for what, text in {
-        "products": "return len(slot.products) <",
-        "tile tasks": "return len(slot.tile_tasks) <",
+        "products": "return slot.queued <",
+        "tile tasks": "return slot.reviewing <",
     }.items()
 }
 
@@ -293,7 +293,7 @@ POLICIES = {
         "pass",
         "its_share",
     ),
-    "a laggard loses its queue": ("policies/lateness.py", "state.drop(waiting)", "pass", "costs_little"),
+    "a laggard loses its queue": ("policies/lateness.py", "state.take_back(waiting)", "pass", "costs_little"),
     "the slowest sets no pace": ("policies/lateness.py", "if slot != slowest", "", "sets_the_pace"),
     "a laggard can recover": (
         "policies/lateness.py",
@@ -303,7 +303,7 @@ POLICIES = {
     ),
     "a laggard is tried": (
         "policies/products.py",
-        " and queue[min(len(queue) - 1, slot.threads)].last_wave",
+        " and near_the_end(queue)",
         "",
         "was_away",
     ),
@@ -421,11 +421,11 @@ POLICIES = {
         "self._groups.grow",
         "a_point_moves",
     ),
-    "the window": ("policies/products.py", "if len(slot.held) < self._window:", "if True:", "far_ahead"),
+    "the window": ("policies/products.py", "if size_of(held) < self._window:", "if True:", "far_ahead"),
     "parity is outside the window": (
         "policies/products.py",
-        "sum(not run.stripe.last_wave for",
-        "sum(1 for",
+        " if not each.last_wave",
+        "",
         "small_window",
     ),
     "a check speaks for its maker": (

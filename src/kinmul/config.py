@@ -18,7 +18,7 @@ MIB = 1 << 20
 GIB = 1 << 30
 
 # A node owns this many consecutive ports, starting at its `port`, and more for the workers that it hosts.
-PORTS: dict[Role, int] = {"worker": 16, "coordinator": 2, "head": 20, "ledger": 2, "store": 9, "etcd": 3}
+PORTS: dict[Role, int] = {"worker": 16, "coordinator": 3, "head": 20, "ledger": 2, "store": 9, "etcd": 3}
 
 # A worker or driver serves on one port, and Ray needs three: it cannot reuse a killed process's for a minute.
 _PORTS_PER_PROCESS = 4
@@ -75,6 +75,11 @@ class Node(Section, frozen=True, kw_only=True):
     def driver_ports(self) -> list[int]:
         """The first driver has the node's second port, and any others have its last."""
         return [self.port + 1, *self.ports[len(self.ports) - self.drivers + 1 :]]
+
+    @property
+    def gateway_port(self) -> int:
+        """Of a coordinator's node."""
+        return self.port + 2
 
     @property
     def worker_names(self) -> list[str]:
@@ -182,6 +187,7 @@ class External(Section, frozen=True, kw_only=True):
     # See journal/stock-ray.md.
     ray_cpus: Annotated[float, Range(0.0001, _MOST_CORES, "none")] = 0
     ray_directory: str = ""  # for the workers' caches and logs on its nodes; by default a temporary folder
+    gateway_urls: tuple[str, ...] = ()  # one for each coordinator, if users reach its gateway through a proxy
     ledger_dsn: str = ""
     store_endpoint: str = ""
     store_endpoints: tuple[str, ...] = ()  # further URLs of the same bucket

@@ -18,7 +18,7 @@ from kinmul.ledger import connect
 from kinmul.store import keys
 from tests import needs
 from tests.api.caller import Caller, genotypes, in_store
-from tests.client.support import MISSING, overwrite, write_bed
+from tests.client.support import MISSING, forge, write_bed
 from tests.cluster import Cluster
 from tests.matrices import product
 from tests.reducers.families import Pedigree
@@ -52,9 +52,16 @@ def browser() -> Iterator[Browser]:
 
 @pytest.fixture
 def page(browser: Browser, cluster: Cluster) -> Iterator[Page]:
-    """Fails the test if the page throws, or asks anybody but the coordinator and the store."""
+    """Fails the test if the page throws, or asks anybody but the coordinator and its gateway."""
     opened, faults = browser.new_page(), []
-    own = (*(f"http://{node.host}:{node.port}/" for node in cluster.config.nodes), f"blob:{cluster.url}/")
+    own = (
+        *(
+            f"http://{node.host}:{port}/"
+            for node in cluster.config.nodes_of("coordinator")
+            for port in (node.port, node.gateway_port)
+        ),
+        f"blob:{cluster.url}/",
+    )
     opened.on("pageerror", lambda error: faults.append(error))
     opened.on("request", lambda request: request.url.startswith(own) or faults.append(request.url))
     opened.on("console", lambda said: "Content Security" in said.text and faults.append(said.text))
@@ -209,7 +216,7 @@ def test_a_tile_with_other_entries_is_never_downloaded(page: Page, cluster: Clus
     manifest = ann.ask("GET", f"/jobs/{job}/manifest")
     ann.ask("DELETE", f"/cohorts/{cohort}")  # or the tile would be computed again
     forged = compress_tile(np.ones(manifest["chunk_shape"], np.int32))
-    overwrite(cluster, keys.table_tile(job, manifest["chunks"]["0"]), forged)
+    forge(cluster, job, 0, cluster.connect(ann.token).job(job).result().tile(0), forged)
     sign_in(page, ann.token)
     press(page, "↓ york.npy")
     expect(page.locator("#downloads .error")).to_contain_text("it fails its hash")

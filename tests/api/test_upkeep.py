@@ -15,6 +15,7 @@ from kinmul.ops import doctor
 from kinmul.store import keys
 from kinmul.store.client import connect as connect_store
 from tests.api.caller import Caller, genotypes, in_store, is_archived, packed_chunks
+from tests.client.support import object_of
 from tests.cluster import Cluster, running, wait_until
 from tests.matrices import product
 
@@ -47,8 +48,8 @@ def wait_until_collected(cluster: Cluster, *prefixes: str) -> None:
 
 def spoil(cluster: Cluster, user: Caller, job_id: str, how: str) -> int:
     """Damages the table's last tile, and returns its number."""
-    tile, digest = list(user.ask("GET", f"/jobs/{job_id}/manifest")["chunks"].items())[-1]
-    key = keys.table_tile(job_id, digest)
+    tile = list(user.ask("GET", f"/jobs/{job_id}/manifest")["chunks"])[-1]
+    key = object_of(cluster, job_id, int(tile))
     bucket = connect_store(cluster.config, cluster.config.store_urls[0])
     if how == "rots":
         bucket.put(key, b"rot")
@@ -189,7 +190,7 @@ def test_a_reused_table_is_repaired_from_its_own_cohorts(cluster: Cluster, ann: 
 def test_the_scrub_finds_rot_that_nobody_reported(cluster: Cluster, ann: Caller):
     job = ann.finish(ann.upload(A))
     tile = spoil(cluster, ann, job["id"], "rots")
-    age(cluster, "tiles", "checked_at", f"job_id = '{job['id']}'")
+    age(cluster, "segments", "checked_at", f"job_id = '{job['id']}'")
     ann.job_when(
         job["id"], lambda now: now["epoch"] > job["epoch"] and not now["repairing"] and is_archived(now)
     )

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import kinmul
+from kinmul.ledger.connect import short_connection
 from kinmul.protocol.models import Submission
 from tests import matrices
 from tests.cluster import Cluster, Node, wait_until
@@ -83,6 +84,16 @@ def related(minimum: float) -> list[int]:
 
 def tile_files(*workers: Node, job: kinmul.Job | None = None) -> list[Path]:
     return [path for node in workers for path in node.dir.glob(f"*/tiles/{job.id if job else ''}*")]
+
+
+def segments(cluster: Cluster, job: kinmul.Job) -> set[str]:
+    """The digests of the segments that together have all of a dense table's tiles."""
+    with short_connection(cluster.config) as ledger:
+        rows = ledger.execute(
+            "SELECT digest, tile || following FROM segments WHERE job_id = %s", [job.id]
+        ).fetchall()
+    assert sorted(tile for _, tiles in rows for tile in tiles) == sorted(job.result().manifest.chunks)
+    return {digest for digest, _ in rows}
 
 
 def restart(cluster: Cluster, *workers: Node) -> None:

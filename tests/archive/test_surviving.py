@@ -17,6 +17,7 @@ from tests.archive.support import (
     done_but_unarchived,
     one_of_each_kind,
     restart,
+    segments,
     store_down,
     tile_files,
     upload,
@@ -79,7 +80,7 @@ def test_any_one_machine_can_be_lost_without_computing_again(cluster: Cluster, f
     with store_down(cluster):
         job = done_but_unarchived(cluster, *cohorts)
         names = [path.name for path in tile_files(*cluster.workers, job=job)]
-        assert all(names.count(f"{job.id}.{digest}") >= 2 for digest in job.result().manifest.chunks.values())
+        assert all(names.count(f"{job.id}.{digest}") >= 2 for digest in segments(cluster, job))
         victim = max(cluster.workers, key=lambda node: len(tile_files(node, job=job)))
         victim.wipe() if fault == "wiped" else victim.freeze()
     try:
@@ -105,7 +106,7 @@ def test_tiles_that_were_never_accepted_leave_their_maker_before_the_table_is_ar
             maker.thaw()
         wait_until(lambda: not tile_files(maker, job=job), "the tiles that nobody checked to go")
         names = [path.name for path in tile_files(*cluster.workers, job=job)]
-        assert all(names.count(f"{job.id}.{digest}") >= 2 for digest in job.result().manifest.chunks.values())
+        assert all(names.count(f"{job.id}.{digest}") >= 2 for digest in segments(cluster, job))
     assert np.array_equal(job.result()[:], TABLE)
     cluster.wait_for_state("live")
 

@@ -14,7 +14,7 @@ from kinmul.data.chunks import digest
 from kinmul.ledger.records.archive import unarchived_tiles
 from tests import matrices
 from tests.api.caller import Caller
-from tests.archive.support import A, B, done_but_unarchived, store_down, tile_files, upload
+from tests.archive.support import A, B, done_but_unarchived, segments, store_down, tile_files, upload
 from tests.cluster import KINMUL, Cluster, running, wait_until
 
 TABLE = matrices.product(A, B)
@@ -63,18 +63,25 @@ def test_nothing_is_called_archived_before_it_is_and_new_work_waits_with_the_rea
     assert np.array_equal(second.result(120)[:], TABLE)
 
 
-def test_readers_that_wait_for_the_archive_hold_up_none_of_their_users_other_requests(cluster: Cluster):
+def test_readers_that_wait_for_the_workers_hold_up_none_of_their_users_other_requests(cluster: Cluster):
     cohorts, user = upload(cluster), Caller(cluster)
-    with ThreadPoolExecutor(8) as threads:
-        with store_down(cluster):
-            job = done_but_unarchived(cluster, *cohorts)
-            readers = [threads.submit(user.ask, "POST", f"/jobs/{job.id}/urls", chunks=[0]) for _ in range(8)]
-            for _ in range(50):
-                user.ask("GET", f"/jobs/{job.id}/manifest")
-            assert not any(reader.done() for reader in readers)
-        for reader in readers:
-            [[url]] = reader.result()["urls"]
-            assert digest(httpx.get(url, trust_env=False).content) == job.result().manifest.chunks[0]
+
+    def read() -> bytes:
+        [[url]] = user.ask("POST", f"/jobs/{job.id}/urls", chunks=[0])["urls"]
+        return httpx.get(url, trust_env=False, timeout=120).content
+
+    with ThreadPoolExecutor(8) as threads, store_down(cluster):
+        job = done_but_unarchived(cluster, *cohorts)
+        for node in cluster.workers:
+            node.freeze()
+        readers = [threads.submit(read) for _ in range(8)]
+        for _ in range(50):
+            user.ask("GET", f"/jobs/{job.id}/manifest")
+        waited = not any(reader.done() for reader in readers)
+        for node in cluster.workers:
+            node.thaw()
+        assert waited
+    assert {digest(reader.result()) for reader in readers} == {job.result().manifest.chunks[0]}
 
 
 def test_a_deleted_table_leaves_the_workers_also_one_that_was_away(cluster: Cluster):
@@ -95,7 +102,7 @@ def test_a_backup_has_every_table_that_was_done_before_it(cluster: Cluster, tmp_
     cohorts = upload(cluster)
     with store_down(cluster):
         job = done_but_unarchived(cluster, *cohorts)
-        digests = set(job.result().manifest.chunks.values())
+        digests = segments(cluster, job)
         for node in cluster.workers:
             node.freeze()
     backup = subprocess.Popen([*KINMUL, "backup", tmp_path, "--config", cluster.dir / "cluster.toml"])

@@ -83,7 +83,7 @@ class Site:
         return await self.desk.done()
 
     def unarchived(self) -> int:
-        return len(self.desk.server.sql("SELECT tile FROM unarchived_tiles"))
+        return len(self.desk.server.sql("SELECT tile FROM unarchived_segments"))
 
     def load_rows_of(self, original: "Site", folder: Path) -> None:
         """A restore of the ledger alone."""
@@ -119,12 +119,12 @@ class Holders:
     """The pool and the engine of an archiver. Its workers copy whatever is asked to `store`."""
 
     def __init__(self, site: Site) -> None:
-        self.asked, self.store = 0, site.store
+        self.asked, self.store, self.live_count = 0, site.store, 2
         self.sessions = {
             name: SimpleNamespace(member=SimpleNamespace(actor=name), answering=True, releases=[])
             for name in ("maker", "checker")
         }
-        self.archiver = Archiver(site.config, site.desk.ledger, site.store, self, self, lambda: None)
+        self.archiver = Archiver(site.config, site.desk.ledger, site.store, self, self, None, lambda: None)
         self.archiver._running = True
 
     async def call(self, actor: str, method: str, request: bytes) -> bytes:
@@ -235,7 +235,8 @@ async def test_what_a_restore_has_brought_back_is_no_longer_called_damaged(sites
         await original.store.put(keys.table_tile(job, digest), CHUNK)
     await original.desk.archive()
     original.desk.server.sql(
-        "UPDATE cohorts SET damage = 'lost'; UPDATE tiles SET good = tile > 0; UPDATE jobs SET error = 'lost'"
+        "UPDATE cohorts SET damage = 'lost'; UPDATE segments SET good = tile > 0; "
+        "UPDATE jobs SET error = 'lost'"
     )
     archive = await original.back_up(tmp_path)
     for key in keys.cohort_chunk(gone, digest), keys.table_tile(jobs[1], digest):
@@ -243,7 +244,7 @@ async def test_what_a_restore_has_brought_back_is_no_longer_called_damaged(sites
     await transfer.restore(copy.config, archive, None, despite_damage=True, progress=lambda *_: None)
     assert copy.desk.server.sql("SELECT id FROM cohorts WHERE damage IS NOT NULL") == [gone]
     assert copy.desk.server.sql("SELECT id FROM jobs WHERE error IS NOT NULL") == [jobs[1]]
-    assert copy.desk.server.sql("SELECT job_id FROM tiles WHERE NOT good") == [jobs[1]]
+    assert copy.desk.server.sql("SELECT job_id FROM segments WHERE NOT good") == [jobs[1]]
 
 
 async def test_a_cohort_that_rotted_in_the_backup_is_called_damaged(sites: list[Site], tmp_path: Path):
@@ -362,8 +363,9 @@ async def test_an_archiver_that_outlives_a_restore_has_its_tiles_copied_again(
     await holders.copy_backlog()
     holders.archiver._ledger, holders.asked = copy.desk.ledger, 0
     if first == "reader":
-        placed = await copy.desk.ledger.tables.locate("ann", job, [0])
-        assert not await holders.archiver.archive([placed[0].unarchived], 0, 0)
+        await copy.desk.ledger.segments.want(job, [0])
+        await holders.archiver._read_backlog()
+        assert not holders.archiver._backlog.tables[job][0].stored
     await holders.archiver._record()
     assert copy.unarchived() == 4 and not any(each.releases for each in holders.sessions.values())
 
@@ -385,8 +387,8 @@ async def test_no_tile_is_archived_to_or_missed_in_the_others_bucket(sites: list
     await copy.desk.archive()
     service = Mock(ledger=ledger, store=original.store, examiner=Examiner(original.store))
     with pytest.raises(claims.ForeignBucket):
-        await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
-    assert copy.desk.server.sql("SELECT good FROM tiles") == [True] * 4
+        await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0], 0)
+    assert copy.desk.server.sql("SELECT good FROM segments") == [True] * 4
 
 
 async def test_a_tile_that_a_worker_puts_into_the_former_store_is_not_archived(sites: list[Site]):

@@ -57,7 +57,7 @@ class Site:
     def rebuild(self) -> None:
         """Leaves the ledger as a new one would be, which is quicker than starting another cluster."""
         tables = f"SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename NOT IN {RUNNING}"
-        for table in ("tiles", "jobs", *self.sql(tables)):
+        for table in ("segments", "jobs", *self.sql(tables)):
             self.sql(f"DELETE FROM {table}")
         self.sql("DELETE FROM users WHERE name <> 'admin'")
 
@@ -427,7 +427,7 @@ def test_the_last_copy_of_a_tile_that_the_store_lost_is_not_pruned(site: Site) -
     job.result()
     site.back_up()
     copies = objects(site.folder, "tables/*/*")
-    site.sql("UPDATE tiles SET good = false")  # as a report leaves them when no repair is possible
+    site.sql("UPDATE segments SET good = false")  # as a report leaves them when no repair is possible
     site.back_up("--keep", "1")
     assert copies and objects(site.folder, "tables/*/*") == copies
 
@@ -436,7 +436,7 @@ def test_a_tile_that_was_given_up_is_backed_up_or_named(site: Site) -> None:
     client = site.cluster.connect()
     there, gone = (client.submit(client.upload(calls)) for calls in (A, genotypes(2)))
     there.wait(120, archived=True), gone.wait(120, archived=True)
-    site.sql("UPDATE tiles SET good = false")
+    site.sql("UPDATE segments SET good = false")
     empty_prefix(site.cluster, f"tables/{gone.id}/")
     assert {key.split("/")[1] for key in site.run("backup")["lost"]} == {gone.id}
     assert objects(site.folder, f"tables/{there.id}/*")

@@ -451,8 +451,8 @@ async def test_tiles_that_went_to_an_old_store_are_not_called_archived_or_lost(s
     await right()  # which lacks the tiles' mark, and so is old by now
     service = Mock(ledger=ledger, store=site.store, examiner=Examiner(site.store))
     with pytest.raises(marks.StoreBehind):
-        await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
-    assert site.desk.server.sql("SELECT good FROM tiles") == [True] * 4
+        await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0], 0)
+    assert site.desk.server.sql("SELECT good FROM segments") == [True] * 4
 
 
 @pytest.mark.parametrize("cohort", ["kept", "deleted"])
@@ -465,8 +465,8 @@ async def test_one_missing_tile_has_all_that_the_store_lacks_of_its_table_comput
     if cohort == "deleted":  # then a listing is not enough to call a tile lost
         site.desk.server.sql("UPDATE cohorts SET state = 'deleted'")
     service = Mock(ledger=ledger, store=site.store, examiner=Examiner(site.store))
-    verdict = await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0])
-    reopened = site.desk.server.sql("SELECT tile FROM tiles WHERE NOT good ORDER BY tile")
+    verdict = await maintenance.examine(service, (await ledger.tables.locate("ann", job, [0]))[0], 0)
+    reopened = site.desk.server.sql("SELECT tile FROM segments WHERE NOT good ORDER BY tile")
     assert (verdict.outcome, reopened) == (("repairing", [0, 1, 3]) if cohort == "kept" else ("lost", [0]))
 
 
@@ -483,7 +483,7 @@ async def test_a_job_fails_for_a_missing_input_only_if_the_right_store_lacks_it(
 
     await site.desk.furnish()
     job, ledger = await site.desk.job(), site.desk.ledger
-    runner = Runner(local_configuration({"coordinator": 1}), "one", ledger, site.store, Mock())
+    runner = Runner(local_configuration({"coordinator": 1}), "one", ledger, site.store, Mock(), Mock())
     runner._ready, runner._pool = True, Mock(live_count=8, lacks_second_machine=False)
 
     async def own() -> OwnedJob:
@@ -532,7 +532,7 @@ async def test_a_slow_mark_is_waited_for_and_then_only_tiles_that_are_there_are_
     answers.set()
     await holders.archiver._marking
     await holders.archiver._record()
-    assert site.desk.server.sql("SELECT tile FROM unarchived_tiles") == [0]
+    assert site.desk.server.sql("SELECT tile FROM unarchived_segments") == [0]
 
 
 async def test_tiles_that_were_stored_during_a_slow_mark_are_looked_for_too(
@@ -557,7 +557,7 @@ async def test_tiles_that_were_stored_during_a_slow_mark_are_looked_for_too(
     with_put(holders.archiver._store, slowly)
     while any(entry.stored for entry in holders.archiver._backlog.tables.get(job, {}).values()):
         await holders.archiver._record()
-    assert site.desk.server.sql("SELECT tile FROM unarchived_tiles") == [0]
+    assert site.desk.server.sql("SELECT tile FROM unarchived_segments") == [0]
 
 
 async def test_a_backup_outlives_a_ledger_that_is_away_for_a_moment(

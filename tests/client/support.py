@@ -9,6 +9,8 @@ import bed_reader
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.ledger.connect import short_connection
+from kinmul.store import keys
 from kinmul.store.client import Store, connect
 from tests.cluster import KINMUL, Cluster
 
@@ -33,6 +35,23 @@ def write_bed(path: Path, calls: NDArray, **properties: list) -> Path:
 def overwrite(cluster: Cluster, key: str, data: bytes) -> None:
     """Changes an object in the store, behind the service's back."""
     connect(cluster.config, cluster.config.store_urls[0]).put(key, data, use_multipart=False)
+
+
+def object_of(cluster: Cluster, job_id: str, tile: int) -> str:
+    """The key of the segment or pack that has an archived tile."""
+    with short_connection(cluster.config) as ledger:
+        query = (
+            "SELECT coalesce(pack, digest) FROM segments WHERE job_id = %s AND %s = ANY (tile || following)"
+        )
+        return keys.table_tile(job_id, ledger.execute(query, [job_id, tile]).fetchone()[0])
+
+
+def forge(cluster: Cluster, job_id: str, tile: int, stored: bytes, forged: bytes) -> None:
+    """Puts other bytes in the place of a tile's, behind the service's back."""
+    key = object_of(cluster, job_id, tile)
+    whole = bytes(connect(cluster.config, cluster.config.store_urls[0]).get(key).bytes())
+    assert stored in whole and forged != stored
+    overwrite(cluster, key, whole.replace(stored, forged))
 
 
 def erase(cluster: Cluster, prefix: str) -> None:

@@ -1,24 +1,18 @@
 """Downloads share a fixed number of the store's streams."""
 
-import contextlib
-import itertools
 import os
 import threading
 import time
-from unittest.mock import AsyncMock, Mock
-
-import pytest
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 from kinmul.client.transport import transfer
 from kinmul.client.transport.transfer import Transfer, in_parallel
-from kinmul.coordinator.api import tables
 from kinmul.coordinator.results.readers import Readers
 from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
-from kinmul.ledger.records.archive import UnarchivedTile
-from kinmul.ledger.records.tables import StoredTile
 from kinmul.ops.configure import fresh, with_settings
-from kinmul.protocol.models import RENEW_STREAMS_S, TileRequest
+from kinmul.protocol.models import RENEW_STREAMS_S
 from tests.cluster import wait_until
 from tests.net.fake_s3 import fake_s3
 from tests.net.test_overload import researcher
@@ -71,19 +65,27 @@ def test_a_thread_that_comes_back_for_a_stream_waits_behind_those_that_were_ther
     assert order == ["earlier", "later"]
 
 
-@pytest.mark.parametrize("moves", [True, False])
-async def test_a_reader_is_told_to_ask_again_for_as_long_as_its_table_is_being_archived(monkeypatch, moves):
-    left = itertools.count(10**6, -moves)
-    lying = UnarchivedTile("job", 0, 1, "digest", 1, ("worker",))
+def test_threads_that_wait_for_one_signing_share_its_failure():
+    """Or a reader would wait one timeout for each of its threads."""
 
-    async def locate(*_):
-        return {0: StoredTile("job", 0, "digest", 1, True, lying, tiles_unarchived=next(left))}
+    class Counting:
+        def __init__(self):
+            self.lock, self.came = threading.Lock(), []
 
-    service, turn = AsyncMock(), Mock(released_during=lambda waiting: waiting)
-    service.ledger.tables.locate, service.runner.archiver.archive.return_value = locate, set()
-    monkeypatch.setattr(tables, "time", Mock(monotonic=itertools.count().__next__))
-    with contextlib.nullcontext() if moves else pytest.raises(Unavailable):
-        assert (
-            await tables.archive_first(service, "ada", "job", TileRequest(chunks=[0], partial=True), turn)
-            == {}
-        )
+        def __enter__(self):
+            self.came.append(1)
+            self.lock.acquire()
+
+        def __exit__(self, *_):
+            self.lock.release()
+
+    def call(*_):
+        wait_until(lambda: len(download._signing.came) == 8, "all threads to wait")
+        raise Unavailable("no coordinator answered")
+
+    download = Transfer(service := Mock(call=Mock(side_effect=call)), "/urls", range(8))
+    download._signing = Counting()
+    with ThreadPoolExecutor(8) as threads:
+        reads = [threads.submit(download.get, number, "") for number in range(8)]
+    assert all(isinstance(each.exception(), Unavailable) for each in reads)
+    assert service.call.call_count == 1

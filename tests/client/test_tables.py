@@ -12,9 +12,8 @@ import zarr
 import kinmul
 from kinmul.analyses.storage import compress_tile, expand_tile
 from kinmul.client import records
-from kinmul.store import keys
 from tests import matrices
-from tests.client.support import erase, overwrite, write_bed
+from tests.client.support import erase, forge, write_bed
 
 A, B = matrices.cohort(4301, 203, seed=1), matrices.cohort(2507, 203, seed=2)
 
@@ -144,12 +143,12 @@ def spoilt_job(cluster, client, cohorts, how):
     """A fresh table whose last tile is gone, or is well formed and wrong."""
     job = client.submit(*cohorts, reuse=False)
     table = job.result(archived=True)
-    number, digest = max(table.manifest.chunks.items())
+    number = max(table.manifest.chunks)
     if how == "gone":
         erase(cluster, f"tables/{job.id}/")
     else:
         entries = expand_tile(table.tile(number), table.manifest.chunk_shape)
-        overwrite(cluster, keys.table_tile(job.id, digest), compress_tile(entries + 1))
+        forge(cluster, job.id, number, table.tile(number), compress_tile(entries + 1))
     return job
 
 

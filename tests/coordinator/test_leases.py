@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import pytest
 
-from kinmul.config import PolicySettings
+from kinmul.config import PolicySettings, WorkerSettings
 from kinmul.coordinator import runner
 from kinmul.errors import Unavailable
 from tests.ledger.conftest import desk, long_deadline, server  # noqa: F401
@@ -42,8 +42,8 @@ class Rig:
         self.desk = opened
 
     def coordinator(self, name):
-        config = Mock(policy=PolicySettings(), nodes_of=lambda _: [name])
-        made = runner.Runner(config, name, self.desk.open(), AsyncMock(), MagicMock())
+        config = Mock(policy=PolicySettings(), worker=WorkerSettings(), nodes_of=lambda _: [name])
+        made = runner.Runner(config, name, self.desk.open(), AsyncMock(), MagicMock(), Mock())
         made._pool, made._ready = Mock(live_count=5, lacks_second_machine=False), True
         return made
 

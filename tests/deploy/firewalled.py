@@ -61,7 +61,7 @@ def main(root):
         assert multiplies(cluster)
         ports = set().union(*(listening(network, host) for host in MACHINES))
         reached = {place for place in ports if connects(*place)}
-        assert reached == {(API, 7000), (DATA, 7300)}, reached
+        assert reached == {(API, 7000), (API, 7002), (DATA, 7300)}, reached
         with contextlib.ExitStack() as held:
             taken = 0
             with contextlib.suppress(ConnectionRefusedError):

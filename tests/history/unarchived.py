@@ -61,7 +61,8 @@ class Hoarder:
         ]
         for job in jobs:
             report = self._finish(job)
-            assert report["tiles"]["archived"] == 0, report
+            empty = self.user.client.job(job).result().manifest.empty_chunks  # these need no archiving
+            assert report["tiles"]["archived"] == empty < report["tiles"]["total"], report
             self.user.recorder.call(HELD, self.user.name, {"job": job}, lambda report=report: report["epoch"])
         reusing = self._submit(b, a, reuse=True)
         assert self._finish(reusing)["reused"]

@@ -133,7 +133,7 @@ async def test_a_table_that_nobody_will_read_leaves_the_backlog(desk: Desk, ledg
     assert (await ledger.archive.needed([job.id]), await backlog(ledger)) == (set(), [])
     await ledger.cohorts.delete("ann", cohort.id)
     assert f"cohorts/{cohort.id}" in await desk.tombstones()
-    assert desk.server.sql("SELECT count(*) FROM unarchived_tiles") == [0]
+    assert desk.server.sql("SELECT count(*) FROM unarchived_segments") == [0]
 
 
 async def test_the_scrubber_leaves_tiles_alone_until_they_are_archived(desk: Desk, ledger: Ledger):

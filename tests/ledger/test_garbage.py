@@ -28,7 +28,7 @@ async def test_a_reused_table_lives_until_its_last_job_is_deleted(desk: Desk, le
     third = await ledger.jobs.reuse(job_request(cohort), second.id)
     await ledger.jobs.delete("ann", second.id)
     assert f"tables/{first}" not in await desk.tombstones()
-    assert len((await ledger.tables.get("ann", third.id)).tiles) == 4
+    assert len((await ledger.tables.get("ann", third.id)).stored_tiles(with_empty=True)) == 4
     assert (await ledger.users.accounts("ann"))[0].stored_bytes == 80 + 400
     await ledger.jobs.delete("ann", third.id)
     assert f"tables/{first}" in await desk.tombstones()
@@ -88,7 +88,7 @@ async def test_in_the_end_only_tombstones_remain(desk: Desk, ledger: Ledger):
     for _ in range(2):
         await ledger.garbage.collect()
     assert not desk.server.sql(
-        "SELECT id FROM jobs UNION SELECT id FROM cohorts UNION SELECT job_id FROM tiles"
+        "SELECT id FROM jobs UNION SELECT id FROM cohorts UNION SELECT job_id FROM segments"
     )
 
 
@@ -162,5 +162,5 @@ async def test_the_running_totals_equal_a_recount_whatever_happens(desk: Desk, l
         await ledger.jobs.delete("ann", job_id)
     for _ in range(3):
         await collect_days_later()
-    assert desk.server.sql("SELECT id FROM jobs UNION SELECT job_id FROM tiles") == []
+    assert desk.server.sql("SELECT id FROM jobs UNION SELECT job_id FROM segments") == []
     assert desk.server.sql("SELECT id FROM cohorts WHERE state <> 'ready'") == []

@@ -10,8 +10,8 @@ from kinmul.ledger.records import room
 from kinmul.ledger.records.ownership import Fenced, JobProgress
 from tests.ledger.desk import TILES, Desk
 
-WRITTEN = """SELECT coalesce(sum(tiles.size_bytes), 0)::int FROM tiles JOIN jobs ON id = job_id
-WHERE NOT deleted AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_tiles)"""
+WRITTEN = """SELECT coalesce(sum(segments.size_bytes), 0)::int FROM segments JOIN jobs ON id = job_id
+WHERE NOT deleted AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)"""
 
 
 class Growing:

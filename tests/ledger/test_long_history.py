@@ -24,6 +24,7 @@ from kinmul.ledger.records.erasure import Erasure
 from kinmul.ledger.records.figures import Figures
 from kinmul.ledger.records.jobs import Jobs
 from kinmul.ledger.records.ownership import JobProgress, Ownership
+from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
 from tests.ledger.desk import TILES, Desk, job_request
 
@@ -67,6 +68,7 @@ PARTS = (
     garbage.Garbage,
     Jobs,
     Ownership,
+    Segments,
     Sharing,
     Tables,
     Users,
@@ -164,8 +166,12 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.archive.refused(done, "no room")
     await ledger.archive.archived(done, table.tiles[:2])
     await ledger.tables.can_be_repaired(done)
+    await ledger.segments.named(done, [2])
+    await ledger.segments.with_tiles(done, [2])
+    await ledger.segments.want(done, [2])
+    await ledger.segments.announce_gateway("one", "start")
     await ledger.tables.reopen_unarchived(done, table.tiles[2:])
-    await ledger.tables.reopen_archived(done, [each.tile for each in await ledger.tables.archived(done)][1:])
+    await ledger.tables.reopen_archived(done, [each.tile for each in await ledger.tables.segments(done)][1:])
     await ledger.tables.reopen((await ledger.tables.locate(BUSIEST, done, [0]))[0])
     for job in (done, repeat.id):
         await ledger.jobs.delete(BUSIEST, job)

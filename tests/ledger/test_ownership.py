@@ -41,7 +41,7 @@ async def test_a_takeover_resumes_from_what_was_committed_and_fences_the_old_own
     [old] = await desk.claim("old", lease_s=0)
     await ledger.ownership.commit(job.id, old.epoch, TILES[:1], JobProgress(stripes_done=1), finished=False)
     [new] = await desk.claim("new")
-    assert (new.epoch, new.done, new.plan.digest) == (old.epoch + 1, {0: TILES[0].digest}, job.plan.digest)
+    assert (new.epoch, new.done, new.plan.digest) == (old.epoch + 1, {0}, job.plan.digest)
 
     before = await ledger.jobs.get("ann", job.id)
     forged = [verified(tile, "f" * 64) for tile in range(4)]
@@ -132,7 +132,7 @@ async def test_a_table_stays_done_while_its_lost_tiles_are_recomputed(desk: Desk
         await ledger.ownership.commit(job_id, first.epoch, TILES[1:2], JobProgress(), finished=True)
     job = await ledger.jobs.get("ann", job_id)
     assert (job.state, job.repairing) == ("done", True)
-    assert len((await ledger.tables.get("ann", job_id)).tiles) == 4
+    assert len((await ledger.tables.get("ann", job_id)).stored_tiles(with_empty=True)) == 4
 
     await ledger.ownership.commit(job_id, second.epoch, TILES, JobProgress(), finished=True)
     mended = await ledger.jobs.get("ann", job_id)
@@ -196,7 +196,7 @@ async def test_a_plan_that_cannot_be_read_does_not_stop_other_jobs_from_being_cl
 
 async def test_accepting_a_job_writes_nothing_for_each_tile(desk: Desk):
     await desk.job()
-    assert desk.server.sql("SELECT count(*) FROM tiles") == [0]
+    assert desk.server.sql("SELECT count(*) FROM segments") == [0]
 
 
 LOSE_THE_CLAIM = "UPDATE jobs SET state = 'queued', epoch = 0, owner = NULL, lease_until = NULL"

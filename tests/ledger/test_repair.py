@@ -89,7 +89,7 @@ async def test_a_tile_that_is_out_of_reach_is_computed_again_if_it_can_be_but_ne
     job_id = await orphaned_table(desk)
     placed = (await ledger.tables.locate("ann", job_id, [0]))[0]
     with pytest.raises(Unavailable):
-        await maintenance.examine(service, placed)
+        await maintenance.examine(service, placed, 0)
     assert (await ledger.jobs.get("ann", job_id)).error is None
     await desk.cohort()
-    assert (await maintenance.examine(service, placed)).outcome == "repairing"
+    assert (await maintenance.examine(service, placed, 0)).outcome == "repairing"

@@ -12,10 +12,9 @@ import pytest
 
 import kinmul
 from kinmul.client.transport.transfer import Transfer
-from kinmul.store import keys
 from tests import matrices
 from tests.archive.support import store_down
-from tests.client.support import overwrite
+from tests.client.support import forge
 from tests.cluster import KINMUL, wait_until
 from tests.genotypes.writers import write
 from tests.reducers.families import related_cohort
@@ -89,7 +88,7 @@ def test_a_damaged_tile_of_a_sparse_answer_is_computed_again_to_the_same_hash(cl
     job = client.above(*cohorts, threshold=THRESHOLD, reuse=False)
     before = job.result(120, archived=True)
     digests = dict(before.manifest.chunks)
-    overwrite(cluster, keys.table_tile(job.id, digests[0]), before.tile(1))
+    forge(cluster, job.id, 0, before.tile(0), before.tile(1))
     with pytest.raises(kinmul.Corrupt, match="being recomputed"):
         before.read()
     after = job.result(120)

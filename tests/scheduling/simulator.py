@@ -61,6 +61,11 @@ def promise_bounded(plan, view, tasks):
     """Whatever the size of the job and of the pool. scheduling/state.py derives these figures."""
     products = sum(isinstance(task, Multiply) for task in tasks)
     most_others = 16 * (max(2, plan.needed) if plan.systematic else 2)
+    promise(
+        6,
+        all(len(getattr(task, "following", ())) < 8 * max(2, view.threads) for task in tasks),
+        "a task is too large",
+    )
     bounded = products <= 24 * view.threads and len(tasks) - products <= most_others * view.threads
     promise(6, bounded, f"{view.name} has {len(tasks)} tasks, and queues are to be bounded")
 
@@ -71,6 +76,7 @@ class Result:
     makers: set  # the failure domains that had a part in it
     number: int
     reduced: str  # "", or MISREDUCE
+    stripes: tuple
 
 
 @dataclass(eq=False)
@@ -171,6 +177,8 @@ class World:
         if draw.random() < 0.1:  # a repair
             lost = draw.choices(self.plan.tiles, k=3)
             self.committed = {tile: "" for tile in self.plan.tiles if tile not in lost}
+        self.segments, self.tiles_checked = {}, {}  # by each tile that was ever committed, and by attempt
+        self.losing = random.Random(seed)  # apart, so that losses change no other draw
         self.quarantined = set()
         # Who made each tile that passed a check. Its size is its place in here, which tells equal ones apart.
         self.makers, self.passed_by = [], {}
@@ -286,12 +294,28 @@ class World:
         if self.owners:
             self.owners[-1].frozen_until = self.now + self.draw.choice([0, 2, self.limit_s])
             self.seen["takeover"] += 1
+            self.lose_segments()
         self.epoch += 1
         views = [replace(w.view, live=name not in self.quarantined) for name, w in self.workers.items()]
         job = JobScheduler(
-            "job", self.epoch, self.plan, set(self.committed), views, self.now, misheard=self.misheard
+            "job",
+            self.epoch,
+            self.plan,
+            set(self.committed),
+            views,
+            self.now,
+            misheard=self.misheard,
+            lost=sorted({each for tile, each in self.segments.items() if tile not in self.committed}),
         )
         self.owners.append(Owner(job, {name: worker.life for name, worker in self.workers.items()}))
+
+    def lose_segments(self):
+        """As if their holders had gone before they were archived, which also ends the job's epoch."""
+        for tiles in sorted(set(self.segments.values())):
+            if tiles[0] in self.committed and self.losing.random() < 0.1:
+                self.seen["segment lost"] += len(tiles) > 1
+                for tile in tiles:
+                    del self.committed[tile]
 
     # Coordinators
 
@@ -362,8 +386,13 @@ class World:
             self.seen["decoded"] += each.decoded and self.plan.systematic
             promise(2, judges - makers or len(judges) > 1, "no other machine checked a tile")
             self.seen["two checkers"] += judges <= makers
-            promise(6, each.tile not in self.committed, "a committed tile was made again")
-            self.committed[each.tile] = each.digest
+            tiles = (each.tile, *each.following)
+            promise(2, tiles == self.tiles_checked[each.size], "a segment has tiles that were not checked")
+            promise(6, self.committed.keys().isdisjoint(tiles), "a committed tile was made again")
+            as_before = all(self.segments.setdefault(tile, tiles) == tiles for tile in tiles)
+            promise(6, as_before, "a lost segment was made again with other tiles")
+            self.seen["segment of several tiles"] += bool(each.following)
+            self.committed |= dict.fromkeys(tiles, each.digest)
             self.copies += (self.synced[each.size, name] for name in each.holders)
         owner.uncommitted.clear()
         self.done = owner.job.finished
@@ -400,8 +429,14 @@ class World:
             if task.id in worker.outcomes:
                 self.send(self.hear, worker, worker.outcomes[task.id])
             elif task.id not in worker.tasks:
+                rounds = -(-(1 + len(getattr(task, "following", ()))) // worker.view.threads)
                 self.at(
-                    self.draw.uniform(0.05, 0.4) * worker.slowness, self.perform, worker, epoch, task, roster
+                    self.draw.uniform(0.05, 0.4) * worker.slowness * rounds,
+                    self.perform,
+                    worker,
+                    epoch,
+                    task,
+                    roster,
                 )
         worker.tasks = {task.id: task for task in tasks}
 
@@ -493,7 +528,11 @@ class World:
         self.synced[len(self.makers), worker.view.name].add((worker.epoch, task.id))
         self.makers.append(makers)
         worker.held[task.id] = Result(
-            tile if is_tile else reply, makers, len(self.makers) - 1, reducing(worker)
+            tile if is_tile else reply,
+            makers,
+            len(self.makers) - 1,
+            reducing(worker),
+            (task.stripe, *task.following),
         )
 
     def check(self, worker, task, roster):
@@ -504,6 +543,11 @@ class World:
         if not agrees(worker, made) or worker.vice == "misjudge":
             return {"status": "wrong"}
         self.synced[made.number, worker.view.name].add((worker.epoch, task.id))
+        parts = task.one_by_one(self.plan)
+        self.tiles_checked[made.number] = tuple(each.tile for each in parts)
+        promise(
+            2, made.stripes == (task.stripe, *task.following), "a check is for other stripes than were made"
+        )
         self.passed_by.setdefault(made.number, set()).add(self.domains[worker])
         return {"status": "done", "digest": f"{made.reply}{made.reduced} {task.tile}", "size": made.number}
 

@@ -52,7 +52,8 @@ class Calm(Lasting):
         return False
 
     def attempt(self, worker, task, roster):
-        self.given[worker] += (worker, worker.epoch, task.id) not in self.began
+        if (worker, worker.epoch, task.id) not in self.began:
+            self.given[worker] += 1 + len(getattr(task, "following", ()))  # in stripes
         return super().attempt(worker, task, roster)
 
 
@@ -162,7 +163,7 @@ def test_a_product_that_is_rightly_long_in_coming_counts_against_nobody():
             return super().multiply(*arguments) if self.now > 100 else None
 
     world, strikes = Slow(0, None, machines=4, each=1, sick=0, p=1, q=2, basis="grid", stripes=1), []
-    world.at(99, lambda: strikes.append(len(world.owners[-1].job.state.stripes[0].strikes)))
+    world.at(99, lambda: strikes.append(len(next(iter(world.owners[-1].job.state.stripes)).strikes)))
     assert ends(world) and strikes == [0]
 
 
@@ -180,7 +181,7 @@ def test_a_late_report_that_a_product_was_coming_counts_against_nobody():
             return super().hear(worker, outcome)
 
     world, stripes = Held(0, None, machines=4, each=1, sick=0, p=1, q=2, basis="grid", stripes=1), []
-    world.at(39, lambda: stripes.append(world.owners[-1].job.state.stripes[0]))
+    world.at(39, lambda: stripes.append(next(iter(world.owners[-1].job.state.stripes))))
     assert ends(world) and world.now > 70 and not stripes[0].strikes
 
 

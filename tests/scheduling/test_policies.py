@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.planning import planner
+from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Check, Decode, Multiply
 from kinmul.scheduling.events import Outranked, WorkerDown, WorkerUp
@@ -17,9 +18,21 @@ from tests.scheduling.examples import cohort, pool
 from tests.scheduling.timed import Timed, Worker
 
 SIDE = 768
+BOTH_WAYS = pytest.mark.parametrize("batched", [True, False], ids=["in batches", "tile by tile"])
 
 
-def job(stripes, *, groups=1, size=6, reserve=0, memory_bytes=4 << 30, timeouts=True, pinned=True, **options):
+def job(
+    stripes,
+    *,
+    groups=1,
+    size=6,
+    reserve=0,
+    memory_bytes=4 << 30,
+    timeouts=True,
+    pinned=True,
+    batched=True,
+    **options,
+):
     """So many stripes for each group, under 2 x 2 blocks unless the options say otherwise."""
     workers = pool(groups * size + reserve, memory_bytes=memory_bytes)
     code = options if "scheme" in options else {"p": 2, "q": 2, **options}
@@ -27,7 +40,12 @@ def job(stripes, *, groups=1, size=6, reserve=0, memory_bytes=4 << 30, timeouts=
     a, b = cohort(groups * p * SIDE), cohort(stripes * q * SIDE, name="b")
     plan = planner.plan(Request(a=a, b=b, workers=size, **code), pool(size))
     plan = replace(plan, block_shape=(SIDE, SIDE), stripe_bands=(p, q) if plan.systematic else (1, 1))
-    return Timed(replace(plan, groups=groups, workers=size, pinned=pinned), workers, timeouts=timeouts)
+    return Timed(
+        replace(plan, groups=groups, workers=size, pinned=pinned),
+        workers,
+        timeouts=timeouts,
+        segment_bytes=LARGEST_SEGMENT * batched,
+    )
 
 
 def rounds(world):
@@ -64,8 +82,9 @@ def test_a_spare_that_is_slow_to_make_its_parity_is_given_no_other_work_meanwhil
     assert {task.point for task in world.begun(Multiply, world.groups[0][4:])} == {4, 5}
 
 
-def test_spares_do_all_the_checking_in_equal_parts():
-    world = job(60)
+@BOTH_WAYS
+def test_spares_do_all_the_checking_in_equal_parts(batched):
+    world = job(60, batched=batched)
     world.run()
     raw = {task.id for task in world.begun(Multiply, world.groups[0][:4])}
     checks = [sum(c.source.task in raw for c in world.begun(Check, [each])) for each in world.groups[0]]
@@ -101,8 +120,9 @@ def test_a_repeated_product_passes_those_that_wait():
     assert any(a.priority < 0 < b.priority and a.id > b.id for o in orders for a, b in itertools.pairwise(o))
 
 
-def test_when_all_become_slow_together_few_products_are_repeated():
-    world = job(30, groups=8)
+@BOTH_WAYS
+def test_when_all_become_slow_together_few_products_are_repeated(batched):
+    world = job(30, groups=8, batched=batched)
     slow_down(world.workers.values(), 7, (8 * world.timing.product_s, math.inf))
     world.run()
     assert repeats(world) < 48  # one for each worker
@@ -149,8 +169,9 @@ def test_a_worker_that_was_away_gets_its_share_again(options, size):
         assert len(world.begun(kind, [worker])) > 0.7 * len(world.begun(kind)) / size
 
 
-def test_a_worker_whose_tasks_fail_at_once_does_not_draw_all_the_work():
-    world = job(40)
+@BOTH_WAYS
+def test_a_worker_whose_tasks_fail_at_once_does_not_draw_all_the_work(batched):
+    world = job(40, batched=batched)
     (worker := world.groups[0][0]).failing = True
     assert rounds(world) < 1.2 * 40 * 4 / 5
     assert len(world.begun(Multiply, [worker])) < 30

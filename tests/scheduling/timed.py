@@ -35,28 +35,31 @@ class Worker:
     mute: bool = False  # it never reports a product
     failing: bool = False  # every product ends at once, for want of a disk
     tasks: dict = field(default_factory=dict)  # as last assigned
-    running: set = field(default_factory=set)  # products
+    running: set = field(default_factory=set)  # products, by task and stripe
+    parts: dict = field(default_factory=dict)  # by task: its stripes that have not ended, each as a task
+    walls_s: Counter = field(default_factory=Counter)  # by task
     ended: dict = field(default_factory=dict)  # outcomes and their times, until they are acknowledged
     checking_until: float = 0
     report_delay_s: float = 0
     call: int = 0  # the number of the assignment that it has yet to answer
-    begun: list = field(default_factory=list)  # every task
+    begun: list = field(default_factory=list)  # every task, stripe by stripe
     most_held: int = 0
 
 
 class Timed:
     """Without `timeouts` the scheduler never hears that time passes or that a worker is silent."""
 
-    def __init__(self, plan, pool, *, timeouts=True, done=()):
+    def __init__(self, plan, pool, *, timeouts=True, done=(), **options):
         self.plan, self.timeouts = plan, timeouts
         self.timing = costs.timing(plan, pool)
         self.workers = {view.name: Worker(view) for view in pool}
-        self.job = JobScheduler("job", 1, plan, done, pool, 0)
+        self.job = JobScheduler("job", 1, plan, done, pool, 0, **options)
         self.groups = [
             [self.workers[slot.name] for slot in group.members if slot] for group in self.job.state.groups
         ]
+        self.segments = 0
         self.now, self.events, self.count = 0.0, [], itertools.count(1)
-        self.made, self.waiting = set(), defaultdict(list)  # by the ID of the task that makes a result
+        self.made, self.waiting = set(), defaultdict(list)  # by the task and stripe of a result
         self.calls, self.committed, self.inbox, self.answered = Counter(), [], [], set()
 
     def run(self, limit_s=600):
@@ -102,7 +105,11 @@ class Timed:
     def decide(self):
         job, events, answered, self.inbox, self.answered = self.job, self.inbox, self.answered, [], set()
         instructions = job.handle(events, self.now)
-        self.committed += instructions.commit
+        self.segments += len(instructions.commit)
+        for each in instructions.commit:
+            self.committed += [
+                replace(each, tile=tile, following=()) for tile in (each.tile, *each.following)
+            ]
         for name in () if job.finished else sorted(instructions.send | answered):
             worker, tasks = self.workers[name], job.tasks_of(name)
             promise_bounded(self.plan, worker.view, tasks)
@@ -116,28 +123,32 @@ class Timed:
         if self.now >= worker.stalled_at:
             return
         known, worker.tasks = worker.tasks, {task.id: task for task in tasks}
-        worker.running &= worker.tasks.keys()
+        worker.running = {each for each in worker.running if each[0] in worker.tasks}
         worker.ended = {number: each for number, each in worker.ended.items() if number in worker.tasks}
         worker.call, worker.report_delay_s = next(self.count), report_delay_s
         for outcome, ended_at in worker.ended.values():
             self.plan_report(worker, outcome, ended_at)
         for task in tasks:
-            if task.id not in known and not isinstance(task, Multiply):
-                if self.timeouts:
-                    self.at(task.timeout_s, self.give_up, worker, task)
-                self.fetch(worker, task)
+            if task.id not in known:
+                worker.parts[task.id] = task.one_by_one(self.plan)
+                for part in () if isinstance(task, Multiply) else worker.parts[task.id]:
+                    if self.timeouts:
+                        self.at(task.timeout_s, self.give_up, worker, part)
+                    self.fetch(worker, part)
         self.multiply(worker)
 
     def multiply(self, worker):
         queue = [
-            task
+            part
             for number, task in worker.tasks.items()
-            if isinstance(task, Multiply) and number not in worker.running and number not in worker.ended
+            if isinstance(task, Multiply) and number not in worker.ended
+            for part in worker.parts[number]
+            if (number, part.stripe) not in worker.running
         ]
         for task in sorted(queue, key=lambda each: each.priority)[
             : worker.view.threads - len(worker.running)
         ]:
-            worker.running.add(task.id)
+            worker.running.add((task.id, task.stripe))
             worker.begun.append(task)
             seconds = self.timing.product_s * self.plan.relative_price(task.point) * self.slowness(worker)
             seconds *= random.Random(task.stripe * 4096 + task.point).uniform(0.9, 1.1)
@@ -150,16 +161,25 @@ class Timed:
 
     def fetch(self, worker, task):
         """A tile task begins once enough of its sources exist on workers that answer."""
-        if task.id not in worker.tasks or (task.id, "begun") in self.made or self.now >= worker.stalled_at:
+        if (
+            task.id not in worker.tasks
+            or (task.id, task.stripe, "begun") in self.made
+            or self.now >= worker.stalled_at
+        ):
             return
         sources, needed = (task.replies, self.plan.needed) if isinstance(task, Decode) else ([task.source], 1)
-        there = [each.task for each in sources if each.task in self.made and not self.is_stalled(each)]
+        there = [
+            each.task
+            for each in sources
+            if (each.task, task.stripe) in self.made and not self.is_stalled(each)
+        ]
         if len(there) < needed:
             for each in sources:
-                if each.task not in self.made and (worker, task) not in self.waiting[each.task]:
-                    self.waiting[each.task].append((worker, task))
+                awaited = each.task, task.stripe
+                if awaited not in self.made and (worker, task) not in self.waiting[awaited]:
+                    self.waiting[awaited].append((worker, task))
             return
-        self.made.add((task.id, "begun"))
+        self.made.add((task.id, task.stripe, "begun"))
         worker.begun.append(task)
         seconds = self.timing.check_s / (1 if self.plan.systematic else 2) * self.slowness(worker)
         worker.checking_until = max(self.now, worker.checking_until) + seconds / worker.view.threads
@@ -167,7 +187,7 @@ class Timed:
         self.at(max(seconds, worker.checking_until - self.now), self.end, worker, task, {"used": used})
 
     def give_up(self, worker, task):
-        if task.id in worker.tasks and (task.id, "begun") not in self.made:
+        if task.id in worker.tasks and (task.id, task.stripe, "begun") not in self.made:
             sources = task.replies if isinstance(task, Decode) else [task.source]
             if faults := tuple(Fault(each.task, "silent") for each in sources if self.is_stalled(each)):
                 self.end(worker, task, {"faults": faults}, "short")
@@ -187,14 +207,18 @@ class Timed:
                 status,
             )
             return
-        worker.ended[task.id] = Outcome("job", 1, task.id, status, **fields), self.now
-        self.plan_report(worker, *worker.ended[task.id])
+        worker.parts[task.id].remove(task)
+        worker.walls_s[task.id] += fields.get("wall_s", 0)
+        if task.id not in worker.ended and (status != "done" or not worker.parts[task.id]):
+            fields = fields | {"wall_s": worker.walls_s[task.id]}
+            worker.ended[task.id] = Outcome("job", 1, task.id, status, **fields), self.now
+            self.plan_report(worker, *worker.ended[task.id])
         if status == "done":
-            self.made.add(task.id)
-            for each in self.waiting.pop(task.id, ()):
+            self.made.add((task.id, task.stripe))
+            for each in self.waiting.pop((task.id, task.stripe), ()):
                 self.at(LATENCY_S, self.fetch, *each)
         if isinstance(task, Multiply):
-            worker.running.remove(task.id)
+            worker.running.remove((task.id, task.stripe))
             self.multiply(worker)
 
     def plan_report(self, worker, outcome, ended_at):

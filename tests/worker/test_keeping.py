@@ -6,7 +6,7 @@ from kinmul.data.chunks import digest
 from kinmul.protocol.replies import Tag, seal
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.resources.turns import Gate
-from kinmul.worker.segments.held import Held, Result
+from kinmul.worker.segments.held import Held
 
 
 def test_the_disk_cache_keeps_the_latest_within_its_bound_also_after_a_restart(tmp_path):
@@ -31,7 +31,7 @@ async def kept(held, stripes):
     """Adds a reply of 100 bytes for each (job, rank, stripe), and says which of them can then be had."""
     tags = [Tag(job, "", 1, stripe, 0, 0, task) for task, (job, _, stripe) in enumerate(stripes)]
     for tag, (_, rank, _) in zip(tags, stripes, strict=True):
-        held.add((tag.job, 1, tag.task), Result(rank, tag.stripe, {0: seal(tag, bytes(100))}))
+        held.add([seal(tag, bytes(100))], rank, batch=tag.stripe, expected=1)
     answers = [await held.wait_for(tag) for tag in tags]
     assert None not in answers, "who asks for a dropped reply must be told that it is gone"
     return list(map(bool, answers))

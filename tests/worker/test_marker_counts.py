@@ -118,7 +118,7 @@ async def test_terms_take_no_more_memory_than_the_planner_allows(tmp_path, monke
     rig.equipment.sketches.resize(0)  # they have a share of their own
     await rig.make_tiles()
     for point in (0, 4):  # on the grid, and a spare
-        making = multiplying.compute(rig.context, Multiply(50, 0, point), Effort(0), sync=False)
+        making = multiplying.compute(rig.context, Multiply(50, 0, point), Effort(0))
         assert await peak(making) < memory.product_bytes(rig.plan)
     assert await peak(rig.check(0)) < memory.tile_task_bytes(rig.plan)
 

@@ -23,6 +23,7 @@ from kinmul.protocol import models
 # A long poll is kept short: until it is over, a frozen coordinator looks just like a waiting one.
 POLL_S = 2.0
 WATCHED_POLL_S = 0.4
+MANIFEST_S = 10.0  # that a done job gets for its manifest, however little of the timeout is left
 LAST_LOOK_S = 1.0  # is allowed for an answer even if the caller's timeout has run out
 
 _READERS: dict[Kind, Callable[[ServiceConnection, models.Manifest], StoredResult]] = {
@@ -149,8 +150,14 @@ class Job(Generic[ResultT]):
             archived: Also wait until the whole result is in the store, where reading it needs no worker.
             watch: Is called with the job's state a few times a second.
         """
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         self.wait(timeout, archived=archived, watch=watch)
-        manifest = fetch_manifest(self._service, self.id)
+        try:
+            manifest = fetch_manifest(self._service, self.id, max(deadline - time.monotonic(), MANIFEST_S))
+        except Unavailable as error:
+            if time.monotonic() < deadline:
+                raise
+            raise TimeoutError(f"job {self.id} is done, but {error}") from None
         if (asked := self._asked) and (asked.reducer, asked.minimum) != (manifest.reducer, manifest.minimum):
             raise Corrupt(
                 f"job {self.id} was asked for {asked.reducer!r} with the minimum {asked.minimum}, and has "

@@ -17,10 +17,13 @@ from kinmul.coordinator.api import app
 from kinmul.coordinator.api.gate import SERVING
 from kinmul.coordinator.jobs.watchdog import noted_crash
 from kinmul.coordinator.results.examiner import Examiner
+from kinmul.coordinator.results.gateways import Gateways
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
+from kinmul.gateway.packing import OwnGateway
+from kinmul.gateway.reading import Reader
 from kinmul.integrity.memory import FILE, Memory
 from kinmul.integrity.witness import Witness
 from kinmul.ledger import Ledger
@@ -48,7 +51,7 @@ class _Server(uvicorn.Server):
         self._listener.start(config.host, config.port, protocol, config.ssl, reserved=True)
 
 
-async def serve(config: Config, node: Node, folder: Path, directory: Path) -> None:
+async def serve(config: Config, node: Node, node_start: str, folder: Path, directory: Path) -> None:
     """Runs until cancelled. It listens at once, and answers 503 until it has reached the ledger.
 
     `folder` is shared with the node's supervisor, and is emptied when the node starts. `directory` is kept.
@@ -56,11 +59,13 @@ async def serve(config: Config, node: Node, folder: Path, directory: Path) -> No
     ledger, store = Ledger(config), Store(config)
     ledger.guard()
     engine = Engine(config, node)
-    runner = Runner(config, node.name, ledger, store, engine)
+    runner = Runner(config, node.name, ledger, store, engine, OwnGateway(folder))
     witnesses = [each.name for each in config.nodes_of("coordinator")]
     memory = Memory(ledger.marks, directory, history.outside(config, node, directory, FILE))
     witness = Witness(ledger.marks, store, memory, node.name, witnesses)
-    service = Service(config, node.name, ledger, store, runner, Examiner(store), witness)
+    gateways = Gateways(config, node, node_start, ledger.segments)
+    reader = Reader(config, ledger.segments, store)
+    service = Service(config, node.name, ledger, store, runner, Examiner(store), witness, gateways, reader)
     try:
         with runner.watchdog.watching(folder):
             async with asyncio.TaskGroup() as tasks:
@@ -80,6 +85,7 @@ async def serve(config: Config, node: Node, folder: Path, directory: Path) -> No
                 for task in (
                     maintenance.relay_endings,
                     maintenance.claim_bucket,
+                    maintenance.announce_gateway,
                     maintenance.collect,
                     maintenance.OrphanScan().scan_for_orphans,
                     maintenance.scrub,

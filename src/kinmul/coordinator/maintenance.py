@@ -13,7 +13,7 @@ from kinmul.data.chunks import read_index
 from kinmul.errors import Corrupt, KinmulError, Unavailable
 from kinmul.integrity import bucket, witness
 from kinmul.ledger import Ledger
-from kinmul.ledger.records.tables import StoredTile
+from kinmul.ledger.records.segments import StoredSegment
 from kinmul.ledger.replicas import durability as ledger_durability
 from kinmul.ledger.schema import NoTables
 from kinmul.protocol import models
@@ -21,6 +21,7 @@ from kinmul.store import durability as store_durability
 from kinmul.store.client import GivenUp, Store
 from kinmul.store.keys import cohort_chunk, prefix_of, table_tile
 
+ANNOUNCE_EVERY_S = 1.0
 COLLECT_EVERY_S = 5.0
 PREFIXES_PER_PASS = 100
 PREFIXES_AT_ONCE = 4
@@ -81,6 +82,11 @@ async def claim_bucket(service: Service) -> float:
     if (await service.ledger.identity()).has_data:
         await bucket.claim(service.ledger, service.store)
     return CLAIM_EVERY_S
+
+
+async def announce_gateway(service: Service) -> float:
+    await service.gateways.refresh()
+    return ANNOUNCE_EVERY_S
 
 
 async def collect(service: Service) -> float:
@@ -148,7 +154,7 @@ async def scrub(service: Service) -> float:
     placed = await service.ledger.tables.next_to_scrub(every_s) if every_s else None
     if placed is None:
         return SCRUB_IDLE_S
-    await examine(service, placed)
+    await examine(service, placed, placed.tile)
     return max(0.05, placed.size_bytes / SCRUB_BYTES_PER_S)
 
 
@@ -190,14 +196,14 @@ async def inspect(service: Service) -> float:
     return 15 if found else 300
 
 
-async def examine(service: Service, placed: StoredTile) -> models.Verdict:
-    """Reads a tile, and has it recomputed if no copy is sound."""
-    if placed.good and placed.unarchived:
-        verdict = models.Verdict(outcome="intact", message=f"tile {placed.tile} is not archived yet")
+async def examine(service: Service, placed: StoredSegment, tile: int) -> models.Verdict:
+    """Reads the segment that has this tile, and has it recomputed if no copy is sound."""
+    if not placed.size_bytes:
+        verdict = models.Verdict(outcome="intact", message=f"tile {tile} is empty")
+    elif placed.good and not placed.is_archived:
+        verdict = models.Verdict(outcome="intact", message=f"tile {tile} is not archived yet")
     elif placed.good and await _is_intact(service, placed):
-        verdict = models.Verdict(
-            outcome="intact", message=f"the store has a sound copy of tile {placed.tile}"
-        )
+        verdict = models.Verdict(outcome="intact", message=f"the store has a sound copy of tile {tile}")
     elif lost := await _reopen(service, placed):
         verdict = models.Verdict(outcome="lost", message=lost)
     else:
@@ -205,7 +211,7 @@ async def examine(service: Service, placed: StoredTile) -> models.Verdict:
             with contextlib.suppress(KinmulError, TimeoutError):  # else each is found when it is read
                 await _reopen_the_unlisted(service, placed.table_id)
         service.runner.wake()
-        verdict = models.Verdict(outcome="repairing", message=f"tile {placed.tile} is being recomputed")
+        verdict = models.Verdict(outcome="repairing", message=f"tile {tile} is being recomputed")
     if verdict.outcome != "intact":
         log.warning("the store lost a tile: %s", verdict.message, extra={"job": placed.table_id})
     service.metrics.chunk_checks.labels(verdict.outcome).inc()
@@ -217,16 +223,17 @@ async def _reopen_the_unlisted(service: Service, table_id: str) -> None:
 
     A listing proves no loss. But the repair has pinned the cohorts, so a mistake costs only work.
     """
-    archived = await service.ledger.tables.archived(table_id)  # first, so that all were stored before
+    segments = await service.ledger.tables.segments(table_id)  # first, so that all were stored before
+    archived = [each for each in segments if each.good and each.is_archived]
     async with asyncio.timeout(LISTING_S):
         held = set(await service.store.keys(table_tile(table_id, "")))
-        if unlisted := [each.tile for each in archived if table_tile(table_id, each.digest) not in held]:
+        if unlisted := [each.tile for each in archived if table_tile(table_id, each.object) not in held]:
             await bucket.require_own(service.ledger, service.store)  # an old disk may have given the listing
     if unlisted:
         await service.ledger.tables.reopen_archived(table_id, unlisted)
 
 
-async def _is_intact(service: Service, placed: StoredTile) -> bool:
+async def _is_intact(service: Service, placed: StoredSegment) -> bool:
     """A tile that is only out of reach may be computed again, but is never recorded as lost."""
     try:
         return await service.examiner.is_intact(placed)
@@ -236,7 +243,7 @@ async def _is_intact(service: Service, placed: StoredTile) -> bool:
         raise Unavailable(f"{error}; it cannot be recomputed, since its cohort was deleted") from error
 
 
-async def _reopen(service: Service, placed: StoredTile) -> str | None:
+async def _reopen(service: Service, placed: StoredSegment) -> str | None:
     if placed.good:  # that another ledger's bucket lacks it says nothing
         await bucket.require_own(service.ledger, service.store)
     return await service.ledger.tables.reopen(placed)

@@ -18,15 +18,16 @@ from kinmul.coordinator.jobs.owned import OwnedJob
 from kinmul.coordinator.jobs.watchdog import Crash, Watchdog
 from kinmul.coordinator.results.archiver import Archiver
 from kinmul.coordinator.results.readers import Readers
-from kinmul.coordinator.results.relay import Relay
 from kinmul.coordinator.results.selecting import Selector
 from kinmul.engine.client import Engine
 from kinmul.errors import Unavailable
+from kinmul.gateway.packing import OwnGateway
 from kinmul.integrity import bucket
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim
 from kinmul.planning import costs
 from kinmul.planning.census import Census
+from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.pool import WorkerView
 from kinmul.pool.sessions import TICK_S, Pool, WorkerSession
 from kinmul.protocol.members import Member
@@ -48,9 +49,15 @@ MANY_TILES = 20_000  # setting up a job of so many holds the event loop for abou
 
 
 class Runner:
-    def __init__(self, config: Config, name: str, ledger: Ledger, store: Store, engine: Engine) -> None:
+    def __init__(
+        self, config: Config, name: str, ledger: Ledger, store: Store, engine: Engine, gateway: OwnGateway
+    ) -> None:
         self.watchdog = Watchdog()
         self._policy = config.policy
+        # A worker's disk must have room for many, and its memory for those that it archives at once.
+        self._segment_bytes = min(
+            LARGEST_SEGMENT, config.worker.tile_bytes // 16, config.worker.memory_bytes // 64
+        )
         self._name = name
         self._ledger = ledger
         self._engine = engine
@@ -63,8 +70,7 @@ class Runner:
         self.confirmer = Confirmer(self._pool, engine, store, stores, ledger.members)
         self.selector = Selector(self._pool, engine)
         self.deriver = Deriver(self._pool, engine, ledger.members)
-        self.archiver = Archiver(config, ledger, store, self._pool, engine, self.wake)
-        self.relay = Relay(self._pool, engine)
+        self.archiver = Archiver(config, ledger, store, self._pool, engine, gateway, self.wake, name)
         self.readers = Readers(config)
         self._owned: dict[str, tuple[OwnedJob, asyncio.Task[None]]] = {}
         self._started: set[OwnedJob] = set()
@@ -247,7 +253,9 @@ class Runner:
         for claim in claims:
             if former := self._owned.get(claim.job_id):  # it was reopened
                 former[1].cancel()
-            job = OwnedJob(claim, self._pool, self._ledger, self.watchdog, self._confirm_loss)
+            job = OwnedJob(
+                claim, self._pool, self._ledger, self.watchdog, self._confirm_loss, self._segment_bytes
+            )
             task = asyncio.create_task(self._own(job, claim))
             task.add_done_callback(partial(self._disown, job))  # also if it is cancelled before it begins
             self._owned[claim.job_id] = job, task

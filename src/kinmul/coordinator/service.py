@@ -12,9 +12,11 @@ from kinmul.coordinator.jobs.endings import Endings
 from kinmul.coordinator.metrics import Metrics
 from kinmul.coordinator.offload import Offload
 from kinmul.coordinator.results.examiner import Examiner
+from kinmul.coordinator.results.gateways import Gateways
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.user_limits import Turns
 from kinmul.errors import Refused
+from kinmul.gateway.reading import Reader
 from kinmul.integrity.witness import Witness
 from kinmul.ledger import Ledger
 from kinmul.ledger.access.users import User
@@ -35,6 +37,8 @@ class Service:
     runner: Runner
     examiner: Examiner
     witness: Witness
+    gateways: Gateways
+    reader: Reader
     endings: Endings = field(default_factory=Endings)
     metrics: Metrics = field(default_factory=Metrics)
     turns: Turns = field(default_factory=Turns)

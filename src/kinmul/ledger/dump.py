@@ -52,9 +52,9 @@ WHERE state = 'ready' OR (state = 'deleted' AND id IN (SELECT id FROM pinned_coh
 # A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
 # A tile that was given up for lost counts: the store may have it again, or an earlier backup the last copy.
 _TILES = """
-SELECT job_id, digest FROM tiles WHERE digest IS NOT NULL AND job_id IN (
+SELECT DISTINCT job_id, coalesce(pack, digest) FROM segments WHERE size_bytes > 0 AND job_id IN (
     SELECT table_id FROM jobs WHERE NOT deleted AND state NOT IN ('failed', 'cancelled'))
-    AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_tiles)
+    AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)
 """
 
 # Loading rows does not advance the sequence that numbers them.
@@ -83,17 +83,17 @@ UPDATE cohorts SET damage = 'a part of it was missing from the backup'
 WHERE state = 'ready' AND id IN (SELECT unnest(%s::text[]))
 """
 _GIVEN_UP = """
-SELECT job_id, tile, digest FROM tiles JOIN jobs ON id = job_id
+SELECT job_id, tile, coalesce(pack, digest) FROM segments JOIN jobs ON id = job_id
 WHERE NOT good AND state = 'done' AND NOT repairing
-    AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_tiles)
+    AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)
 """
 _SOUND_TILES = """
-UPDATE tiles SET good = true
+UPDATE segments SET good = true
 WHERE (job_id, tile) IN (SELECT * FROM unnest(%(jobs)s::text[], %(tiles)s::int[]))
 """
 _SOUND_TABLES = """
 UPDATE jobs SET error = NULL
-WHERE id = ANY (%(jobs)s::text[]) AND NOT EXISTS (SELECT FROM tiles WHERE job_id = id AND NOT good)
+WHERE id = ANY (%(jobs)s::text[]) AND NOT EXISTS (SELECT FROM segments WHERE job_id = id AND NOT good)
 """
 
 _CONTENTS = """

@@ -16,6 +16,7 @@ from kinmul.ledger.records.garbage import Garbage
 from kinmul.ledger.records.jobs import Jobs
 from kinmul.ledger.records.members import Members, known_machines
 from kinmul.ledger.records.ownership import Ownership
+from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
 
 
@@ -33,6 +34,7 @@ class Ledger:
         self.ownership = Ownership(self._running, config)
         self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config), self.ownership)
         self.tables = Tables(self._requests)
+        self.segments = Segments(self._requests)
         self.garbage = Garbage(self._requests, config.policy)
         self.archive = Archive(self._requests)
         self.figures = Figures(self._requests, room.configured_bytes(config))

@@ -41,6 +41,12 @@ def _signature(key: str, method: str, target: str) -> str:
     return "HMAC " + hmac.digest(key.encode(), f"{method} {target}".encode(errors="replace"), "sha256").hex()
 
 
+def app_runner(app: web.Application) -> web.AppRunner:
+    return web.AppRunner(
+        app, access_log=None, handler_cancellation=True, keepalive_timeout=2 * IDLE_S, shutdown_timeout=0.1
+    )
+
+
 class HttpServer:
     """`routes` has a handler for each method and path pattern."""
 
@@ -51,13 +57,7 @@ class HttpServer:
         self._listener = Listener()
         app = web.Application(middlewares=[self._authenticate])
         app.add_routes(web.route(*route, partial(self._serve, handler)) for route, handler in routes.items())
-        self._runner = web.AppRunner(
-            app,
-            access_log=None,
-            handler_cancellation=True,
-            keepalive_timeout=2 * IDLE_S,
-            shutdown_timeout=0.1,
-        )
+        self._runner = app_runner(app)
 
     async def start(self, host: str, port: int) -> int:
         """Returns the port, which the system chooses if it is given as 0."""
@@ -82,7 +82,7 @@ class HttpServer:
             return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE)
         self._serving += 1
         try:
-            return await _send(request, await handler(request))
+            return await send(request, await handler(request))
         finally:
             self._serving -= 1
 
@@ -98,7 +98,7 @@ def _client_waits(request: web.Request) -> bool:
     return False
 
 
-async def _send(request: web.Request, reply: Reply) -> web.StreamResponse:
+async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
     body = memoryview(reply.body)
     if len(body) <= SLICE // 16:  # one write for headers and body saves more than this copy costs
         return web.Response(status=reply.status, body=bytes(body), headers=reply.headers)

@@ -82,7 +82,10 @@ def rules(config: Config, worker_networks: Sequence[str]) -> str:
 
 def _of_service(node: Node) -> list[str]:
     here = f'ip daddr "{node.host}" tcp dport'
-    public = {"coordinator": [f"{here} {node.port} accept"], "store": [f"{here} {node.port} goto bounded"]}
+    public = {
+        "coordinator": [f"{here} {port} accept" for port in (node.port, node.gateway_port)],
+        "store": [f"{here} {node.port} goto bounded"],
+    }
     return [*public.get(node.role, []), f"{here} {_span(node.ports)} goto only_services"]
 
 

@@ -125,6 +125,8 @@ class _Cluster:
         for node in self._config.nodes:
             if node.role == "coordinator" or (node.role == "store" and not self._config.runs_ceph):
                 self._reserve(node, node.port)
+            if node.role == "coordinator":
+                self._reserve(node, node.gateway_port)
             for port in node.ports[: len(node.worker_names)]:
                 self._reserve(node, port)
         with_data = [node for node in self._config.nodes if node.role in ("ledger", "store")]

@@ -9,6 +9,8 @@ from kinmul.planning.costs import piece_bytes
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 
+LARGEST_SEGMENT = 64 << 20  # as planned. It is held in memory while it is archived or scrubbed
+
 
 @dataclass(frozen=True)
 class MemoryBudget:
@@ -95,6 +97,15 @@ def replies_held(plan: Plan, worker: WorkerView) -> int:
     """How many unverified replies a worker may hold for one job: half of what fits, so that two jobs do."""
     fitting = MemoryBudget(worker.memory_bytes, worker.threads).replies // (2 * _reply_bytes(plan))
     return max(2, min(16 * worker.threads, fitting))
+
+
+def largest_batch(plan: Plan, worker: WorkerView, segment_bytes: int) -> int:
+    """The most stripes of one task. Its replies are held until all are checked, while the next task runs."""
+    stored = 2 * math.prod(plan.tile_shape) * (1 if plan.reducer.stores_product else 4)
+    by_size = segment_bytes // stored if plan.reducer.minimum is None else segment_bytes
+    return max(
+        1, min(by_size, max(worker.threads, replies_held(plan, worker) // 2), replies_held(plan, worker))
+    )
 
 
 def terms_bytes(plan: Plan) -> int:

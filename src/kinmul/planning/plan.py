@@ -8,6 +8,7 @@ of B are q, and the reply at each of the first pq points is one of its tiles.
 In a textbook code, each tile is p x q blocks and is decoded by itself. Every point answers it with a *piece*.
 """
 
+import itertools
 import math
 from dataclasses import dataclass
 from functools import cached_property
@@ -136,6 +137,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         """The tile that this point's reply is, unless the table does not store it."""
         return next((tile for tile in self.stripes[stripe].tiles if self.point_of(tile) == point), None)
 
+    def stripe_of(self, tile: int) -> int:
+        (row, column), (tall, wide) = self.bands_of(tile), self.stripe_bands
+        return self._stripes_before[column // wide] + row // tall
+
     def relative_price(self, point: int) -> float:
         """Roughly how many times as long as the first point's this point's product takes."""
         if not point >= self.needed > 1:
@@ -233,10 +238,16 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def stripe_count(self) -> int:
         """The length of `stripes`, without the cost of listing them."""
+        return self._stripes_before[-1]
+
+    @cached_property
+    def _stripes_before(self) -> list[int]:
+        """For each column of stripes, and last for the table's end."""
         (down, across), (tall, wide) = self.grid, self.stripe_bands
-        if not self.symmetric:
-            return -(-down // tall) * -(-across // wide)
-        return sum(-(-min(left + wide, across, down) // tall) for left in range(0, across, wide))
+        bands = (
+            min(left + wide, across, down) if self.symmetric else down for left in range(0, across, wide)
+        )
+        return list(itertools.accumulate((-(-each // tall) for each in bands), initial=0))
 
     @cached_property
     def tiles(self) -> tuple[int, ...]:

@@ -298,7 +298,7 @@ class DerivedChunks(ResponseBody):
 class TileRequest(Chunks):
     partial: bool = Field(
         default=False,
-        description="Answer once the first tile can be read, with no URLs for those still being archived.",
+        description="It has no effect, since every tile has URLs at once.",
     )
     download: Key | None = Field(
         default=None,
@@ -307,7 +307,7 @@ class TileRequest(Chunks):
 
 
 class Urls(ResponseBody):
-    urls: list[list[str]]  # for each chunk, one URL for each endpoint of the store
+    urls: list[list[str]]  # for each chunk, one URL for each gateway, or endpoint of the store
     authority: str = ""  # PEM text to trust for these URLs, where the operator's S3 has a CA of its own
     streams: int | None = None  # how many tiles a download may fetch at once; it asks again every 2 s
 
@@ -490,6 +490,7 @@ class Manifest(ResponseBody):
     symmetric: bool  # only tiles with row band <= column band are stored
     transposed: bool
     chunks: dict[int, str]  # the digest of each
+    empty_chunks: int = 0  # that have no records, and were left out on request
     row_samples: list[str] | None
     row_families: list[str] | None
     column_samples: list[str] | None

@@ -28,9 +28,10 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     tag: Tag
     checksum: int
     data: memoryview
-    digest: str = ""  # of the tile that its maker has synced, if it is one
+    digest: str = ""  # of the stored tile, if it is one
     cpu_s: float = 0  # that it took
-    voucher: str = ""  # its maker's word for that tile, which only the job's owner can test
+    # Its maker's word for the whole segment, which only the job's owner can test. The last piece has it.
+    voucher: str = ""
 
 
 def seal(tag: Tag, data: Bytes, digest: str = "", cpu_s: float = 0, voucher: str = "") -> Piece:

@@ -2,23 +2,27 @@
 
 An assignment states all that a coordinator wants of a worker now, and a report states what is finished.
 Neither is a change to apply, so one that is lost, late or repeated does no harm.
+
+A task of a systematic code does the same in each stripe of a batch, and its tiles make one segment.
+Fields travel by name, so that a later version can add one.
 """
 
-from typing import Literal
+from typing import Literal, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
-PROTOCOL = 13  # raised whenever nodes of two versions could misunderstand each other
+PROTOCOL = 14  # raised whenever nodes of two versions could misunderstand each other
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 COMING_S = 40.0  # after which a task stops waiting for a piece that its source says is coming
 PROBE_S, PROBES_AT_ONCE = 5.0, 64  # for each worker that a `Probe` lists
 
 
-class Message(msgspec.Struct, frozen=True, array_like=True):
+class Message(msgspec.Struct, frozen=True, omit_defaults=True):
     pass
 
 
@@ -30,41 +34,52 @@ class Source(Message, frozen=True):
     point: int
 
 
-class Multiply(Message, frozen=True, tag=True):
-    """Answer a stripe at a point, and hold the reply. If that is a tile, sync it too."""
-
+class _OnStripes(Message, frozen=True):
     id: int
     stripe: int
+
+
+class _OnBatch(_OnStripes, frozen=True, kw_only=True):
+    following: tuple[int, ...] = ()  # the batch's other stripes
+
+    def one_by_one(self, plan: Plan) -> list[Self]:
+        """The same task for each stripe by itself."""
+        return [replace(self, stripe=each, following=()) for each in (self.stripe, *self.following)]
+
+
+class _OnSegment(_OnBatch, frozen=True):
+    tile: int  # in the first stripe. In the others it is the tile of the same point
+
+    def one_by_one(self, plan: Plan) -> list[Self]:
+        first, *others = super().one_by_one(plan)
+        point = plan.point_of(self.tile) or 0
+        return [first, *(replace(each, tile=plan.tile_at(each.stripe, point)) for each in others)]
+
+
+class Multiply(_OnBatch, frozen=True, tag=True):
+    """Answer stripes at a point, and hold the replies. If those are tiles, sync them too."""
+
     point: int
     priority: int = 0  # among the job's own products; lower goes first
 
 
-class Decode(Message, frozen=True, tag=True):
-    """Make a tile from the first pq of these replies to arrive, then sync and hold it."""
+class Decode(_OnSegment, frozen=True, tag=True):
+    """Make each tile from the first pq of these replies to arrive, then sync and hold them."""
 
-    id: int
-    stripe: int
-    tile: int
     replies: tuple[Source, ...]
     timeout_s: float  # after which a silent source is given up
 
 
-class Check(Message, frozen=True, tag=True):
-    """Fetch a tile as soon as it is made, test it against the inputs, and sync it."""
+class Check(_OnSegment, frozen=True, tag=True):
+    """Fetch each tile as soon as it is made, test it against the inputs, and sync them."""
 
-    id: int
-    stripe: int
-    tile: int
     source: Source
     timeout_s: float
 
 
-class Audit(Message, frozen=True, tag=True):
-    """The tile that `source` made of these replies failed its check. Find out why."""
+class Audit(_OnSegment, frozen=True, tag=True):
+    """A tile that `source` made of these replies failed its check. Find out why."""
 
-    id: int
-    stripe: int
-    tile: int
     replies: tuple[Source, ...]
     timeout_s: float
     source: Source
@@ -109,7 +124,8 @@ class Outcome(Message, frozen=True):
     used: tuple[int, ...] = ()  # the tasks whose replies were decoded, or the slots that a probe reached
     faults: tuple[Fault, ...] = ()
     detail: str = ""
-    voucher: str = ""  # that came with a checked tile
+    voucher: str = ""  # that came with a checked segment
+    index: bytes = b""
 
 
 class Address(Message, frozen=True):

@@ -4,16 +4,20 @@ import msgspec
 
 
 class VerifiedTile(msgspec.Struct, frozen=True):
-    tile: int
+    """A checked segment. `protocol/segments.py` has its format."""
+
+    tile: int  # its first, which names it
     digest: str  # BLAKE3 of the stored bytes
     size: int
     entries_hash: str  # a recomputed tile must match this, even if it compresses differently
     holders: tuple[str, ...]  # the workers that have synced it: its maker, and then its checkers
     decoded: bool = False  # from other replies, and not multiplied directly
     repeated: bool = False  # it took a second attempt at multiplying
+    following: tuple[int, ...] = ()  # its other tiles
+    index: bytes = b""
 
 
-class Holding(msgspec.Struct, frozen=True, array_like=True):
+class Holding(msgspec.Struct, frozen=True):
     """A worker has tiles of this job. It numbers all that it writes, and `newest` is the job's highest."""
 
     job: str
@@ -21,7 +25,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     epoch: int = 0  # at most the lowest that wrote one of them, and 0 if one is from before a restart
 
 
-class Release(msgspec.Struct, frozen=True, array_like=True):
+class Release(msgspec.Struct, frozen=True):
     """Tiles that a worker need no longer keep: those with these digests, and all up to this number.
 
     Tiles of a repair that began after the ledger was asked have a higher number and `epoch`, and stay.
@@ -38,38 +42,33 @@ class Release(msgspec.Struct, frozen=True, array_like=True):
     keep: tuple[str, ...] | None = None
 
 
-class Copy(msgspec.Struct, frozen=True, array_like=True):
+class Copy(msgspec.Struct, frozen=True):
     """Copy these tiles to the store, in this order."""
 
     tiles: tuple[tuple[str, str, int], ...]  # job, digest, and the epoch that committed it
     awaited: bool = False  # by a reader, a job or a shutdown, so it yields to nobody
 
 
-class Copied(msgspec.Struct, frozen=True, array_like=True):
+class Copied(msgspec.Struct, frozen=True):
     """Positions in the request. A tile that is in neither list may be asked for again."""
 
     stored: tuple[int, ...] = ()
     lacking: tuple[int, ...] = ()  # neither this worker nor the store has a sound copy
     no_room: str = ""
     unavailable: str = ""
+    pack: str = ""  # the digest of the one object that has all the stored ones, end to end
 
 
-class ReadPart(msgspec.Struct, frozen=True, array_like=True):
-    """Send these bytes of a tile's file, or none if it is gone. The caller checks the digest."""
-
-    job: str
-    digest: str
-    start: int
-    size: int
-
-
-class TileAt(msgspec.Struct, frozen=True, array_like=True):
+class TileAt(msgspec.Struct, frozen=True):
     digest: str
     rows: tuple[int, int]  # its first sample of A, and the one after its last
     columns: tuple[int, int]
+    size: int
+    segment: tuple[str, int]  # the digest of its file on a worker, and where it begins in that
+    object: tuple[str, int]  # the same in the store
 
 
-class Select(msgspec.Struct, frozen=True, array_like=True):
+class Select(msgspec.Struct, frozen=True):
     """Find the entries of at least `minimum` in these tiles, which lie on this worker or in the store."""
 
     table: str

@@ -14,5 +14,5 @@ def key_for(secret: bytes, worker: str) -> bytes:
     return blake3(worker.encode(), key=secret).digest(16)
 
 
-def voucher(key: bytes, tile: int, digest: str, size: int, entries_hash: str) -> str:
-    return blake3(msgspec.msgpack.encode((key, tile, digest, size, entries_hash))).hexdigest(16)
+def voucher(key: bytes, tile: int, digest: str, size: int, entries_hash: str, index: bytes = b"") -> str:
+    return blake3(msgspec.msgpack.encode((key, tile, digest, size, entries_hash, index))).hexdigest(16)

@@ -6,14 +6,14 @@ workers that it touched. `products` and `tiles` then give them whatever tasks th
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from functools import cache, partial
 
 from msgspec.structs import replace
 
 from kinmul.planning import costs
 from kinmul.planning.layout import has_room
-from kinmul.planning.memory import replies_held
+from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, replies_held
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome, Probe, Task
@@ -44,6 +44,7 @@ FATAL_ERRORS, FATAL_AFTER_S = 10, 15.0
 # A worker gathers outcomes for this share of the job's remaining time, so a job costs it a few reports.
 REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
 RELIEF_AFTER = 4  # times as long as a check takes. A spare that keeps up has at most so many in its queue
+LONGEST_BATCH_S = 2.0  # about what a lost task costs
 ROUND_TRIP_S = 0.06  # from a report to the next assignment, when the driver is busy
 
 
@@ -60,13 +61,16 @@ class JobScheduler:
         machines: Collection[str] = (),
         misheard: dict[str, list[str]] | None = None,
         first_task: int = 0,
+        lost: Sequence[Sequence[int]] = (),
+        segment_bytes: int = LARGEST_SEGMENT,
     ) -> None:
         """`pool` must have a live worker. `machines` are as in `PoolSeen`.
 
         Jobs share `misheard`: the machines whose tiles each checker has found damaged since it passed one.
+        `lost` has the tiles of each segment that is to be made again. No other takes over `segment_bytes`.
         """
         self.id, self.epoch, self.plan = job_id, epoch, plan
-        self.state = state = JobState(plan, done, now, first_task)
+        self.state = state = JobState(plan, now, first_task)
         self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
         self.cpu_s: dict[str, float] = {}
         self.failure: str | None = None
@@ -83,16 +87,20 @@ class JobScheduler:
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
         self._check_s = timing.check_s
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
-        self._products = Products(state, replies_held(plan, live[0]))
+        most = min(
+            largest_batch(plan, live[0], segment_bytes),
+            live[0].threads * max(1, int(LONGEST_BATCH_S / timing.product_s)),
+        )
+        self._products = Products(state, max(replies_held(plan, live[0]), 2 * most))
         stripe_s = timing.product_s / live[0].threads
-        self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s)
+        self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s, most)
         self._tiles = Tiles(state)
         self._links = Links(state)
         self._probing = Probing(state)
         self._judging = Judging(state, self._tiles, self._links, {} if misheard is None else misheard)
         self._has_room = cache(partial(has_room, plan))
         roomy = [worker for worker in pool if self._has_room(worker.memory_bytes)]
-        self._groups.form(roomy if any(worker.live for worker in roomy) else pool)
+        self._groups.form(roomy if any(worker.live for worker in roomy) else pool, done, lost)
         self._see(pool, machines)
 
     def handle(self, events: Iterable[Event], now: float) -> Instructions:
@@ -155,7 +163,7 @@ class JobScheduler:
 
     @property
     def stripes_done(self) -> int:
-        return len(self.plan.stripes) - len(self.state.stripes)
+        return max(0, self.plan.stripe_count - self.state.stripes_left)
 
     @property
     def remaining_s(self) -> float:
@@ -194,10 +202,10 @@ class JobScheduler:
         machines = {*remembered, *(worker.machine for worker in pool), *(slot.machine for slot in slots)}
         was_one, state.machines = state.on_one_machine, machines
         if was_one != state.on_one_machine:  # who counts as independent has changed
-            for tile in (tile for stripe in state.stripes.values() for tile in stripe.tiles.values()):
+            for tile in (tile for stripe in state.stripes for tile in stripe.tiles.values()):
                 for candidate in list(tile.candidates):
                     self._tiles.discard(tile, candidate)
-            state.unsettled.update((stripe, None) for stripe in state.stripes.values() if stripe.replies)
+            state.unsettled.update((stripe, None) for stripe in state.stripes if stripe.replies)
         for worker in pool:
             if slot := state.by_name.get(worker.name):
                 slot.side = worker.side
@@ -233,7 +241,7 @@ class JobScheduler:
         self._groups.share()
         self._tiles.relieve_checkers(RELIEF_AFTER * self._check_s + self.report_delay_s() + lag_s)
         state.unsettled.update(self._stalled)
-        state.underfilled.update((slot, None) for slot in state.slots if len(slot.products) < slot.threads)
+        state.underfilled.update((slot, None) for slot in state.slots if slot.queued < slot.threads)
 
     def _worker_up(self, slot: Slot) -> None:
         slot.state = SlotState.LAGGING  # until it has finished something in time
@@ -260,7 +268,7 @@ class JobScheduler:
             elif run.state is RunState.RUNNING:
                 state.mark_late(run)
         if for_good:  # it may come back repaired and end a dispute, but without the tiles that it had synced
-            for stripe in state.stripes.values():
+            for stripe in state.stripes:
                 for tile in stripe.tiles.values():
                     for candidate in list(tile.candidates):
                         candidate.verdicts.withdraw(slot)
@@ -299,7 +307,9 @@ class JobScheduler:
             return
         self.state.finish(run)
         if run.point < self.plan.needed and outcome.wall_s and run.slot.state is SlotState.PROMPT:
-            self._product_s += (outcome.wall_s - self._product_s) / 16
+            self._product_s += (outcome.wall_s / run.stripe.size - self._product_s) * min(
+                0.5, run.stripe.size / 16
+            )
 
     def _evidently_finished(self, run: Run, cpu_s: float) -> None:
         """Marks a run as finished because a checker has fetched its result.

@@ -1,10 +1,14 @@
-"""All that a job's scheduler knows: its workers, their tasks, and the stripes and tiles that are not done."""
+"""All that a job's scheduler knows: its workers, their tasks, and the stripes and tiles that are not done.
+
+A `Stripe` here is a batch of the plan's stripes, which are always dealt together. A `Tile` is the segment
+that they make at one point. Each goes by the number of its first.
+"""
 
 import itertools
 import math
 import statistics
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -77,6 +81,8 @@ class Slot:
     warm: bool = False  # it has finished a task, and so has fetched its first inputs
     products: dict[int, "Run"] = field(default_factory=dict)  # unfinished, by task ID
     tile_tasks: dict[int, "Run"] = field(default_factory=dict)  # decoding, checking and auditing
+    queued: int = 0  # the stripes of those products
+    reviewing: int = 0  # the tiles of those other tasks
     held: dict[int, "Run"] = field(default_factory=dict)  # finished, and still needed
     probe: Probe | None = None
     failures: int = 0  # of its own, in any stripe, since it last synced a tile. A hung task counts double
@@ -120,6 +126,7 @@ class Run:
     since: float | None = None  # when nothing was left for it to wait for
     finished_at: float = math.inf
     excused_until: float = 0  # its worker was doing more urgent jobs
+    rounds: int = 1  # that its worker's threads need for it, once it has begun
     cold: bool = False  # it has inputs to fetch first
     copy_counts: bool = False  # its worker is, or may yet be, a holder of the tile that it has synced
 
@@ -159,6 +166,7 @@ class Candidate:
 class Tile:
     index: int
     point: int | None  # whose reply is this tile, in a systematic code
+    following: tuple[int, ...] = ()
     state: TileState = TileState.OPEN
     candidates: list[Candidate] = field(default_factory=list)
     failures: Counter[Slot] = field(default_factory=Counter)  # of each worker at it
@@ -171,13 +179,24 @@ class Tile:
 class Stripe:
     index: int
     tiles: dict[int, Tile]  # that are not verified
+    following: tuple[int, ...] = ()
     group: "Group | None" = None
+    divisible: bool = True  # not if it makes a lost segment again
     last_wave: bool = False
     answers: int = 0  # products that have ever finished
     replies: dict[int, list[Run]] = field(default_factory=dict)  # by point, once that has been dealt
     strikes: dict[StrikeKey, tuple[int, float]] = field(default_factory=dict)  # how many, and the last's time
     # Tasks that were given up as hung. Each earns one more attempt at once, so these double round by round.
     hangs: Counter[type[Task]] = field(default_factory=Counter)
+
+    @property
+    def size(self) -> int:
+        return 1 + len(self.following)
+
+    @property
+    def is_loose(self) -> bool:
+        """Whether its stripes may still be batched in another way."""
+        return self.divisible and not (self.replies or self.last_wave)
 
     def best_reply(self, point: int) -> Run | None:
         runs = [run for run in self.replies.get(point, ()) if run.dependable]
@@ -193,10 +212,14 @@ class Group:
 
     def backlog(self, needed: int) -> int:
         """Products that have yet to be dealt, without parity, which nothing has to wait for."""
-        return sum(map(len, self.queues[:needed]))
+        return sum(map(size_of, self.queues[:needed]))
 
     def present(self, first: int = 0) -> list[Slot]:
         return [slot for slot in self.members[first:] if slot and slot.up]
+
+    @property
+    def threads(self) -> int:
+        return max((slot.threads for slot in self.present()), default=1)
 
     @property
     def ahead_s(self) -> float:
@@ -210,14 +233,14 @@ class Group:
 
 
 class JobState:
-    def __init__(self, plan: Plan, done: Collection[int], now: float, first_task: int = 0) -> None:
+    def __init__(self, plan: Plan, now: float, first_task: int = 0) -> None:
         self.plan = plan
         self.now = self._began = now
         self.slots: list[Slot] = []
         self.by_name: dict[str, Slot] = {}
         self.groups: list[Group] = []
-        self.stripes = {stripe.index: stripe for stripe in _unfinished(plan, done)}
-        self.tiles_left = sum(len(stripe.tiles) for stripe in self.stripes.values())
+        self.stripes: dict[Stripe, None] = {}
+        self.stripes_left = self.tiles_left = 0  # of the plan's
         self.spare_slowness = 1.0  # how many times as long a grid's spare takes for a product
         self.machines: set[str] = set()  # of the whole pool, answering or not, and those that have left
         self.reserve: list[WorkerView] = []  # the pool's live workers that have no slot
@@ -232,6 +255,18 @@ class JobState:
     @property
     def on_one_machine(self) -> bool:
         return len(self.machines) == 1
+
+    def open(self, stripes: Iterable[Stripe]) -> None:
+        for stripe in stripes:
+            self.stripes[stripe] = None
+            self.stripes_left += stripe.size
+            self.tiles_left += stripe.size * len(stripe.tiles)
+
+    def exchange(self, old: Collection[Stripe], new: Collection[Stripe]) -> None:
+        """Both have the same tiles."""
+        for stripe in old:
+            self.stripes.pop(stripe, None)
+        self.stripes.update((stripe, None) for stripe in new if stripe.tiles)
 
     def domain(self, worker: Slot | WorkerView) -> str:
         """Workers with the same one fail together."""
@@ -297,7 +332,7 @@ class JobState:
 
     def has_room_to_repeat(self, slot: Slot) -> bool:
         """Beside its own products, a worker may be given as many of a colleague that has failed."""
-        return len(slot.products) < 2 * DEEPEST_QUEUE * slot.threads
+        return slot.queued < 2 * DEEPEST_QUEUE * slot.threads
 
     def has_room_for_tile_task(self, slot: Slot) -> bool:
         """Whether a worker is under its limit of decodes, checks and audits.
@@ -307,7 +342,7 @@ class JobState:
         """
         makers = max(2, self.plan.needed) if self.plan.systematic else 2
         most = makers * (DEEPEST_QUEUE + 2 * LAST_WAVE) * slot.threads
-        return len(slot.tile_tasks) < most - bool(slot.probe)
+        return slot.reviewing < most - bool(slot.probe)
 
     def spares(self, group: Group | None) -> list[Slot]:
         """The members that hold every block of the group. With a single block, that is all of them."""
@@ -338,12 +373,14 @@ class JobState:
         if not (can_wait and (slot.products or slot.tile_tasks)):
             self.instructions.send.add(slot.name)
         _unfinished_like(run)[run.task.id], slot.newest = run, run.task.id
+        _count(run, run.stripe.size)
         self._unsettle(run)
         return run
 
-    def start(self, run: Run) -> None:
+    def start(self, run: Run, stripes: int = 1) -> None:
+        """Its worker has so many stripes to get through before this run can end."""
         if run.state is RunState.WAITING:
-            run.since, run.cold = self.now, not run.slot.warm
+            run.since, run.cold, run.rounds = self.now, not run.slot.warm, -(-stripes // run.slot.threads)
             self._move(run, RunState.RUNNING)
             if run.task.id > run.slot.sent_up_to:
                 self.instructions.send.add(run.slot.name)
@@ -376,6 +413,16 @@ class JobState:
         self.dropped.append(run)
         self.unsettled[run.stripe] = None
 
+    def take_back(self, run: Run) -> None:
+        """Drops a product that has not begun. A long one is far from the job's end, and is dealt again."""
+        self.drop(run)
+        stripe, point = run.stripe, run.point
+        if stripe.group and stripe.size > run.slot.threads and stripe.replies[point] == [run]:
+            del stripe.replies[point]
+            stripe.divisible = False  # its tiles still list their checks
+            stripe.group.queues[point].appendleft(stripe)
+            self.underfilled.update(dict.fromkeys(stripe.group.present()))
+
     def _unsettle(self, run: Run) -> None:
         """Nothing follows from a textbook code's replies until there are pq, and there may be hundreds."""
         if self.plan.systematic or run.stripe.answers >= self.plan.needed:
@@ -383,6 +430,7 @@ class JobState:
 
     def _leave(self, run: Run, how: str) -> None:
         del _unfinished_like(run)[run.task.id]
+        _count(run, -run.stripe.size)
         self.underfilled[run.slot] = None
         if run.since is not None or how == "done":
             span = ((self.now if run.since is None else run.since), self.now)
@@ -400,7 +448,13 @@ def _unfinished_like(run: Run) -> dict[int, Run]:
     return run.slot.products if isinstance(run.task, Multiply) else run.slot.tile_tasks
 
 
-def _unfinished(plan: Plan, done: Collection[int]) -> Iterator[Stripe]:
-    for index, stripe in enumerate(plan.stripes):
-        if tiles := {tile: Tile(tile, plan.point_of(tile)) for tile in stripe.tiles if tile not in done}:
-            yield Stripe(index, tiles)
+def _count(run: Run, stripes: int) -> None:
+    if isinstance(run.task, Multiply):
+        run.slot.queued += stripes
+    else:
+        run.slot.reviewing += stripes
+
+
+def size_of(batches: Iterable[Stripe]) -> int:
+    """In the plan's stripes."""
+    return sum(1 + len(each.following) for each in batches)

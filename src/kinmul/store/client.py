@@ -57,6 +57,7 @@ GIVEN_UP_S = 30.0  # for which an input chunk is not tried again, so that its jo
 _PROBE = f"{PROBES}health"
 _STATUS = re.compile(r"status code: (\d{3}) ")
 _BROKEN = ("<Code>InternalError<", "500 Internal Server Error", "IncompleteBody")
+_TOO_SHORT = ("InvalidRange", "Range Not Satisfiable")
 # An uploader can add unsigned headers, such as an encryption key of their own. No retry gets past those.
 _UNREADABLE_UPLOAD = (
     "<Code>InvalidArgument<",
@@ -151,6 +152,23 @@ class Store:
 
     async def get(self, key: str) -> bytes:
         return await self._call(self._reads, key, partial(self._read, key=key))
+
+    async def get_range(self, key: str, start: int, end: int) -> bytes:
+        """These bytes of an object, or fewer if it is too short. The caller checks them."""
+
+        async def read(bucket: S3Store, _: Attempt) -> bytes:
+            try:
+                return bytes(await obstore.get_range_async(bucket, key, start=start, end=end))
+            except BaseError as error:
+                if any(sign in str(error) for sign in (*_BROKEN, *_TOO_SHORT)):
+                    raise Mismatch(key) from error
+                raise
+
+        with contextlib.suppress(Mismatch):
+            return await self._call(self._reads, key, read)
+        return (await self._read_or_give_up(key, None, None))[
+            start:end
+        ]  # which tells rot from a passing fault
 
     async def has(self, key: str) -> bool:
         """Whether the first byte of an object can be read. A HEAD would succeed on its name alone."""

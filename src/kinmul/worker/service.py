@@ -38,7 +38,7 @@ from kinmul.protocol.tasks import (
     Load,
     Report,
 )
-from kinmul.protocol.tiles import Copy, ReadPart, Select
+from kinmul.protocol.tiles import Copy, Select
 from kinmul.scheduling.fairness import NOTICEABLE_S
 from kinmul.store.client import Store
 from kinmul.worker import peers, watching
@@ -51,6 +51,7 @@ from kinmul.worker.resources.heap import Heap
 from kinmul.worker.resources.pulse import Pulse
 from kinmul.worker.resources.room import Room
 from kinmul.worker.resources.turns import NESTING, Cores, Demand, Gate, Threads, outranks
+from kinmul.worker.segments import serving
 from kinmul.worker.segments.archiving import Copier
 from kinmul.worker.segments.held import Held
 from kinmul.worker.segments.leftovers import FormerTiles
@@ -183,8 +184,6 @@ class Worker:
             return msgspec.msgpack.encode(
                 await self._copier.answer(msgspec.msgpack.decode(payload, type=Copy))
             )
-        if method == "read":
-            return await self._equipment.tiles.get_part(msgspec.msgpack.decode(payload, type=ReadPart))
         if method == "select":
             wanted = msgspec.msgpack.decode(payload, type=Select)
             return msgspec.msgpack.encode(await selecting.select(self._equipment, wanted))
@@ -310,6 +309,7 @@ def _caches_beside(directory: Path) -> list[Path]:
 
 def _server(config: Config, equipment: Equipment) -> http.HttpServer:
     routes = peers.routes(equipment.inputs.answer, partial(gathering.own_answer, equipment), equipment.store)
+    routes |= serving.routes(equipment.tiles)
     return http.HttpServer(config.secrets.pool_key, tls.server_context(config), routes)
 
 

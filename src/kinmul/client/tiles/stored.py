@@ -1,15 +1,20 @@
-"""Reads a finished job's tiles from the store, and checks each against its hash in the manifest."""
+"""Reads a finished job's tiles through the gateways, and checks each against its hash in the manifest."""
 
 import base64
+import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar, cast
+
+import msgspec
+import numpy as np
 
 from kinmul.client.records import Provenance
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection
 from kinmul.client.transport.transfer import Progress, Transfer, Unreadable, in_parallel, intact
 from kinmul.data.labels import refuse_control_characters
-from kinmul.errors import Corrupt, Refused
+from kinmul.errors import Corrupt
 from kinmul.protocol import label_digests, models
+from kinmul.protocol.segments import BUNDLE_TILES, EMPTY_TILE, EMPTY_TILE_DIGEST, Bundled
 
 R = TypeVar("R")
 
@@ -98,18 +103,30 @@ class StoredResult(Described):
         self, numbers: Sequence[int], use: Callable[[int, bytes], R], progress: Progress | None
     ) -> Iterator[R]:
         """A sparse answer's tiles come in bundles. One that is large or damaged is fetched like any other."""
-        for start in range(0, len(numbers), models.MAX_BUNDLE):
-            batch = numbers[start : start + models.MAX_BUNDLE]
-            bundled = self._bundled("tiles", models.BundleRequest(chunks=list(batch)))
-            sound = {
-                number: data for number, data in bundled.items() if intact(data, self.manifest.chunks[number])
-            }
-            others = self._each_by_url([number for number in batch if number not in sound], use)
+        bundles, chunks = (
+            Transfer(self._service, f"/jobs/{self.manifest.job}/bundle-urls"),
+            self.manifest.chunks,
+        )
+        held: dict[int, bytes] = {}  # a segment may bring tiles of later batches too
+        for start in range(0, len(numbers), BUNDLE_TILES):
+            batch = numbers[start : start + BUNDLE_TILES]
+            held |= {number: EMPTY_TILE for number in batch if self._digest(number) == EMPTY_TILE_DIGEST}
+            before = None
+            while (lacking := [number for number in batch if number not in held]) and lacking != before:
+                before, segments = lacking, _decode_bundle(bundles.post(msgspec.msgpack.encode(lacking)))
+                tiles = (each for segment in segments for each in segment.tiles())
+                held |= {number: data for number, data in tiles if intact(data, chunks.get(number, ""))}
+            others = self._each_by_url(lacking, use)
             for done, number in enumerate(batch, start + 1):
-                result = use(number, sound[number]) if number in sound else next(others)
+                result = use(number, held[number]) if number in held else next(others)
                 if progress:
                     progress(done, len(numbers))
                 yield result
+            for number in batch:
+                held.pop(number, None)
+
+    def _digest(self, number: int) -> str:
+        return self.manifest.chunks.get(number, EMPTY_TILE_DIGEST)
 
     def _bundled(self, route: str, asked: models.BundleRequest) -> dict[int, bytes]:
         """Those of the tiles for which the service has an answer of its own."""
@@ -132,25 +149,11 @@ class StoredResult(Described):
     def _transfer(self, numbers: Sequence[int]) -> Transfer:
         return Transfer(self._service, f"/jobs/{self.manifest.job}/urls", numbers)
 
-    def _get(self, transfer: Transfer, number: int) -> bytes:
-        """From the store, or through the service while the store is too full to take the tile."""
-        while True:
-            try:
-                return transfer.get(number, self.manifest.chunks[number])
-            except Refused as refusal:
-                if refusal.reason != "no-room":
-                    raise
-            # The service gives none if the tile has been archived meanwhile.
-            if data := self._bundled("tiles", models.BundleRequest(chunks=[number])).get(number):
-                if not intact(data, self.manifest.chunks[number]):
-                    raise Unreadable("fails its hash")
-                return data
-
     def _read(self, transfer: Transfer, number: int) -> bytes:
         job = self.manifest.job
         for _ in range(READS):
             try:
-                return self._get(transfer, number)
+                return transfer.get(number, self._digest(number))
             except Unreadable as fault:
                 trouble = f"tile {number} of job {job}'s table {fault}"
             report = models.CorruptChunk(chunk=number)
@@ -162,10 +165,20 @@ class StoredResult(Described):
         raise Corrupt(f"{trouble}, though the service reads it intact; a proxy or link may damage it")
 
 
-def fetch_manifest(service: ServiceConnection, job_id: str) -> models.Manifest:
-    path, query = f"/jobs/{job_id}/manifest", {"compact": True}
+def _decode_bundle(data: bytes) -> list[Bundled]:
+    """A bundle that arrives damaged brings nothing, and its tiles are then fetched one by one."""
+    try:
+        return msgspec.msgpack.decode(data, type=list[Bundled])
+    except msgspec.DecodeError:
+        return []
+
+
+def fetch_manifest(service: ServiceConnection, job_id: str, timeout_s: float = math.inf) -> models.Manifest:
+    path, query = f"/jobs/{job_id}/manifest", {"compact": True, "omit_empty": True}
     for _ in range(READS):
-        manifest = service.call(models.Manifest, "GET", path, query=query, work_s=1).expanded()
+        manifest = service.call(
+            models.Manifest, "GET", path, query=query, work_s=1, timeout_s=timeout_s
+        ).expanded()
         if not (fault := _fault_of(manifest)):
             return manifest
     raise Corrupt(f"the manifest of job {job_id} {fault}; {FAULTY_COORDINATOR}")
@@ -188,9 +201,9 @@ def _fault_of(manifest: models.Manifest) -> str | None:
     if [each["digest"] for each in inputs] != [plan[side]["digest"] for side in "ab"]:
         return "does not have its cohorts in the order of its table"
     down, across = (-(-size // step) for size, step in zip(manifest.shape, manifest.chunk_shape, strict=True))
-    tiles = {
-        row * across + column for row in range(down) for column in range(row * manifest.symmetric, across)
-    }
-    if manifest.grid != (down, across) or manifest.chunks.keys() != tiles:
+    count = down * (down + 1) // 2 if manifest.symmetric else down * across
+    rows, columns = np.divmod(np.fromiter(manifest.chunks, np.int64), across)
+    placed = ((rows >= 0) & (rows < down) & (columns >= rows * manifest.symmetric)).all()
+    if manifest.grid != (down, across) or not placed or len(rows) + manifest.empty_chunks != count:
         return "does not list the tiles of its table"
     return None

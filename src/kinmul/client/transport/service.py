@@ -92,7 +92,9 @@ class Connections:
         self.calls = Policy(
             "coordinator", min_delay_s=MIN_HEDGE_DELAY_S, burst=10, cool_down_s=math.inf, in_flight=1024
         )
-        self.chunks = Policy("endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30)
+        self.chunks = Policy(
+            "gateway or endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30
+        )
         self._by_authority = {"": self.http}
 
     def trusting(self, authority: str) -> httpx.Client:

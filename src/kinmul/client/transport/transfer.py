@@ -1,4 +1,4 @@
-"""Chunks to and from the store, by signed URLs and through whichever endpoint answers."""
+"""Chunks to the store and tiles from the gateways, by signed URLs and through whichever endpoint answers."""
 
 import contextlib
 import logging
@@ -15,7 +15,7 @@ import httpx
 
 from kinmul.client.transport.service import ServiceConnection, address, translating
 from kinmul.data import chunks
-from kinmul.errors import Refused
+from kinmul.errors import Refused, Unavailable
 from kinmul.net import s3_errors
 from kinmul.net.policy import Attempt, TryAgain
 from kinmul.protocol import models
@@ -26,13 +26,13 @@ R = TypeVar("R")
 Progress = Callable[[int, int], None]  # told how many of how many are done
 
 STREAMS = 16  # a stream idles for a round trip and the store's own delay before each chunk
-_RESTARTED = b"the store has restarted"  # which ends all URLs of the single store, unless it has TLS
+_RESTARTED = b"has restarted"  # which ends all URLs of a gateway, and without TLS of the single store
 BATCH = 128  # chunks signed at once
-SIGNED_PER_STREAM = 16  # at most, since tiles that are not archived yet are hurried once they are asked for
+SIGNED_PER_STREAM = 16  # at most, so that a slow download uses its URLs before they expire
 PART = 1 << 18  # bytes, after each of which a transfer reports progress and asks if it is still wanted
 
 # httpx logs every URL, and a signed one opens a chunk to whoever reads the log.
-logging.getLogger("httpx").addFilter(lambda record: "X-Amz-Signature" not in record.getMessage())
+logging.getLogger("httpx").addFilter(lambda record: "signature=" not in record.getMessage().lower())
 
 
 class Unreadable(Exception):
@@ -109,6 +109,7 @@ class Transfer:
         self._signed: dict[int, list[str]] = {}
         self._sizes: dict[int, int] = {}  # of the chunks that are sent
         self._authority = ""
+        self._unsigned_because: Unavailable | None = None  # the latest failure to sign
         # A few tiles are fetched at once. A long download keeps to the share that the service gives it.
         self._download = secrets.token_hex(8) if len(self._unsigned) > STREAMS else None
         self._streams, self._renew_at = _Streams(), math.inf
@@ -124,7 +125,7 @@ class Transfer:
                 raise TryAgain(s3_errors.describe(status, _text(body)))
 
         self._sizes[chunk], self._unsigned[chunk] = len(data), None
-        self._request(chunk, data, judge)
+        self._request("PUT", chunk, data, judge)
 
     def get(self, chunk: int, digest: str) -> bytes:
         """Bytes that have this digest, or else `Unreadable`."""
@@ -133,9 +134,9 @@ class Transfer:
             if status == httpx.codes.NOT_FOUND:
                 raise Unreadable("is missing (HTTP 404)")
             if status == httpx.codes.INTERNAL_SERVER_ERROR:
-                raise _Broken("is missing (HTTP 500)")
+                raise _Broken("is missing or fails its hash (HTTP 500)")
             if not httpx.codes.is_success(status):
-                raise TryAgain(s3_errors.describe(status, _text(body)))
+                raise TryAgain(f"HTTP {status}: {_text(body):.200}")
             if not intact(body, digest):
                 raise Unreadable("fails its hash")
             return body
@@ -143,14 +144,32 @@ class Transfer:
         running_out = self._unsigned and 0 < len(self._signed) < self._batch // 2
         if (running_out or time.monotonic() > self._renew_at) and self._signing.acquire(blocking=False):
             threading.Thread(target=self._sign_ahead, name="kinmul-signing", daemon=True).start()
-        return self._request(chunk, None, judge)
+        return self._request("GET", chunk, None, judge)
+
+    def post(self, data: bytes) -> bytes:
+        """The answer to a request, where `path` signs only one list of URLs."""
+
+        def judge(status: int, body: bytes) -> bytes:
+            if status == httpx.codes.NOT_FOUND:
+                raise Refused("not-found", _text(body))
+            if not httpx.codes.is_success(status):
+                raise TryAgain(f"HTTP {status}: {_text(body):.200}")
+            return body
+
+        return self._request("POST", 0, data, judge)
 
     @property
     def _batch(self) -> int:
         return min(BATCH, SIGNED_PER_STREAM * self._streams.limit)
 
     def _request(
-        self, chunk: int, data: bytes | None, judge: Callable[[int, bytes], T], *, signings: int = 1
+        self,
+        method: str,
+        chunk: int,
+        data: bytes | None,
+        judge: Callable[[int, bytes], T],
+        *,
+        signings: int = 1,
     ) -> T:
         urls, connections = self._urls(chunk), self._service.connections
         http, broken = connections.trusting(self._authority), []
@@ -159,7 +178,9 @@ class Transfer:
 
         def send(attempt: Attempt) -> T:
             try:
-                status, body = _exchange(http, urls[attempt.slot % len(urls)], data, attempt, timeout_s)
+                status, body = _exchange(
+                    http, method, urls[attempt.slot % len(urls)], data, attempt, timeout_s
+                )
                 expired = httpx.codes.is_client_error(status) and b"expired" in body.lower()
                 if expired and _RESTARTED in body and 2**signings < self._service.timeout_s:
                     raise _Expired
@@ -179,14 +200,17 @@ class Transfer:
                 return connections.chunks.call_blocking(2 * [*map(address, urls)], send, timeout_s=timeout_s)
         except _Expired:
             time.sleep(2 ** (signings - 1) - 1)  # a coordinator's clock may be behind the store's
-            return self._request(chunk, data, judge, signings=signings + 1)
+            return self._request(method, chunk, data, judge, signings=signings + 1)
 
     def _urls(self, chunk: int) -> list[str]:
         """A chunk's signed URLs. They are handed out only once, so a retry gets a fresh signature."""
-        if urls := self._signed.pop(chunk, None):  # another thread may be waiting for a tile's archiving
+        if urls := self._signed.pop(chunk, None):
             return urls
+        earlier = self._unsigned_because
         with self._signing:
             while chunk not in self._signed:
+                if (failure := self._unsigned_because) and failure is not earlier:
+                    raise Unavailable(str(failure))  # or each thread in turn would wait a whole timeout
                 self._sign(list(dict.fromkeys([chunk, *list(self._unsigned)[: self._batch]])))
             return self._signed.pop(chunk)
 
@@ -202,29 +226,32 @@ class Transfer:
             self._signing.release()
 
     def _sign(self, batch: list[int]) -> None:
-        signed = self._service.call(models.Urls, "POST", self._path, self._request_for(batch))
+        try:
+            signed = self._service.call(models.Urls, "POST", self._path, self._request_for(batch))
+        except Unavailable as error:
+            self._unsigned_because = error
+            raise
         self._authority = signed.authority
         if signed.streams:
             self._streams.set_limit(signed.streams)
             self._renew_at = time.monotonic() + models.RENEW_STREAMS_S
         for each, urls in zip(batch, signed.urls, strict=True):
-            if urls:  # a tile has none until it is archived
-                self._unsigned.pop(each, None)
-                self._signed[each] = urls
+            self._unsigned.pop(each, None)
+            self._signed[each] = urls
 
     def _request_for(self, batch: list[int]) -> models.Chunks:
         if not self._sizes:
-            return models.TileRequest(chunks=batch, partial=True, download=self._download)
+            return models.TileRequest(chunks=batch, download=self._download)
         return models.UploadChunks(chunks=batch, sizes=[self._sizes[each] for each in batch])
 
 
 def _exchange(
-    http: httpx.Client, url: str, data: bytes | None, attempt: Attempt, timeout_s: float
+    http: httpx.Client, method: str, url: str, data: bytes | None, attempt: Attempt, timeout_s: float
 ) -> tuple[int, bytes]:
-    """The status and body of one GET, or of one PUT of `data`."""
-    method, content, headers = "GET", None, {}
+    """The status and body of one request."""
+    content, headers = None, {}
     if data is not None:
-        method, content = "PUT", _watched((data[at : at + PART] for at in range(0, len(data), PART)), attempt)
+        content = _watched((data[at : at + PART] for at in range(0, len(data), PART)), attempt)
         headers = {"Content-Type": "application/octet-stream", "Content-Length": str(len(data))}
     with (
         translating(url),

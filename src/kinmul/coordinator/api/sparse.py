@@ -3,9 +3,7 @@
 A sparse answer has thousands of tiles of a few bytes each. Signed URLs for them would be many times its size.
 """
 
-import asyncio
 import base64
-import contextlib
 import gzip
 import io
 from collections.abc import Sequence
@@ -17,17 +15,18 @@ from fastapi.responses import StreamingResponse
 from kinmul.analyses import storage
 from kinmul.config import MIB
 from kinmul.coordinator.api import listing
-from kinmul.coordinator.api.tables import archive_first, find_table, gzip_response, locate_tiles
+from kinmul.coordinator.api.tables import find_table, gzip_response, locate_tiles
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.maintenance import examine
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.ledger.records.tables import StoredTile, TableRecord
+from kinmul.gateway.reading import Wanted
+from kinmul.ledger.records.tables import TableRecord
 from kinmul.protocol import models
-from kinmul.store import keys
+from kinmul.protocol.segments import Bundled
 
 SMALL_TILE_BYTES = 16 << 10  # for a larger tile, the URL and the request add under 5%
-STREAMS = 8  # from the store, for one request
+WAIT_S = 10.0  # for tiles whose holders do not answer
 MOST_PAIRS_BYTES = 16 * MIB  # as stored, which is about two million pairs
 MOST_TEXT_RECORD_BYTES = 64 * MIB  # expanded, for a file: 2.4 million pairs, which are sorted in memory
 
@@ -38,17 +37,11 @@ router = APIRouter(prefix="/v1/jobs/{job_id}", tags=["tables"])
 async def small_tiles(
     job_id: Reference, asked: models.BundleRequest, user: Caller, service: Served, request: Request
 ) -> Response:
-    """Returns the tiles of up to 16 KiB themselves. Check each against its digest in the manifest.
-
-    While the store is too full to take the first tile, that one is returned whatever its size.
-    """
-    first = models.TileRequest(chunks=asked.chunks, partial=True)
-    ready = await archive_first(service, user.name, job_id, first, request.state.turn, relay=True)
-    small = [tile for tile in ready.values() if tile.size_bytes <= SMALL_TILE_BYTES]
-    found = await request.state.turn.released_during(_read(service, small))
-    if (tile := ready.get(asked.chunks[0])) and tile.tile not in found and _is_refused(tile):
-        found |= await _read(service, [tile])  # within the turn, which bounds the memory that a user takes
-    return await _bundle(service, {tile: found.get(tile) for tile in ready}, request)
+    """Returns the tiles of up to 16 KiB themselves. Check each against its digest in the manifest."""
+    placed = await locate_tiles(service, user.name, job_id, asked.chunks)
+    small = [tile for tile, segment in placed.items() if segment.parts[tile].size <= SMALL_TILE_BYTES]
+    read = await _read(service, [Wanted(placed[tile], tile) for tile in small], request)
+    return await _bundle(service, dict.fromkeys(placed) | dict(zip(small, read, strict=True)), request)
 
 
 @router.post("/above", response_model=models.Bundle)
@@ -111,27 +104,25 @@ async def text_file(job_id: Reference, user: Caller, service: Served, request: R
 async def _read_all(
     service: Service, user: Caller, job_id: str, table: TableRecord, request: Request
 ) -> list[bytes]:
-    """Every tile of an answer that is small enough to pass through a coordinator."""
-    numbers = list(table.tiles)
-    size = sum(tile.size_bytes for tile in await locate_tiles(service, user.name, job_id, numbers))
-    if size > MOST_PAIRS_BYTES:
+    """Every tile with records, of an answer that is small enough to pass through a coordinator."""
+    if (size := table.size_bytes) > MOST_PAIRS_BYTES:
         raise Refused(
             "bad-input",
             f"the pairs of job {job_id} take {size:,} bytes, and the service lists at most "
             f"{MOST_PAIRS_BYTES:,}; download them with `kinmul fetch`, or ask for a higher minimum",
         )
-    tiles: list[bytes] = []
-    for start in range(0, len(numbers), models.MAX_BATCH):
-        batch = models.TileRequest(chunks=numbers[start : start + models.MAX_BATCH])
-        ready = await archive_first(service, user.name, job_id, batch, request.state.turn, relay=True)
-        found = await _read(service, list(ready.values()))
-        for lost in ready.keys() - found.keys():
-            verdict = await examine(service, ready[lost])
+    segments, tiles = await service.ledger.tables.segments(table.table_id), dict[int, bytes]()
+    found = await _read(service, [Wanted(each) for each in segments], request)
+    for segment, data in zip(segments, found, strict=True):
+        if data is None:
+            verdict = await examine(service, segment, segment.tile)
             if verdict.outcome == "lost":
                 raise Refused("not-found", verdict.message)
             raise Unavailable(f"{verdict.message}; ask again")
-        tiles += found.values()
-    return tiles
+        tiles.update(Bundled(segment.tile, segment.index, data).tiles())
+    if table.size_bytes and not segments:
+        raise not_found("job", job_id)  # it has just been deleted
+    return [tiles[number] for number in sorted(tiles)]
 
 
 def _work_bytes(table: TableRecord, tiles: list[bytes]) -> int:
@@ -140,25 +131,16 @@ def _work_bytes(table: TableRecord, tiles: list[bytes]) -> int:
     return records + labels.json_bytes(table.row_labels, table.column_labels)
 
 
-def _is_refused(tile: StoredTile) -> bool:
-    return bool(tile.no_room and tile.unarchived and tile.good)
-
-
-async def _read(service: Service, tiles: Sequence[StoredTile]) -> dict[int, bytes]:
-    """Those that are intact. Tiles that hold nothing are all one object, which is read once."""
-    distinct, found = iter({tile.digest: tile for tile in tiles}.values()), {}
-
-    async def stream() -> None:
-        for tile in distinct:
-            if tile.unarchived and _is_refused(tile):
-                found[tile.digest] = await service.runner.relay.read(tile.unarchived)
-                continue
-            with contextlib.suppress(Corrupt):
-                key = keys.table_tile(tile.table_id, tile.digest)
-                found[tile.digest] = await service.store.get_checked(key, tile.digest)
-
-    await asyncio.gather(*(stream() for _ in range(STREAMS)))
-    return {tile.tile: found[tile.digest] for tile in tiles if tile.digest in found}
+async def _read(service: Service, wanted: Sequence[Wanted], request: Request) -> list[bytes | None]:
+    """None for a part that is missing or rotten. Waiting for it holds up no other request of the user's."""
+    try:
+        outcomes = await request.state.turn.released_during(service.reader.read(wanted, WAIT_S))
+    except Corrupt as error:
+        raise Refused("not-found", str(error)) from None
+    for outcome in outcomes:
+        if isinstance(outcome, Unavailable):
+            raise outcome
+    return [each if isinstance(each, bytes) else None for each in outcomes]
 
 
 async def _bundle(service: Service, tiles: dict[int, bytes | None], request: Request) -> Response:

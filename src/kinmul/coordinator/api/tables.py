@@ -1,4 +1,4 @@
-"""Routes for reading finished tables. The tiles themselves come straight from the store."""
+"""Routes for reading finished tables. The tiles themselves come from the gateways."""
 
 import gzip
 import time
@@ -9,28 +9,39 @@ from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.maintenance import examine
 from kinmul.coordinator.results.provenance import provenance
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
-from kinmul.coordinator.user_limits import Turn
-from kinmul.errors import Refused, Unavailable
-from kinmul.ledger.records.tables import StoredTile, TableRecord
+from kinmul.errors import Refused
+from kinmul.gateway import signing
+from kinmul.ledger.records.segments import StoredSegment
+from kinmul.ledger.records.tables import TableRecord
+from kinmul.planning import costs
 from kinmul.protocol import models
-from kinmul.store import keys
+from kinmul.protocol.segments import EMPTY_TILE
 
 TILE_ENTRY_BYTES = 75  # a tile's number and digest in the manifest
-ARCHIVE_WAIT_S = 60.0  # outlasts the recomputing of a tile, and not the timeout of a simple client
-PARTIAL_WAIT_S = 10.0
-RECHECK_S = 0.25  # another coordinator may have archived the tiles, or they were recomputed elsewhere
 
 router = APIRouter(prefix="/v1/jobs/{job_id}", tags=["tables"])
 
 
 @router.get("/manifest", response_model=models.Manifest)
 async def get_manifest(
-    job_id: Reference, user: Caller, service: Served, request: Request, compact: bool = False
+    job_id: Reference,
+    user: Caller,
+    service: Served,
+    request: Request,
+    compact: bool = False,
+    omit_empty: bool = False,
 ) -> Response:
-    """With `compact`, a list of IDs that equals an earlier one is left out, and `same_as` names that one."""
+    """With `compact`, a list of IDs that equals an earlier one is left out, and `same_as` names that one.
+
+    With `omit_empty`, so are the tiles of a sparse answer that have no records.
+    """
     table = await find_table(service, user.name, job_id)
-    size = labels.json_bytes(table.row_labels, table.column_labels) + TILE_ENTRY_BYTES * len(table.tiles)
-    body = await service.offload.run(user.name, size, _manifest_json, job_id, table, compact)
+    tiles = costs.tile_count(table.plan)
+    listed = min(tiles, table.size_bytes // len(EMPTY_TILE)) if omit_empty else tiles
+    size = labels.json_bytes(table.row_labels, table.column_labels) + max(
+        TILE_ENTRY_BYTES * listed, len(table.segments)
+    )
+    body = await service.offload.run(user.name, size, _manifest_json, job_id, table, compact, omit_empty)
     return gzip_response(body, request)
 
 
@@ -38,20 +49,24 @@ async def get_manifest(
 async def table_urls(
     job_id: Reference, asked: models.TileRequest, user: Caller, service: Served, request: Request
 ) -> models.Urls:
-    """Returns signed URLs to GET tiles from. Check each tile against its digest in the manifest.
-
-    Tiles that still lie on workers are archived first.
-    """
-    ready = await archive_first(service, user.name, job_id, asked, request.state.turn)
-    stored = [keys.table_tile(tile.table_id, tile.digest) for tile in ready.values()]
-    signed = dict(zip(ready, await service.store.download_urls(stored, models.URL_LIFE_S), strict=True))
-    urls = [signed.get(tile, []) for tile in asked.chunks]
+    """Returns signed URLs to GET tiles from. Check each tile against its digest in the manifest."""
+    placed = await locate_tiles(service, user.name, job_id, asked.chunks)
+    paths = [signing.tile_path(placed[tile].table_id, placed[tile].tile, tile) for tile in asked.chunks]
+    urls = service.gateways.urls(paths, user.name, request.url.hostname)
     streams, uploading = None, service.runner.archiver.is_anyone_uploading
     if asked.download:
         streams = service.runner.readers.streams_for(
             user.name, asked.download, time.monotonic(), yielding=uploading
         )
-    return models.Urls(urls=urls, authority=service.config.external.store_authority, streams=streams)
+    return models.Urls(urls=urls, streams=streams)
+
+
+@router.post("/bundle-urls")
+async def bundle_urls(job_id: Reference, user: Caller, service: Served, request: Request) -> models.Urls:
+    """Returns one list of signed URLs, at which the Python client fetches many small segments at once."""
+    [first] = (await locate_tiles(service, user.name, job_id, [0])).values()
+    path = signing.bundle_path(first.table_id)
+    return models.Urls(urls=service.gateways.urls([path], user.name, request.url.hostname))
 
 
 @router.post("/corrupt")
@@ -59,8 +74,8 @@ async def report_corrupt(
     job_id: Reference, asked: models.CorruptChunk, user: Caller, service: Served
 ) -> models.Verdict:
     """Reports a tile that is missing or fails its hash. If the service finds the same, it is recomputed."""
-    [placed] = await locate_tiles(service, user.name, job_id, [asked.chunk])
-    return await examine(service, placed)
+    placed = await locate_tiles(service, user.name, job_id, [asked.chunk])
+    return await examine(service, placed[asked.chunk], asked.chunk)
 
 
 def prepare_for_manifest(service: Service, tiles: int) -> None:
@@ -81,56 +96,13 @@ async def find_table(service: Service, user: str, job_id: str) -> TableRecord:
     return table
 
 
-async def archive_first(
-    service: Service, user: str, job_id: str, asked: models.TileRequest, turn: Turn, *, relay: bool = False
-) -> dict[int, StoredTile]:
-    """Waits until the tiles that the reader needs are archived. Returns all asked for that the store has.
-
-    A tile whose repair has failed is not waited for. Its reader finds it missing, and is told why. With
-    `relay`, nor are those that a full store refuses, since the caller reads them from their holders.
-    """
-    needed = set(asked.chunks[:1] if asked.partial else asked.chunks)
-    began, most_behind = time.monotonic(), 0
-    while True:
-        placed = await locate_tiles(service, user, job_id, asked.chunks)
-        most_behind = max(most_behind, behind := placed[0].tiles_unarchived if placed else 0)
-        waiting = {t.tile: t.unarchived for t in placed if t.unarchived and (t.good or t.repairing)}
-        if waiting:
-            count = len(needed & waiting.keys())
-            for tile in await turn.released_during(
-                service.runner.archiver.archive([*waiting.values()], count, RECHECK_S)
-            ):
-                del waiting[tile]
-        ready = {tile.tile: tile for tile in placed if tile.tile not in waiting}
-        if needed <= ready.keys():
-            return ready
-        waited_s = time.monotonic() - began
-        if placed[0].no_room and relay:
-            ready |= {t.tile: t for t in placed if t.tile in waiting and t.good}
-            if needed <= ready.keys():
-                return ready
-        elif placed[0].no_room and (asked.partial or waited_s > PARTIAL_WAIT_S):  # freed room shows late
-            raise Refused(
-                "no-room",
-                f"the tile has no URL until it is archived, but {placed[0].no_room}. Meanwhile `kinmul "
-                f"fetch`, the Python client and POST /v1/jobs/{job_id}/tiles can read it",
-            )
-        if waited_s > (PARTIAL_WAIT_S if asked.partial else ARCHIVE_WAIT_S):
-            if asked.partial and behind < most_behind:
-                return ready  # the archive is only busy, and the client asks again
-            if asked.partial and placed[0].repairing and service.runner.census().live:
-                return ready  # recomputing may take as long as the job did, and the client asks again
-            raise Unavailable(
-                f"tile {next(iter(waiting))} of job {job_id} is not archived yet, and reading it needs the "
-                "workers and the store; it is not lost, so try again when they are up"
-            )
-
-
-async def locate_tiles(service: Service, user: str, job_id: str, tiles: list[int]) -> list[StoredTile]:
+async def locate_tiles(
+    service: Service, user: str, job_id: str, tiles: list[int]
+) -> dict[int, StoredSegment]:
     placed = await service.ledger.tables.locate(user, job_id, tiles)
     if absent := [tile for tile in tiles if tile not in placed]:
         raise await _why_not(service, user, job_id, f"its manifest has no tile {absent[0]:,}")
-    return [placed[tile] for tile in tiles]
+    return placed
 
 
 async def _why_not(service: Service, user: str, job_id: str, if_done: str) -> Refused:
@@ -141,13 +113,13 @@ async def _why_not(service: Service, user: str, job_id: str, if_done: str) -> Re
     return Refused("bad-input", f"job {job_id}: {why}")
 
 
-def _manifest_json(job_id: str, table: TableRecord, compact: bool) -> bytes:
-    manifest = manifest_of(job_id, table)
+def _manifest_json(job_id: str, table: TableRecord, compact: bool, omit_empty: bool = False) -> bytes:
+    manifest = manifest_of(job_id, table, omit_empty=omit_empty)
     return gzip.compress((manifest.compacted() if compact else manifest).model_dump_json().encode(), 1)
 
 
-def manifest_of(job_id: str, table: TableRecord) -> models.Manifest:
-    plan = table.plan
+def manifest_of(job_id: str, table: TableRecord, *, omit_empty: bool = True) -> models.Manifest:
+    plan, chunks = table.plan, table.stored_tiles(with_empty=not omit_empty)
     rows, columns = labels.without_markers(table.row_labels), labels.without_markers(table.column_labels)
     return models.Manifest(
         job=job_id,
@@ -160,7 +132,8 @@ def manifest_of(job_id: str, table: TableRecord) -> models.Manifest:
         grid=plan.grid,
         symmetric=plan.symmetric,
         transposed=table.transposed,
-        chunks=table.tiles,
+        chunks=chunks,
+        empty_chunks=costs.tile_count(plan) - len(chunks),
         row_samples=rows.samples,
         row_families=rows.families,
         column_samples=columns.samples,

@@ -17,6 +17,7 @@ from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
 from kinmul.planning import costs
+from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.pool.sessions import Pool, WorkerSession
 from kinmul.protocol import vouchers
 from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, JobSpec, Load, Outcome
@@ -79,7 +80,9 @@ class OwnedJob:
         ledger: Ledger,
         watchdog: Watchdog,
         confirm_failure: Callable[[str], Awaitable[None]] | None = None,
+        segment_bytes: int = LARGEST_SEGMENT,
     ) -> None:
+        self._segment_bytes = segment_bytes
         self._confirm_failure = confirm_failure  # it raises, unless the reason holds
         self.claim = claim
         self.remaining_s = 0.0
@@ -139,6 +142,8 @@ class OwnedJob:
                 misheard=self._pool.misheard,
                 # A ledger that has lost a claim gives its epoch again, and tiles are released by task.
                 first_task=secrets.randbits(30) << 32,
+                lost=claim.lost,
+                segment_bytes=self._segment_bytes,
             )
             self._stripes_recorded = self._job.stripes_done
             self._earlier_s = claim.running_s + now - self._began
@@ -329,7 +334,7 @@ class OwnedJob:
             return event
         maker, tile = run.needs[0], run.task.tile
         key = vouchers.key_for(self._secret, maker.slot.name)
-        if said.voucher == vouchers.voucher(key, tile, said.digest, said.size, said.entries_hash):
+        if said.voucher == vouchers.voucher(key, tile, said.digest, said.size, said.entries_hash, said.index):
             return event
         names = event.name, maker.slot.name
         log.warning("%s and %s name tile %d differently", *names, tile, extra={"job": self.claim.job_id})
@@ -413,7 +418,7 @@ class OwnedJob:
             claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner
         )
         del self._verified[: len(batch)]
-        self._on_holders |= {each.tile: each for each in batch}
+        self._on_holders |= {each.tile: each for each in batch if each.size}
         if job and progress.timeline:
             del job.state.timeline[: len(progress.timeline)]
             self._rows_recorded += len(progress.timeline)

@@ -1,7 +1,7 @@
 """Has the workers copy their tiles to the store, records it, and tells them what they need no longer keep.
 
-Every coordinator works through the whole backlog, and a worker copies a tile once however many ask. So the
-archiver has no lease and needs no takeover, and any coordinator can serve a reader.
+One coordinator archives each table, under a lease. Every step is safe to repeat, so the lease only spares
+work, and needs no fence.
 """
 
 import asyncio
@@ -17,12 +17,13 @@ import msgspec
 from kinmul.config import Config
 from kinmul.coordinator.results.backlog import RELAY, Backlog, Call, Entry
 from kinmul.coordinator.results.losses import Losses
-from kinmul.coordinator.results.relay import Relay
 from kinmul.engine.client import Engine
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
+from kinmul.gateway import packing
 from kinmul.integrity import bucket, marks
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.archive import TILES_AT_ONCE, UnarchivedTile
+from kinmul.ledger.records.segments import StoredSegment
 from kinmul.pool.sessions import Pool
 from kinmul.protocol.tiles import Copied, Copy, Release
 from kinmul.store import keys
@@ -33,6 +34,8 @@ log = logging.getLogger(__name__)
 BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
 PLAN_EVERY_S = 0.1
 RELEASE_EVERY_S = 1.0
+PACK_AFTER_S = 2.0  # for which a small segment of a running job waits for others
+STUCK_S = 5.0
 MARK_S = 20.0  # for which a store that has just gone away may hold up the rest of the archiver's work
 RESTART_S = 2.0  # a store that was not heard from for longer may have changed its disk
 REREADS_AT_ONCE = 4  # a tile can be tens of megabytes
@@ -55,10 +58,15 @@ class Archiver:
         store: Store,
         pool: Pool,
         engine: Engine,
+        gateway: packing.OwnGateway,
         reopened: Callable[[], None],
+        name: str = "",
     ) -> None:
         self._ledger, self._pool, self._engine, self._reopened = ledger, pool, engine, reopened
-        self._store, self._relay = store, Relay(pool, engine)
+        self._store, self._gateway = store, gateway
+        self._name = name  # of its coordinator
+        self._hurried: set[str] = set()  # until the ledger knows
+        self._got_on_at = time.monotonic()  # when it last had nothing to do, or recorded something
         self._bucket_owner: str | None = None  # the ledger that was last found to belong with the bucket
         self._backlog = Backlog(streams_for(config))
         self._after: dict[str, int] = {}  # by table, the last tile that was read from the ledger
@@ -69,7 +77,6 @@ class Archiver:
         self._rereading = asyncio.Semaphore(REREADS_AT_ONCE)
         self._refusals: dict[str, str] = {}  # by table, until the ledger knows
         self._tasks: set[asyncio.Task[None]] = set()
-        self._answered = asyncio.Event()  # replaced after every answer
         self._woken = asyncio.Event()
         self._running = False
 
@@ -87,19 +94,8 @@ class Archiver:
 
     def hurry(self, table_ids: Iterable[str]) -> None:
         """Puts these tables before the others for the next few seconds."""
-        self._backlog.hurry(table_ids, time.monotonic())
+        self._hurried.update(table_ids)
         self.wake()
-
-    async def archive(self, tiles: Sequence[UnarchivedTile], needed: int, timeout_s: float) -> set[int]:
-        """Puts a reader's tiles first, and waits for the first `needed`. Returns those that the store has."""
-        entries = self._backlog.want(tiles, time.monotonic())
-        if any(entry.waits_for_a_call for entry in entries[:needed]):
-            self._plan()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while not all(entry.stored for entry in entries[:needed]):
-                    await self._answered.wait()
-        return {entry.tile.tile for entry in entries if entry.stored}
 
     async def _follow_ledger(self) -> None:
         """Reads after it has written, so that it does not read back a tile that it has just archived."""
@@ -121,18 +117,37 @@ class Archiver:
         tables = self._backlog.tables
         enough = TILES_AT_ONCE // max(1, len(tables))
         skip = {name for name, table in tables.items() if sum(not e.stuck for e in table.values()) > enough}
-        behind, now = await self._ledger.archive.backlog(self._after, skip), time.monotonic()
+        hurried, self._hurried = self._hurried, set()
+        behind = await self._ledger.archive.backlog(
+            self._after, skip, archiver=self._name, able=self._is_able(), hurried=hurried
+        )
+        now = time.monotonic()
         self._after = {
             each.id: self._after[each.id] for each in behind if each.id in skip & self._after.keys()
         }
         for table in behind:
             for tile in table.tiles:
-                self._backlog.add(tile)
+                self._backlog.add(tile, pack_at=now + PACK_AFTER_S * table.growing if table.sparse else None)
+            self._backlog.want([tile for tile in table.tiles if tile.wanted], now)
             if table.more:
                 self._after[table.id] = table.tiles[-1].tile
         self._backlog.hurry((table.id for table in behind if table.awaited), now)
         self._backlog.keep_only({table.id for table in behind}, now)
         self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
+
+    def _is_able(self) -> bool:
+        """An archiver that gets nowhere may be the one that is cut off. It then lets others try too."""
+        if not self._backlog.tables:
+            self._got_on_at = time.monotonic()
+        return self._pool.live_count > 0 and time.monotonic() - self._got_on_at < STUCK_S
+
+    def _located(self, tile: UnarchivedTile) -> StoredSegment:
+        sessions = [
+            each for name in tile.holders if (each := self._pool.sessions.get(name)) and each.answering
+        ]
+        holders = {each.member.name: f"{each.member.host}:{each.member.port}" for each in sessions}
+        described = tile.table_id, tile.tile, tile.digest, tile.size_bytes
+        return StoredSegment(*described, good=True, unarchived_epoch=tile.epoch, holders=holders)
 
     def _plan(self) -> None:
         if not (self._running and self._backlog.tables):
@@ -157,7 +172,9 @@ class Archiver:
             if any(tile.ledger != self._bucket_owner for tile in tiles):
                 self._bucket_owner = (await bucket.require_own(self._ledger, self._store)).name
             if call.holder == RELAY:
-                answer = await self._relay.copy(tiles, self._store)
+                answer = await self._gateway.archive(
+                    packing.Request(list(map(self._located, tiles)), call.packed)
+                )
             else:
                 actor = self._pool.sessions[call.holder].member.actor
                 answer = _decode_answer(await self._engine.call(actor, "archive", request))
@@ -169,26 +186,31 @@ class Archiver:
         elif answer.unavailable:
             log.info("%s could not archive tiles: %s", call.holder, answer.unavailable)
         self._backlog.ended(call, answer, time.monotonic())
-        self._answered.set()
-        self._answered = asyncio.Event()
         self._start_calls()
         if not self._tasks - {asyncio.current_task()}:
             self.wake()
 
     async def _require_here(self, tiles: list[UnarchivedTile]) -> None:
         """A worker that was not restarted after a restore still writes to the former store."""
-        if not all(await asyncio.gather(*map(self._is_here, tiles))):
+        if not all(await self._are_here(tiles)):
             raise Unavailable(
                 "what it stored is not in this store; unless it was deleted, restart that worker"
             )
 
+    async def _are_here(self, tiles: Sequence[UnarchivedTile]) -> list[bool]:
+        """Those of one pack take one look."""
+        objects = [(tile.table_id, tile.pack or tile.digest, tile.again) for tile in tiles]
+        samples = dict(zip(objects, tiles, strict=True))
+        here = dict(zip(samples, await asyncio.gather(*map(self._is_here, samples.values())), strict=True))
+        return [here[each] for each in objects]
+
     async def _is_here(self, tile: UnarchivedTile) -> bool:
-        key = keys.table_tile(tile.table_id, tile.digest)
+        key = keys.table_tile(tile.table_id, digest := tile.pack or tile.digest)
         if not tile.again:
             return await self._store.has(key)
         try:
             async with self._rereading:
-                await self._store.get_checked(key, tile.digest)
+                await self._store.get_checked(key, digest)
         except Corrupt:
             return False
         return True
@@ -197,6 +219,7 @@ class Archiver:
         for table_id, stored in (await self._marked()).items():
             recorded = await self._ledger.archive.archived(table_id, [entry.tile for entry in stored])
             self._backlog.forget(stored)
+            self._got_on_at = time.monotonic()
             self._release_tiles(table_id, recorded)
         while self._refusals:
             await self._ledger.archive.refused(*self._refusals.popitem())
@@ -232,7 +255,7 @@ class Archiver:
             self._backlog.forget(stored)
             raise
         if time.monotonic() - self._unmarked_since > RESTART_S:
-            held = await asyncio.gather(*(self._is_here(entry.tile) for entry in stored))
+            held = await self._are_here([entry.tile for entry in stored])
             self._backlog.forget(entry for entry, is_held in zip(stored, held, strict=True) if not is_held)
             stored = list(itertools.compress(stored, held))
         self._unmarked_since = listed_at
@@ -269,7 +292,7 @@ class Archiver:
             if holding.job not in needed and release not in session.releases:
                 session.releases.append(release)
             elif holding.job in needed and (session.leaving or session.member.draining):
-                self._backlog.hurry([holding.job], time.monotonic())
+                self._hurried.add(holding.job)
 
 
 async def _keep_doing(step: Callable[[], Awaitable[None]]) -> None:

@@ -7,18 +7,20 @@ or a running job's input does not wait in a long queue there.
 
 import itertools
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from kinmul.config import MIB
 from kinmul.ledger.records.archive import UnarchivedTile
+from kinmul.ledger.records.segments import WANTED_S
 from kinmul.protocol.tiles import Copied
 
 BATCH_TILES, BATCH_BYTES = 16, 8 * MIB  # about a second of one stream, since a batch cannot be called back
 READER_BATCH_TILES = 2
 CALLS_PER_HOLDER = 4  # in the background, and as many again for readers
-WANTED_S = 2.0  # a reader that still waits asks again sooner
 # A call is late after this much, plus three times its tiles' usual time. The other holder is then asked.
 LATE_S, READER_LATE_S, LATE_FACTOR = 1.0, 0.15, 3
 # A holder that has been silent for so long is given up. That costs only the time to compute its tiles again.
@@ -27,7 +29,9 @@ RETRY_S = 0.5
 LOOK_S = 5.0  # between looks for a tile in the store, while no worker answers
 YIELDING_SHARE = 0.25  # of the streams, for tiles that no job waits for, while a cohort is being uploaded
 FAILING_SHARE = 0.25  # so many streams more may go to workers whose last call achieved nothing
-RELAY = "this coordinator"  # in place of a holder: it fetches the tile and writes it to the store
+RELAY = "this node's gateway"  # in place of a holder: it fetches the tile and writes it to the store
+# Below this size an object costs the store more than its bytes do.
+SMALL_BYTES, PACK_SEGMENTS = MIB // 4, 2048
 
 
 @dataclass(eq=False, slots=True)
@@ -41,11 +45,8 @@ class Entry:
     unrelayed_since: float = math.inf
     look_at: float = 0
     wanted_until: float = 0
+    pack_at: float | None = None  # when it is to be packed, together with the others that wait by then
     place: int = 0  # in the request of the reader that wants it
-
-    @property
-    def waits_for_a_call(self) -> bool:
-        return not (self.stored or self.stuck or any(call.for_reader for call in self.calls))
 
 
 @dataclass(eq=False, slots=True)
@@ -54,6 +55,7 @@ class Call:
     entries: list[Entry]
     for_reader: bool
     awaited: bool = False
+    packed: bool = False
     only_looks: bool = False  # no worker answered, so a tile that is not in the store is not lost yet
     began: float = 0
     late_at: float = 0
@@ -77,11 +79,14 @@ class Backlog:
         self._retry_at: dict[str, float] = {}
         self._failing: set[str] = set()  # they answer, but their disk or their link to the store does not
 
-    def add(self, tile: UnarchivedTile) -> Entry:
+    def add(self, tile: UnarchivedTile, pack_at: float | None = None) -> Entry:
+        """Give `pack_at` only for a sparse table. A dense one may have equal segments, which share a file."""
         table = self.tables.setdefault(tile.table_id, {})
         known = table.get(tile.tile)
         if not known or known.tile.epoch < tile.epoch or known.tile.ledger != tile.ledger:
-            table[tile.tile] = Entry(tile)
+            table[tile.tile] = Entry(tile, pack_at=pack_at if tile.size_bytes <= SMALL_BYTES else None)
+        elif known.pack_at is not None and pack_at is not None:
+            known.pack_at = min(known.pack_at, pack_at)
         return table[tile.tile]
 
     def want(self, tiles: Sequence[UnarchivedTile], now: float) -> list[Entry]:
@@ -121,10 +126,13 @@ class Backlog:
             late |= self._failing
         for_readers: list[tuple[Entry, str]] = []
         others: list[tuple[Entry, str]] = []
-        lost = []
+        lost, to_pack = [], defaultdict[str, list[Entry]](list)
         for entry in self._in_turn(now):
             wanted = entry.wanted_until > now
             if entry.stored or any(now < call.late_at and call.for_reader >= wanted for call in entry.calls):
+                continue
+            if entry.pack_at is not None and not wanted:
+                to_pack[entry.tile.table_id] += [] if entry.calls else [entry]
                 continue
             holders = self._sources(entry, wanted, now)
             entry.stuck = not holders
@@ -134,6 +142,7 @@ class Backlog:
                 lost.append(entry)
         for_readers.sort(key=lambda pair: pair[0].place)
         self._planned = deque(self._batches(for_readers, for_reader=True))
+        self._planned += (call for entries in to_pack.values() for call in self._packs(entries, now))
         self._planned += self._batches(others, for_reader=False)
         return lost
 
@@ -171,10 +180,15 @@ class Backlog:
         self._calls.remove(call)
         for entry in call.entries:
             entry.calls.remove(call)
-        for position in answer.stored:
-            call.entries[position].stored = True
+        start = 0
+        for entry in map(call.entries.__getitem__, answer.stored):
+            if answer.pack and not entry.stored:
+                entry.tile = replace(entry.tile, pack=answer.pack, start=start)
+            entry.stored, start = True, start + entry.tile.size_bytes
         for entry in map(call.entries.__getitem__, answer.lacking):
-            if call.only_looks:
+            if call.packed:
+                entry.pack_at = None  # its holders are asked one by one, which shows whether it is lost
+            elif call.only_looks:
                 entry.look_at = now + LOOK_S
             elif call.holder == RELAY:
                 self._relay_failed(entry, now)
@@ -186,7 +200,7 @@ class Backlog:
             self._failing.add(call.holder)
         if answer.no_room or answer.unavailable:
             self._retry_at[call.holder] = now + RETRY_S
-        elif answer.stored:  # capped, or one pause would put off every hedge for as long again
+        elif answer.stored and not call.packed:  # capped, or one pause would put off all hedges as long again
             took_s = min((now - call.began) / len(answer.stored), 4 * self._tile_s + 0.01)
             self._tile_s += (took_s - self._tile_s) / 8
 
@@ -260,6 +274,16 @@ class Backlog:
             else:
                 filling[holder] = Call(holder, [entry], for_reader)
                 yield filling[holder]
+
+    def _packs(self, entries: list[Entry], now: float) -> Iterator[Call]:
+        """All of a table's small segments go as soon as one of them is due."""
+        if self._retry_at.get(RELAY, 0) > now or not any((each.pack_at or 0) <= now for each in entries):
+            return
+        while entries:
+            sizes = itertools.accumulate(each.tile.size_bytes for each in entries[:PACK_SEGMENTS])
+            count = sum(size <= BATCH_BYTES for size in sizes)
+            yield Call(RELAY, entries[:count], for_reader=False, packed=True)
+            entries = entries[count:]
 
     def _begin(self, call: Call, now: float) -> bool:
         call.entries = [entry for entry in call.entries if not entry.stored]

@@ -3,7 +3,7 @@
 import asyncio
 
 from kinmul.errors import Corrupt, Unavailable
-from kinmul.ledger.records.tables import StoredTile
+from kinmul.ledger.records.segments import StoredSegment
 from kinmul.store import keys
 from kinmul.store.client import GivenUp, Store
 
@@ -18,13 +18,13 @@ class Examiner:
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._reads: dict[str, asyncio.Task[bool]] = {}
 
-    async def is_intact(self, placed: StoredTile) -> bool:
+    async def is_intact(self, placed: StoredSegment) -> bool:
         """The store is slow to give up on a rotten tile, so readers who report it meanwhile share a read."""
-        key = keys.table_tile(placed.table_id, placed.digest)
+        key = keys.table_tile(placed.table_id, placed.object)
         if key not in self._reads:
             if len(self._reads) >= WAITING:
                 raise Unavailable(f"{WAITING} other tiles are being examined; report this one again shortly")
-            self._reads[key] = asyncio.create_task(self._read(key, placed.digest))
+            self._reads[key] = asyncio.create_task(self._read(key, placed.object))
         return await asyncio.shield(self._reads[key])
 
     async def _read(self, key: str, digest: str) -> bool:

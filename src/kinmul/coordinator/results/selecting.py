@@ -7,14 +7,14 @@ and look for itself, so a machine that is wrong, slow or away costs only a downl
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import count
 
 import msgspec
 
 from kinmul.engine.client import Engine
 from kinmul.errors import KinmulError, Unavailable
-from kinmul.ledger.records.tables import StoredTile
+from kinmul.ledger.records.segments import StoredSegment
 from kinmul.net.policy import Attempt, Declined, Policy
 from kinmul.planning.plan import Plan
 from kinmul.pool.sessions import Pool
@@ -37,15 +37,15 @@ class Selector:
         self._turns = count()
 
     async def select(
-        self, plan: Plan, tiles: Sequence[StoredTile], minimum: int, *, receipts: bool = False
+        self, plan: Plan, tiles: Mapping[int, StoredSegment], minimum: int, *, receipts: bool = False
     ) -> dict[int, bytes | None]:
         """By tile, the stored form of its entries of at least `minimum`, or None."""
         by_holders = defaultdict(list)
-        for tile in tiles:
-            by_holders[tile.unarchived.holders if tile.unarchived else ()].append(tile)
+        for tile, segment in tiles.items():
+            by_holders[tuple(segment.holders)].append((tile, segment))
         found = await asyncio.gather(
             *(
-                self._agreed(plan, some[start : start + TILES_PER_CALL], holders, minimum, receipts)
+                self._agreed(plan, dict(some[start : start + TILES_PER_CALL]), holders, minimum, receipts)
                 for holders, some in by_holders.items()
                 for start in range(0, len(some), TILES_PER_CALL)
             )
@@ -53,13 +53,20 @@ class Selector:
         return {tile: data for answers in found for tile, data in answers.items()}
 
     async def _agreed(
-        self, plan: Plan, tiles: list[StoredTile], holders: Sequence[str], minimum: int, receipts: bool
+        self,
+        plan: Plan,
+        tiles: dict[int, StoredSegment],
+        holders: Sequence[str],
+        minimum: int,
+        receipts: bool,
     ) -> dict[int, bytes | None]:
         places = []
-        for tile in tiles:
-            rows, columns = plan.samples_of(tile.tile)
-            places.append(TileAt(tile.digest, (rows.start, rows.stop), (columns.start, columns.stop)))
-        request = Select(tiles[0].table_id, plan.tile_shape, plan.markers, minimum, tuple(places), receipts)
+        for tile, segment in tiles.items():
+            rows, columns = ((side.start, side.stop) for side in plan.samples_of(tile))
+            start, size, digest = segment.parts[tile]
+            files = (segment.digest, start), (segment.object, segment.start + start)
+            places.append(TileAt(digest, rows, columns, size, *files))
+        request = Select(segment.table_id, plan.tile_shape, plan.markers, minimum, tuple(places), receipts)
         sides = self._two_sides(holders)
         answers = await asyncio.gather(*(self._ask(side if all(sides) else [], request) for side in sides))
         agreed = {}
@@ -68,10 +75,10 @@ class Selector:
                 log.warning(
                     "one of %s and one of %s disagree on tile %d",
                     *sides,
-                    tile.tile,
-                    extra={"job": tile.table_id},
+                    tile,
+                    extra={"job": request.table},
                 )
-            agreed[tile.tile] = first if first == second else None
+            agreed[tile] = first if first == second else None
         return agreed
 
     def _two_sides(self, holders: Sequence[str]) -> tuple[list[str], list[str]]:

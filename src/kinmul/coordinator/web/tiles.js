@@ -1,4 +1,4 @@
-// A result's tiles. They come straight from the store by signed URLs, and each is checked against its hash.
+// A result's tiles. They come from the gateways by signed URLs, and each is checked against its hash.
 
 import { call } from "./api.js";
 import { blake3 } from "./blake3.js";
@@ -45,7 +45,7 @@ async function read(manifest, tile, urls) {
       const answer = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(300_000) });
       const stored = await answer.arrayBuffer();
       if (answer.ok && blake3(stored) === manifest.chunks[tile]) return stored;
-      fault = answer.ok ? "it fails its hash" : `the store answered ${answer.status}`;
+      fault = answer.ok ? "it fails its hash" : new TextDecoder().decode(stored);
     } catch (error) {
       fault = error.message;
     }

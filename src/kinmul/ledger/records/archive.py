@@ -8,10 +8,13 @@ from kinmul.config import Config
 from kinmul.ledger.connect import current_connection
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.records.ownership import FINISH, LOCK_JOB
+from kinmul.ledger.records.room import HAS_MINIMUM
+from kinmul.ledger.records.segments import WANTED_S
 from kinmul.ledger.schema import LEDGER_NAME
 
 TILES_AT_ONCE = 1024  # that one call returns, shared among the tables
 FEWEST_OF_A_TABLE = 16
+LEASE_S = 3
 
 
 class UnarchivedTile(msgspec.Struct, frozen=True):
@@ -23,48 +26,83 @@ class UnarchivedTile(msgspec.Struct, frozen=True):
     holders: tuple[str, ...]
     ledger: str = ""  # that it was read from. A restored one has the same tiles, but another store
     again: bool = False  # it was computed before, so the store may have a rotten copy
+    wanted: bool = False  # by a reader who could not get it from its holders
+    pack: str | None = None  # once it is stored with others: their object's digest, and its place in that
+    start: int = 0
 
 
 class UnarchivedTable(msgspec.Struct, frozen=True):
     id: str
-    awaited: bool  # it is computed, and not done before it is archived
+    awaited: bool  # somebody waits until it is archived
     tiles: list[UnarchivedTile]
     more: bool  # there may be tiles after these
+    sparse: bool = False
+    growing: bool = False  # further tiles are being computed
 
 
 # Tables that nobody can read any more keep their rows until the collector comes by.
 _BEHIND = """tiles_unarchived > 0 AND state IN ('running', 'done')
     AND (NOT deleted OR EXISTS (SELECT FROM jobs j WHERE j.table_id = jobs.id AND NOT j.deleted OFFSET 0))"""
 
+# A lease only spares work that is safe to do twice. One that ends later than a new one would was given before
+# the clock was put back. Archivers take turns here, so that two cannot each hold a row that the other wants.
 _BACKLOG = f"""
-WITH behind AS (SELECT id, computed FROM jobs WHERE {_BEHIND} ORDER BY accepted_at),
-share AS (SELECT greatest({FEWEST_OF_A_TABLE}, {TILES_AT_ONCE} / greatest(1, count(*))) AS most FROM behind)
-SELECT id, computed AS awaited, page.* FROM behind, share, LATERAL (
-    SELECT coalesce(json_agg(found), '[]') AS tiles, count(*) = most AS more FROM (
-        SELECT job_id AS table_id, tile, epoch, digest, size_bytes, holders, again, {LEDGER_NAME} AS ledger
-        FROM unarchived_tiles
-        WHERE job_id = id AND tile > coalesce((%(after)s::jsonb ->> id)::int, -1)
-            AND id <> ALL (%(skip)s::text[])
-        ORDER BY tile LIMIT most) AS found) AS page
+SELECT pg_advisory_xact_lock(hashtext('kinmul archive leases'));
+DELETE FROM archive_leases WHERE lease_until NOT BETWEEN now() AND now() + 2 * interval '{LEASE_S} s';
+DELETE FROM wanted_segments WHERE (job_id, tile) IN (
+    SELECT job_id, tile FROM wanted_segments WHERE until < now() FOR UPDATE SKIP LOCKED);
+INSERT INTO archive_leases SELECT id, %(archiver)s, now() + interval '{LEASE_S} s' FROM jobs
+WHERE {_BEHIND} AND NOT EXISTS (
+    SELECT FROM archive_leases WHERE job_id = jobs.id
+        AND (archiver <> %(archiver)s OR lease_until > now() + interval '{LEASE_S - 1} s') OFFSET 0)
+    AND %(able)s
+ON CONFLICT (job_id) DO UPDATE SET lease_until = excluded.lease_until;
+UPDATE archive_leases SET hurried_until = now() + interval '{WANTED_S} s'
+WHERE job_id = ANY (%(hurried)s::text[]);
+WITH behind AS (
+    SELECT id, computed OR coalesce(hurried_until > now(), false) AS awaited, {HAS_MINIMUM} AS sparse,
+        active AND NOT computed AS growing
+    FROM jobs LEFT JOIN LATERAL (
+        SELECT archiver, hurried_until FROM archive_leases WHERE job_id = jobs.id OFFSET 0) AS lease ON true
+    WHERE {_BEHIND} AND coalesce(archiver = %(archiver)s, true) ORDER BY accepted_at
+), share AS (
+    SELECT greatest({FEWEST_OF_A_TABLE}, {TILES_AT_ONCE} / greatest(1, count(*))) AS most FROM behind)
+SELECT behind.*, page.* FROM behind, share, LATERAL (
+    SELECT coalesce(json_agg(found ORDER BY wanted DESC, tile), '[]') AS tiles,
+        count(*) FILTER (WHERE NOT wanted) = most AS more
+    FROM (
+        SELECT job_id AS table_id, tile, epoch, digest, size_bytes, holders, again, wanted,
+            {LEDGER_NAME} AS ledger
+        FROM (
+            SELECT *, true AS wanted FROM unarchived_segments
+            WHERE job_id = id AND tile = ANY (ARRAY(SELECT tile FROM wanted_segments WHERE job_id = id))
+            UNION ALL (
+                SELECT *, false FROM unarchived_segments
+                WHERE job_id = id AND tile > coalesce((%(after)s::jsonb ->> id)::int, -1)
+                    AND id <> ALL (%(skip)s::text[])
+                ORDER BY tile LIMIT most)) AS listed) AS found) AS page
 """
+
+_GIVEN = "array_position(%(tiles)s::int[], tile)"
+_PACK = f"(%(packs)s::text[])[{_GIVEN}]"
 
 # A tile that was given up for lost is good again if a holder has come back with it before it was recomputed.
 _ARCHIVED = f"""
 {LOCK_JOB}
 WITH archived AS (
-    DELETE FROM unarchived_tiles WHERE job_id = %(id)s AND tile = ANY (%(tiles)s::int[])
-        AND epoch = (%(epochs)s::int[])[array_position(%(tiles)s::int[], tile)]
-        AND {LEDGER_NAME} = (%(ledgers)s::text[])[array_position(%(tiles)s::int[], tile)]
-    RETURNING tile, size_bytes
+    DELETE FROM unarchived_segments WHERE job_id = %(id)s AND tile = ANY (%(tiles)s::int[])
+        AND epoch = (%(epochs)s::int[])[{_GIVEN}] AND {LEDGER_NAME} = (%(ledgers)s::text[])[{_GIVEN}]
+    RETURNING tile, size_bytes, tiles
 ), found AS (
-    UPDATE tiles SET good = true
-    WHERE job_id = %(id)s AND tile = ANY (ARRAY(SELECT tile FROM archived)) AND NOT good
+    UPDATE segments SET good = true, pack = {_PACK}, start = (%(starts)s::bigint[])[{_GIVEN}]
+    WHERE job_id = %(id)s AND tile = ANY (ARRAY(SELECT tile FROM archived))
+        AND (NOT good OR {_PACK} IS NOT NULL)
 )
 UPDATE jobs SET no_room = NULL, (tiles_unarchived, unarchived_bytes) = (
-    SELECT tiles_unarchived - count(*), unarchived_bytes - sum(size_bytes) FROM archived)
+    SELECT tiles_unarchived - sum(tiles), unarchived_bytes - sum(size_bytes) FROM archived)
 WHERE id = %(id)s AND EXISTS (SELECT FROM archived);
 UPDATE jobs SET error = NULL WHERE id = %(id)s AND state = 'done' AND error IS NOT NULL
-    AND NOT EXISTS (SELECT FROM tiles WHERE job_id = %(id)s AND NOT good);
+    AND NOT EXISTS (SELECT FROM segments WHERE job_id = %(id)s AND NOT good);
 {FINISH};
 SELECT {LEDGER_NAME} AS ledger
 """
@@ -76,10 +114,24 @@ class Archive:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def backlog(self, after: Mapping[str, int], skip: Collection[str] = ()) -> list[UnarchivedTable]:
-        """Every table that is behind, with its next tiles `after` the one given, unless it is in `skip`."""
-        rows = await self._database.run(_BACKLOG, {"after": as_json(after), "skip": list(skip)})
-        return msgspec.convert(rows, list[UnarchivedTable])
+    async def backlog(
+        self,
+        after: Mapping[str, int],
+        skip: Collection[str] = (),
+        *,
+        archiver: str = "",
+        able: bool = True,
+        hurried: Collection[str] = (),
+    ) -> list[UnarchivedTable]:
+        """The tables that are behind and that no other archiver has leased. If it is `able`, this one does.
+
+        Each has the segments that readers want, and its next ones `after` the one given unless it is in
+        `skip`. The archivers of the `hurried` tables learn that somebody waits for them.
+        """
+        values = {"after": as_json(after), "skip": list(skip), "hurried": list(hurried)}
+        return await self._database.read(
+            UnarchivedTable, _BACKLOG, values | {"archiver": archiver, "able": able}
+        )
 
     async def is_anyone_uploading(self) -> bool:
         """An upload touches its row once a second for as long as it confirms chunks."""
@@ -92,6 +144,7 @@ class Archive:
         It ignores those that were read from another ledger, and returns the rest.
         """
         values = {"id": table_id, "tiles": [t.tile for t in tiles], "epochs": [t.epoch for t in tiles]}
+        values |= {"packs": [t.pack for t in tiles], "starts": [t.start for t in tiles]}
         [row] = await self._database.run(_ARCHIVED, values | {"ledgers": [t.ledger for t in tiles]})
         return [tile for tile in tiles if tile.ledger == row["ledger"]]
 
@@ -110,7 +163,7 @@ class Archive:
 
     async def digests_held(self, job_id: str, epoch: int, holders: Collection[str]) -> dict[str, list[str]]:
         """The unarchived tiles that each of these workers must keep. Empty if the job has another epoch."""
-        sql = """SELECT holder, ARRAY(SELECT DISTINCT digest FROM unarchived_tiles
+        sql = """SELECT holder, ARRAY(SELECT DISTINCT digest FROM unarchived_segments
                 WHERE job_id = %(id)s AND holder = ANY (holders)) AS digests
             FROM jobs, unnest(%(holders)s::text[]) AS holder WHERE id = %(id)s AND epoch = %(epoch)s"""
         rows = await self._database.run(sql, {"id": job_id, "epoch": epoch, "holders": list(holders)})
@@ -119,10 +172,10 @@ class Archive:
     async def stored_among(self, job_id: str, digests: Mapping[int, str]) -> list[int]:
         """Those of these tiles that are in the store, with these digests."""
         sql = """SELECT tile FROM unnest(%(tiles)s::int[], %(digests)s::text[]) AS given (tile, digest)
-            WHERE EXISTS (SELECT FROM tiles
+            WHERE EXISTS (SELECT FROM segments
                 WHERE job_id = %(id)s AND tile = given.tile AND digest = given.digest AND good OFFSET 0)
             AND NOT EXISTS (
-                SELECT FROM unarchived_tiles WHERE job_id = %(id)s AND tile = given.tile OFFSET 0)"""
+                SELECT FROM unarchived_segments WHERE job_id = %(id)s AND tile = given.tile OFFSET 0)"""
         values = {"id": job_id, "tiles": list(digests), "digests": list(digests.values())}
         return [row["tile"] for row in await self._database.run(sql, values)]
 

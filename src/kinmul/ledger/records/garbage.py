@@ -63,9 +63,9 @@ WITH locked AS (
 ), untold AS (
     DELETE FROM timeline_parts WHERE job_id = ANY (ARRAY(SELECT id FROM changed WHERE deleted))
 ), forgotten AS (
-    DELETE FROM tiles WHERE job_id = ANY (ARRAY(SELECT id FROM changed WHERE table_is_garbage))
+    DELETE FROM segments WHERE job_id = ANY (ARRAY(SELECT id FROM changed WHERE table_is_garbage))
 ), not_archived AS (
-    DELETE FROM unarchived_tiles WHERE job_id = ANY (ARRAY(SELECT id FROM changed WHERE table_is_garbage))
+    DELETE FROM unarchived_segments WHERE job_id = ANY (ARRAY(SELECT id FROM changed WHERE table_is_garbage))
 )
 INSERT INTO tombstones SELECT 'tables/' || id FROM changed WHERE table_is_garbage ON CONFLICT DO NOTHING
 """

@@ -42,11 +42,12 @@ class Claim(msgspec.Struct, frozen=True):
     epoch: int
     plan: Plan
     rank: float
-    done: dict[int, str]  # the digest of each committed tile
+    done: frozenset[int]  # the committed tiles
     forecast_s: float | None = None
     running_s: float = 0  # since the job was first claimed
     owner: str | None = None
     size_class: int = 0
+    lost: tuple[tuple[int, ...], ...] = ()  # the tiles of each segment that is to be made again as it was
 
 
 class JobProgress(msgspec.Struct, frozen=True):
@@ -122,7 +123,8 @@ SELECT id AS job_id, user_name AS user, epoch, rank, forecast_s, owner, size_cla
         || CASE WHEN rounded_twice
             THEN jsonb_build_object('reducer', (plan::jsonb -> 'reducer') || '{"rounded_twice": true}')
             ELSE '{}' END AS plan,
-    (SELECT coalesce(json_object_agg(tile, digest), '{}') FROM tiles WHERE job_id = id AND good) AS done
+    ARRAY(SELECT unnest(tile || following) FROM segments WHERE job_id = id AND good) AS done,
+    (SELECT coalesce(json_agg(tile || following), '[]') FROM segments WHERE job_id = id AND NOT good) AS lost
 FROM jobs JOIN unnest(%(ids)s::text[], %(epochs)s::int[]) AS held (id, epoch) USING (id, epoch)
 WHERE active AND owner = %(owner)s ORDER BY rank
 """
@@ -149,48 +151,59 @@ FINISH = f"""
 UPDATE jobs SET state = 'done', repairing = false, computed = false,
     ended_at = coalesce(ended_at, clock_timestamp()),
     expires_at = coalesce(expires_at, clock_timestamp() + make_interval(secs => keep_s)),
-    table_bytes = (SELECT sum(size_bytes) FROM tiles WHERE job_id = id)
+    table_bytes = (SELECT sum(size_bytes) FROM segments WHERE job_id = id)
 WHERE id = %(id)s AND active AND computed
-    AND NOT EXISTS (SELECT FROM unarchived_tiles WHERE job_id = %(id)s AND awaited)
+    AND NOT EXISTS (SELECT FROM unarchived_segments WHERE job_id = %(id)s AND awaited)
     AND (tiles_unarchived = 0 OR repairing OR NOT {STORE_REFUSES})
 """
 
+_TILE_COUNT = "sum(1 + cardinality(following))"
 _SAME_TILE = "job_id = %(id)s AND tile = given.tile OFFSET 0"  # looked up, so that no other tile is read
 
-# `new` has the tiles that are not good yet. One that was computed before must have the same entries again.
-_ADD_TILES = f"""
+# `new` has the segments that are not good yet. One that was computed before must have the same entries again.
+# One whose tiles are all empty has no bytes, and so nothing to archive or to scrub.
+_ADD_SEGMENTS = f"""
 WITH new AS (
-    SELECT DISTINCT ON (given.tile) given.*, before.tile IS NOT NULL AS again, waiting.size_bytes AS replaced,
-        before.entries_hash <> given.entries_hash AS differs
+    SELECT DISTINCT ON (given.tile) given.*, 1 + cardinality(given.following) AS tiles,
+        before.tile IS NOT NULL AS again, waiting.size_bytes AS replaced,
+        before.entries_hash <> given.entries_hash OR before.following <> given.following AS differs
     FROM (
-        SELECT given.* FROM jobs, json_to_recordset(%(tiles)s::json) AS given (tile int, digest text,
-            size bigint, entries_hash text, holders text[], decoded boolean, repeated boolean)
+        SELECT given.* FROM jobs, json_to_recordset(%(tiles)s::json) AS given (
+            tile int, digest text, size bigint, entries_hash text, holders text[], decoded boolean,
+            repeated boolean, following int[], index text)
         WHERE {_HELD} AND {_IN_GRID}) AS given
-    LEFT JOIN LATERAL (SELECT * FROM tiles WHERE {_SAME_TILE}) AS before ON true
-    LEFT JOIN LATERAL (SELECT * FROM unarchived_tiles WHERE {_SAME_TILE}) AS waiting ON true
+    LEFT JOIN LATERAL (SELECT * FROM segments WHERE {_SAME_TILE}) AS before ON true
+    LEFT JOIN LATERAL (SELECT * FROM unarchived_segments WHERE {_SAME_TILE}) AS waiting ON true
     WHERE before.good IS NOT true
 ), sound AS (
     SELECT * FROM new WHERE differs IS NOT true
 ), added AS (
-    INSERT INTO tiles (job_id, tile, good, digest, size_bytes, entries_hash, checked_at)
-    SELECT %(id)s, tile, true, digest, size, entries_hash, now() FROM sound
+    INSERT INTO segments (job_id, tile, good, digest, size_bytes, entries_hash, checked_at, following, index)
+    SELECT %(id)s, tile, true, digest, size, entries_hash, CASE WHEN size > 0 THEN now() END, following,
+        decode(index, 'base64')
+    FROM sound
     ON CONFLICT (job_id, tile) DO UPDATE SET good = true, digest = excluded.digest,
-        size_bytes = excluded.size_bytes, entries_hash = excluded.entries_hash, checked_at = now()
+        size_bytes = excluded.size_bytes, entries_hash = excluded.entries_hash,
+        checked_at = excluded.checked_at, index = excluded.index, pack = NULL, start = 0
 ), held AS (
-    INSERT INTO unarchived_tiles
+    INSERT INTO unarchived_segments
     SELECT %(id)s, tile, %(epoch)s, digest, size, holders,
         %(wait_for_archive)s OR (SELECT count(DISTINCT machine) FROM members WHERE name = ANY (holders)) < 2,
-        again
-    FROM sound
+        again, tiles
+    FROM sound WHERE size > 0
     ON CONFLICT (job_id, tile) DO UPDATE SET epoch = excluded.epoch, digest = excluded.digest,
         size_bytes = excluded.size_bytes, holders = excluded.holders, awaited = excluded.awaited, again = true
+), emptied AS (
+    DELETE FROM unarchived_segments WHERE job_id = %(id)s
+        AND tile = ANY (ARRAY(SELECT tile FROM sound WHERE size = 0 AND replaced IS NOT NULL))
 )
 UPDATE jobs SET failed_epochs = '{{}}',
     (tiles_committed, tiles_decoded, tiles_repeated) = (
-        SELECT tiles_committed + count(*), tiles_decoded + count(*) FILTER (WHERE decoded),
-            tiles_repeated + count(*) FILTER (WHERE repeated) FROM sound WHERE NOT again),
+        SELECT tiles_committed + sum(tiles * (NOT again)::int),
+            tiles_decoded + sum(tiles * (decoded AND NOT again)::int),
+            tiles_repeated + sum(tiles * (repeated AND NOT again)::int) FROM sound),
     (tiles_unarchived, unarchived_bytes) = (
-        SELECT tiles_unarchived + count(*) - count(replaced),
+        SELECT tiles_unarchived + sum(tiles * ((size > 0)::int - (replaced IS NOT NULL)::int)),
             unarchived_bytes + sum(size - coalesce(replaced, 0)) FROM sound)
 WHERE {_HELD} AND EXISTS (SELECT FROM sound)
 """
@@ -209,7 +222,7 @@ FAIL = fail("%(reason)s")
 # The size of a sparse answer is not known when it is accepted. Its reservation grows with it, while
 # there is room.
 _SPARSE = f"{_HELD} AND state = 'running' AND {HAS_MINIMUM}"
-_SIZE = "(SELECT sum(size_bytes) FROM tiles WHERE job_id = %(id)s)"
+_SIZE = "(SELECT sum(size_bytes) FROM segments WHERE job_id = %(id)s)"
 _GROW = f"""
 UPDATE jobs SET table_bytes = {_SIZE} WHERE CASE WHEN {_SPARSE} THEN table_bytes < {_SIZE} END AND {_HELD};
 {FAIL} WHERE CASE WHEN {_SPARSE} THEN table_bytes = {_SIZE} END AND {_HELD}
@@ -222,9 +235,9 @@ _GROWN, _IN_THE_END = "(SELECT bytes FROM grown)", "(SELECT in_the_end FROM grow
 _WITH_GROWN = f"""WITH {ROOM}, grown AS MATERIALIZED (
     SELECT held, bytes, div(bytes * {GRID_SIZE}, greatest(1, tiles_committed + added)) AS in_the_end
     FROM jobs, (SELECT coalesce({_SIZE}, 0) AS held OFFSET 0) AS committed, LATERAL (
-        SELECT held + coalesce(sum(size), 0) AS bytes, count(*) AS added
-        FROM json_to_recordset(%(tiles)s::json) AS given (tile int, size bigint)
-        WHERE NOT EXISTS (SELECT FROM tiles WHERE {_SAME_TILE})) AS with_these
+        SELECT held + coalesce(sum(size), 0) AS bytes, coalesce({_TILE_COUNT}, 0) AS added
+        FROM json_to_recordset(%(tiles)s::json) AS given (tile int, size bigint, following int[])
+        WHERE NOT EXISTS (SELECT FROM segments WHERE {_SAME_TILE})) AS with_these
     WHERE id = %(id)s)"""
 
 
@@ -242,8 +255,8 @@ def _lacks_room(size: str) -> str:
 # or waits for room. It keeps only its tiles' room, and goes on when it fits or the rival has ended.
 _RIVAL = f"""rival AS MATERIALIZED (
     SELECT id AS name FROM jobs, LATERAL (
-        SELECT sum(size_bytes) AS held, sum(size_bytes) * {GRID_SIZE} / count(*) AS in_the_end
-        FROM tiles WHERE job_id = jobs.id) AS answer
+        SELECT sum(size_bytes) AS held, sum(size_bytes) * {GRID_SIZE} / {_TILE_COUNT} AS in_the_end
+        FROM segments WHERE job_id = jobs.id) AS answer
     WHERE {_MAY_GROW} AND {HAS_MINIMUM} AND id <> %(id)s AND (
         waits_for_bytes IS NOT NULL OR in_the_end > table_bytes
         AND {needed("in_the_end")} - held
@@ -292,13 +305,14 @@ _COMMIT = f"""
 UPDATE jobs SET progress = CASE WHEN repairing THEN progress ELSE %(progress)s::json END,
     repair_waits_for = CASE WHEN repairing THEN %(waiting_for)s::text END WHERE {_HELD};
 {_ADD_TIMELINE};
-{_ADD_TILES};
+{_ADD_SEGMENTS};
 {_GROW};
 UPDATE jobs SET computed = true, lease_until = NULL
-WHERE {_HELD} AND %(finished)s AND (SELECT count(*) FROM tiles WHERE job_id = id AND good) = {GRID_SIZE};
+WHERE {_HELD} AND %(finished)s
+    AND (SELECT {_TILE_COUNT} FROM segments WHERE job_id = id AND good) = {GRID_SIZE};
 {FINISH};
 SELECT active AND NOT computed AS open, (active AND computed) OR (state = 'done' AND error IS NULL) AS whole,
-    (SELECT min(tile) FROM tiles WHERE job_id = id AND NOT good AND tile = ANY (%(numbers)s::int[]))
+    (SELECT min(tile) FROM segments WHERE job_id = id AND NOT good AND tile = ANY (%(numbers)s::int[]))
         AS differs
 FROM jobs WHERE id = %(id)s AND epoch = %(epoch)s AND {_OWN}
 """

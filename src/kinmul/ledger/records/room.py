@@ -26,15 +26,15 @@ RESERVED = """((SELECT coalesce(sum(bytes), 0)::bigint FROM totals WHERE state I
 # That counts only while a tile can be offered again. Lost tiles may need room before they are computed again.
 STORE_REFUSES = """EXISTS (SELECT FROM jobs
     WHERE tiles_unarchived > 0 AND state IN ('running', 'done') AND error IS NULL AND no_room IS NOT NULL
-        AND EXISTS (SELECT FROM unarchived_tiles u WHERE u.job_id = jobs.id
-            AND (SELECT good FROM tiles WHERE job_id = u.job_id AND tile = u.tile) OFFSET 0))"""
+        AND EXISTS (SELECT FROM unarchived_segments u WHERE u.job_id = jobs.id
+            AND (SELECT good FROM segments WHERE job_id = u.job_id AND tile = u.tile) OFFSET 0))"""
 
 HAS_MINIMUM = "plan -> 'reducer' ->> 'minimum' IS NOT NULL"
 
 # What is reserved and not written yet: tiles on workers, tiles still to be computed, and open uploads.
 # The reservation of a job with a minimum grows with its tiles, so it may all have been written.
 _UNWRITTEN = f"""CASE WHEN {HAS_MINIMUM}
-    THEN greatest(0, table_bytes - (SELECT coalesce(sum(size_bytes), 0) FROM tiles WHERE job_id = jobs.id))
+    THEN greatest(0, table_bytes - (SELECT coalesce(sum(size_bytes), 0) FROM segments WHERE job_id = jobs.id))
     ELSE table_bytes * greatest(0, 1 - tiles_committed::float8 / {GRID_SIZE}) END"""
 _TO_COME = f"""({BACKLOG_BYTES}
     + (SELECT coalesce(sum({_UNWRITTEN}), 0)::bigint FROM jobs WHERE active AND state = 'running')

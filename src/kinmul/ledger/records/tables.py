@@ -10,8 +10,9 @@ from kinmul.ledger.access.sharing import RESULT_IS_SHARED, is_shared
 from kinmul.ledger.database import Database
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.ledger.records.ownership import LOCK_JOB
-from kinmul.ledger.schema import LEDGER_NAME
+from kinmul.ledger.records.segments import StoredSegment, by_tile, described, with_tiles
 from kinmul.planning.plan import Plan
+from kinmul.protocol.segments import EMPTY_TILE_DIGEST, Part, stored_parts
 
 
 class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -20,7 +21,8 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     transposed: bool
     version: str
     computed_at: datetime
-    tiles: dict[int, str]
+    segments: str  # as JSON, which only `stored_tiles` reads: it may be too long for the event loop
+    size_bytes: int
     a: str
     b: str
     a_digest: str | None  # of its genotypes, from the cohort's own row
@@ -30,23 +32,22 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     row_digest: str | None = None
     column_digest: str | None = None
 
+    def stored_tiles(self, *, with_empty: bool) -> dict[int, str]:
+        """The digest of each, in order."""
+        found: dict[int, str] = {}
+        for tile, following, size, digest, index in _decode_segments(self.segments):
+            if with_empty:
+                found.update(dict.fromkeys((tile, *following), EMPTY_TILE_DIGEST))
+            found.update((at, part.digest) for at, part in stored_parts(tile, Part(0, size, digest), index))
+        return dict(sorted(found.items()))
 
-class StoredTile(msgspec.Struct, frozen=True):
-    table_id: str
-    tile: int
-    digest: str
-    size_bytes: int
-    good: bool
-    unarchived: UnarchivedTile | None = None  # while it lies only on workers
-    repairing: bool = False  # its table is
-    no_room: str | None = None  # why the store refuses its table's tiles
-    tiles_unarchived: int = 0  # of its table
+
+_decode_segments = msgspec.json.Decoder(list[tuple[int, list[int], int, str, bytes]]).decode
 
 
 _READABLE = f"""j.id = %(id)s AND j.state = 'done' AND NOT j.deleted
     AND (j.user_name = %(user)s OR {RESULT_IS_SHARED})"""
 _LOGGED = f"WITH logged AS ({log_read('jobs j', _READABLE)})"
-_STORED = "job_id AS table_id, tile, digest, size_bytes, good"
 
 _TABLE = f"""
 {_LOGGED}
@@ -54,7 +55,10 @@ SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j
     a.facts ->> 'digest' AS a_digest, b.facts ->> 'digest' AS b_digest,
     a.sample_labels AS row_labels, b.sample_labels AS column_labels,
     a.label_digests ->> 'samples' AS row_digest, b.label_digests ->> 'samples' AS column_digest,
-    (SELECT json_object_agg(tile, digest ORDER BY tile) FROM tiles WHERE job_id = j.table_id) AS tiles
+    t.table_bytes AS size_bytes, (
+        SELECT json_agg(json_build_array(
+            tile, following, size_bytes, digest, replace(encode(index, 'base64'), chr(10), '')))::text
+        FROM segments WHERE job_id = j.table_id) AS segments
 FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN cohorts a ON a.id = j.a JOIN cohorts b ON b.id = j.b
 WHERE {_READABLE}
 """
@@ -82,7 +86,7 @@ def _repair_input(side: str) -> str:
 _LOST = """(
     SELECT tile FROM unnest(%(tiles)s::int[], %(epochs)s::int[]) AS reported (tile, epoch)
     WHERE epoch IS NOT DISTINCT FROM (
-        SELECT epoch FROM unarchived_tiles WHERE job_id = %(id)s AND tile = reported.tile))"""
+        SELECT epoch FROM unarchived_segments WHERE job_id = %(id)s AND tile = reported.tile))"""
 _OPEN_TO_REPAIR = "id = %(id)s AND state IN ('running', 'done')"
 
 # Raising the epoch ends a run that is under way, whose owner does not know of these tiles. The cohorts are
@@ -95,19 +99,21 @@ WITH found AS MATERIALIZED (
 UPDATE jobs SET repairing = there AND state = 'done', error = CASE WHEN NOT there THEN %(lost)s END,
     epoch = epoch + 1, lease_until = NULL, computed = false, repair_a = new_a, repair_b = new_b
 FROM inputs WHERE {_OPEN_TO_REPAIR}
-    AND EXISTS (SELECT FROM tiles WHERE job_id = id AND tile = ANY (ARRAY{_LOST}) AND (good OR NOT active));
-UPDATE tiles SET good = false WHERE job_id = %(id)s AND tile = ANY (ARRAY{_LOST})
+    AND EXISTS (
+        SELECT FROM segments WHERE job_id = id AND tile = ANY (ARRAY{_LOST}) AND (good OR NOT active));
+UPDATE segments SET good = false WHERE job_id = %(id)s AND tile = ANY (ARRAY{_LOST})
     AND EXISTS (SELECT FROM jobs WHERE {_OPEN_TO_REPAIR});
 SELECT error FROM jobs WHERE id = %(id)s
 """
 
 _DUE = f"""
-UPDATE tiles SET checked_at = now() WHERE (job_id, tile) IN (
-    SELECT job_id, tile FROM tiles JOIN jobs ON id = job_id
+WITH due AS (UPDATE segments SET checked_at = now() WHERE (job_id, tile) IN (
+    SELECT job_id, tile FROM segments JOIN jobs ON id = job_id
     WHERE good AND checked_at < now() - make_interval(secs => %(age_s)s) AND state = 'done'
-        AND NOT EXISTS (SELECT FROM unarchived_tiles u WHERE u.job_id = id AND u.tile = tiles.tile OFFSET 0)
-    ORDER BY checked_at LIMIT 1 FOR NO KEY UPDATE OF tiles SKIP LOCKED)
-RETURNING {_STORED}
+        AND NOT EXISTS (
+            SELECT FROM unarchived_segments u WHERE u.job_id = id AND u.tile = segments.tile OFFSET 0)
+    ORDER BY checked_at LIMIT 1 FOR NO KEY UPDATE OF segments SKIP LOCKED)
+RETURNING *) {described("due")}
 """
 
 
@@ -121,15 +127,17 @@ class Tables:
         rows = await self._database.run(_TABLE, {"user": user, "id": job_id})
         return msgspec.convert(rows[0], TableRecord, str_keys=True) if rows else None
 
-    async def locate(self, user: str, job_id: str, tiles: list[int]) -> dict[int, StoredTile]:
-        """Those of the tiles that the table has, if it is done and the user may read it."""
-        sql = f"""{_LOGGED} SELECT {_STORED}, t.repairing, t.no_room, t.tiles_unarchived, (
-                SELECT to_jsonb(u) || jsonb_build_object('table_id', u.job_id, 'ledger', {LEDGER_NAME})
-                FROM unarchived_tiles u WHERE u.job_id = t.id AND u.tile = tiles.tile) AS unarchived
-            FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN tiles ON job_id = t.id
-            WHERE {_READABLE} AND tile = ANY (%(tiles)s::int[])"""
-        found = await self._database.read(StoredTile, sql, {"user": user, "id": job_id, "tiles": tiles})
-        return {stored.tile: stored for stored in found}
+    async def locate(self, user: str, job_id: str, tiles: list[int]) -> dict[int, StoredSegment]:
+        """The segment of each of these tiles that the table has, if it is done and the user may read it."""
+        sql = f"""{_LOGGED}, readable AS MATERIALIZED (SELECT table_id FROM jobs j WHERE {_READABLE})
+            {described(with_tiles("(TABLE readable)"))}"""
+        values = {"user": user, "id": job_id, "tiles": tiles}
+        return by_tile(await self._database.read(StoredSegment, sql, values), tiles)
+
+    async def segments(self, table_id: str) -> list[StoredSegment]:
+        """Those that have any bytes."""
+        sql = described("(SELECT * FROM segments WHERE job_id = %(id)s AND size_bytes > 0)")
+        return await self._database.read(StoredSegment, sql, {"id": table_id})
 
     async def can_be_repaired(self, table_id: str) -> bool:
         """Whether both of its cohorts are there."""
@@ -137,16 +145,19 @@ class Tables:
         sql = f"SELECT 1 FROM jobs t WHERE id = %(id)s AND {inputs}"
         return bool(await self._database.run(sql, {"id": table_id}))
 
-    async def reopen(self, stored: StoredTile) -> str | None:
-        """Queues the tile to be computed again, while the job stays done. Or says why that cannot be."""
-        epoch = stored.unarchived.epoch if stored.unarchived else None
-        return await self._reopen(stored.table_id, [stored.tile], [epoch])
+    async def reopen(self, stored: StoredSegment) -> str | None:
+        """Queues the segment to be computed again, while the job stays done. Or says why that cannot be.
 
-    async def archived(self, table_id: str) -> list[StoredTile]:
-        """The tiles that the store is believed to hold."""
-        sql = f"""SELECT {_STORED} FROM tiles WHERE job_id = %(id)s AND good AND digest IS NOT NULL
-            AND tile NOT IN (SELECT tile FROM unarchived_tiles WHERE job_id = %(id)s)"""
-        return await self._database.read(StoredTile, sql, {"id": table_id})
+        The others of its pack go with it, since an object is checked and backed up as a whole.
+        """
+        if stored.pack is None:
+            return await self._reopen(stored.table_id, [stored.tile], [stored.unarchived_epoch])
+        sql = "SELECT tile FROM segments WHERE job_id = %(id)s AND pack = %(pack)s AND tile <> %(tile)s"
+        rows = await self._database.run(
+            sql, {"id": stored.table_id, "pack": stored.pack, "tile": stored.tile}
+        )
+        tiles = [stored.tile, *(row["tile"] for row in rows)]
+        return await self._reopen(stored.table_id, tiles, [None] * len(tiles))
 
     async def reopen_archived(self, table_id: str, tiles: list[int]) -> None:
         await self._reopen(table_id, tiles, [None] * len(tiles))
@@ -165,7 +176,7 @@ class Tables:
         )
         return rows[0]["error"] if rows else "the table was deleted"
 
-    async def next_to_scrub(self, age_s: float) -> StoredTile | None:
+    async def next_to_scrub(self, age_s: float) -> StoredSegment | None:
         """The tile that has gone unchecked for longest, if for more than `age_s`. Nobody else gets it."""
         rows = await self._database.run(_DUE, {"age_s": age_s}, confirm=False)
-        return StoredTile(**rows[0]) if rows else None
+        return msgspec.convert(rows[0], StoredSegment) if rows else None

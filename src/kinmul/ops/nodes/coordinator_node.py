@@ -1,12 +1,15 @@
-"""A coordinator. Where the cluster has no head, it runs a driver too, and must be on one of Ray's nodes."""
+"""A coordinator and its gateway. Without a head, it runs a driver too, and must be on one of Ray's nodes."""
 
+import contextlib
 import logging
+import secrets
 from pathlib import Path
 
 from kinmul.config import Config, Node
 from kinmul.coordinator.jobs import watchdog
 from kinmul.ops.nodes import ray_node
 from kinmul.ops.nodes.ray_node import Setup
+from kinmul.supervision import ports
 from kinmul.supervision.children import Child, NodeFailed
 
 log = logging.getLogger(__name__)
@@ -15,19 +18,26 @@ log = logging.getLogger(__name__)
 def run(config: Config, node: Node, directory: Path) -> None:
     """Restarts the API if a job crashes it. Otherwise that job would bring down every coordinator in turn."""
     config = ray_node.self_certified(config, node)
-    driver: Child | None = None
-    with ray_node.supervising() as children:
+    setup = Setup(config, node, str(directory), node_start=secrets.token_hex(16))
+    others = {"gateway": setup}
+    if not config.nodes_of("head"):
+        others["driver"] = Setup(config.for_pool(), node, str(directory))
+    running: dict[str, Child] = {}
+    # A gateway that is started again honours the same URLs, so nobody else may take its port in between.
+    reservation = ports.reserve(node.host, node.gateway_port) or contextlib.nullcontext()
+    with reservation, ray_node.supervising() as children:
+        if ports.listens(node.host, node.gateway_port):
+            raise NodeFailed(f"port {node.gateway_port} is in use, and {node.name} needs it for its gateway")
         while True:
             kills = watchdog.out_of_memory_kills()
-            api = ray_node.start_program(children, "coordinator", Setup(config, node, str(directory)))
+            api = ray_node.start_program(children, "coordinator", setup)
             while api.alive:
-                if driver and not driver.alive:
-                    log.warning("Starting the driver again: %s", driver.last_words())
-                    children.stop(driver)
-                if not config.nodes_of("head") and not (driver and driver.alive):
-                    driver = ray_node.start_program(
-                        children, "driver", Setup(config.for_pool(), node, str(directory))
-                    )
+                for program, own in others.items():
+                    if (child := running.get(program)) and not child.alive:
+                        log.warning("Starting the %s again: %s", program, child.last_words())
+                        children.stop(running.pop(program))
+                    if program not in running:
+                        running[program] = ray_node.start_program(children, program, own)
                 children.pause(5)
             out_of_memory = watchdog.out_of_memory_kills() > kills
             crash = watchdog.note_crash(ray_node.PRIVATE, api.process.returncode, out_of_memory=out_of_memory)

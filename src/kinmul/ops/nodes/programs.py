@@ -37,7 +37,15 @@ def coordinator(setup: Setup) -> None:
 
     logs.configure(setup.node.name, "coordinator")
     _collect_rarely()
-    uvloop.run(serve(setup.config, setup.node, PRIVATE, Path(setup.directory)))
+    uvloop.run(serve(setup.config, setup.node, setup.node_start, PRIVATE, Path(setup.directory)))
+
+
+def gateway(setup: Setup) -> None:
+    from kinmul.gateway.server import serve
+
+    logs.configure(setup.node.name, "gateway")
+    _collect_rarely()
+    uvloop.run(serve(setup.config, setup.node, setup.node_start, PRIVATE))
 
 
 def driver(setup: Setup) -> None:
@@ -143,4 +151,4 @@ def _setup() -> Setup:
 
 
 if __name__ == "__main__":
-    {"coordinator": coordinator, "driver": driver}[sys.argv[1]](_setup())
+    {"coordinator": coordinator, "driver": driver, "gateway": gateway}[sys.argv[1]](_setup())

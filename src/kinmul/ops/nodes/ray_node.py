@@ -109,7 +109,9 @@ def start_ray(children: Children, argv: list[str], setup: Setup) -> Child:
 
 def _environment(program: str, setup: Setup) -> dict[str, str]:
     (file := PRIVATE / f"{program}.json").write_bytes(msgspec.json.encode(setup))
-    for_ray = {} if program == "coordinator" else stock.environment(setup.config, setup.node, PRIVATE)
+    for_ray = (
+        {} if program in ("coordinator", "gateway") else stock.environment(setup.config, setup.node, PRIVATE)
+    )
     return {**_BLAS, **for_ray, SETUP_VARIABLE: str(file.absolute()), "KINMUL_TOKEN": ""}
 
 

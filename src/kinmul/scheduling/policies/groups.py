@@ -7,41 +7,54 @@ joins, or joins again, with nothing to do, and takes over the end of the region 
 
 import itertools
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 from kinmul.planning.pool import WorkerView
-from kinmul.scheduling import placement, regions
+from kinmul.scheduling import batching, placement, regions
 from kinmul.scheduling.fairness import NOTICEABLE_S
 from kinmul.scheduling.policies.products import Products
-from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Stripe
+from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Stripe, size_of
 
 
 class Groups:
-    def __init__(self, state: JobState, products: Products, stripe_s: float, fetch_s: float) -> None:
+    def __init__(
+        self, state: JobState, products: Products, stripe_s: float, fetch_s: float, most: int
+    ) -> None:
         """A group takes `stripe_s` for a stripe, and `fetch_s` before it can begin with another's region."""
         self._state = state
         self._plan = state.plan
         self._products = products
         self._stripe_s = stripe_s
         self._fetch_s = fetch_s
+        self._most = most  # stripes in a batch
 
-    def form(self, pool: list[WorkerView]) -> None:
+    def form(self, pool: list[WorkerView], done: Collection[int], lost: Sequence[Sequence[int]]) -> None:
         plan, state, live = self._plan, self._state, sum(worker.live for worker in pool)
-        count = max(1, min(plan.groups, round(live / plan.workers), len(state.stripes)))
-        height, width = plan.tile_shape
-        corners = [
-            (plan.stripes[i].rows.start * height, plan.stripes[i].columns.start * width, i)
-            for i in state.stripes
-        ]
-        for members, region in zip(
-            placement.choose(plan, pool, count), regions.divide(corners, count), strict=True
-        ):
-            self._products.give(self._add(members), [state.stripes[index] for index in region])
+        tiles, again = (
+            batching.open_tiles(plan, {*done, *itertools.chain(*lost)}),
+            batching.as_before(plan, lost),
+        )
+        count = max(1, min(plan.groups, round(live / plan.workers), len(tiles) + len(again)))
+        fresh = self._regions(((each, each) for each in tiles), count)
+        repeated = self._regions(((each.index, at) for at, each in enumerate(again)), count)
+        for members, region, places in zip(placement.choose(plan, pool, count), fresh, repeated, strict=True):
+            group = self._add(members)
+            batches = [again[at] for at in places] + batching.cut(
+                plan, region, tiles, group.threads, self._most
+            )
+            state.open(batches)
+            self._products.give(group, batches)
+
+    def _regions(self, stripes: Iterable[tuple[int, int]], count: int) -> list[list[int]]:
+        """Each stripe comes with the number under which it is returned."""
+        (height, width), listed = self._plan.tile_shape, self._plan.stripes
+        corners = [(listed[at].rows.start * height, listed[at].columns.start * width, n) for at, n in stripes]
+        return regions.divide(corners, count)
 
     def fill_vacancies(self) -> None:
         """A point moves from a worker that is down to one that has none, as long as its group has work."""
         state = self._state
-        working = {stripe.group for stripe in state.stripes.values()}
+        working = {stripe.group for stripe in state.stripes}
         unplaced = [slot for slot in state.slots if slot.up and slot.group is None]
         for group in state.groups:
             for point, member in enumerate(group.members):
@@ -61,7 +74,7 @@ class Groups:
             each for each in pool if each.live and each.idle and not each.slow and self._has_no_point(each)
         ]
         while len(idle) >= plan.workers and not plan.pinned:
-            if len(self._to_give_away(slowest := self._slowest())) <= LAST_WAVE * idle[0].threads:
+            if self._to_give_away(slowest := self._slowest())[1] <= LAST_WAVE * idle[0].threads:
                 return
             [members] = placement.choose(plan, idle, 1)
             idle = [worker for worker in idle if worker not in members]
@@ -99,17 +112,32 @@ class Groups:
         return max(self._state.groups, key=lateness)
 
     def _hand_over(self, giver: Group, taker: Group) -> bool:
-        if stripes := self._to_give_away(giver):
-            moved = set(stripes)
-            giver.queues = [deque(each for each in queue if each not in moved) for queue in giver.queues]
-            self._products.give(taker, stripes)
-        return bool(stripes)
+        waiting, count = self._to_give_away(giver)
+        moved: list[Stripe] = []
+        while count > 0:
+            if waiting[-1].size > count and waiting[-1].is_loose:
+                waiting += batching.split(self._state, giver, last := waiting.pop(), last.size - count)
+            moved.append(waiting.pop())
+            count -= moved[-1].size
+        if gone := set(moved):
+            giver.queues = [deque(each for each in queue if each not in gone) for queue in giver.queues]
+            batches = batching.cut_again(self._plan, moved[::-1], taker.threads, self._most)
+            self._state.exchange(moved, batches)
+            self._products.give(taker, batches)
+        return bool(moved)
 
-    def _to_give_away(self, group: Group) -> list[Stripe]:
-        """So many of its last stripes that giver and taker would end together. All, if nobody is left."""
+    def _to_give_away(self, group: Group) -> tuple[list[Stripe], int]:
+        """The batches that could move, and how many last stripes make giver and taker end together.
+
+        If nobody is left in the group, that is all of them.
+        """
         waiting = list(dict.fromkeys(itertools.chain(*group.queues[: self._plan.needed])))
         head_start = (group.ahead_s - self._fetch_s) / self._stripe_s  # of the taker, in stripes
-        if not group.present() or head_start >= len(waiting):
-            return waiting
+        if not group.present() or head_start >= size_of(waiting):
+            return waiting, size_of(waiting)
+        undealt = group.backlog(self._plan.needed) / self._plan.needed
         waiting = [stripe for stripe in waiting if not (stripe.last_wave or stripe.replies)]
-        return waiting[len(waiting) - min(len(waiting), max(0, int(len(waiting) + head_start) // 2)) :]
+        in_hand = sum(slot.queued for slot in group.present()) / self._plan.needed / 2
+        return waiting, min(
+            size_of(waiting), max(0, int(undealt + in_hand + head_start) // 2 - group.threads)
+        )

@@ -206,16 +206,26 @@ class Judging:
         state, maker = self._state, made.maker
         holders = tuple(dict.fromkeys([maker.slot.name, *checkers]))
         how = isinstance(maker.task, Decode), tile.repeated
-        verified = VerifiedTile(tile.index, outcome.digest, outcome.size, outcome.entries_hash, holders, *how)
+        verified = VerifiedTile(
+            tile.index,
+            outcome.digest,
+            outcome.size,
+            outcome.entries_hash,
+            holders,
+            *how,
+            tile.following,
+            outcome.index,
+        )
         state.instructions.commit.append(verified)
         maker.copy_counts = True
         for candidate in list(tile.candidates):
             self._tiles.discard(tile, candidate)
         tile.state = TileState.VERIFIED
         del stripe.tiles[tile.index]
-        state.tiles_left -= 1
+        state.tiles_left -= stripe.size
         if not stripe.tiles:
-            del state.stripes[stripe.index]
+            del state.stripes[stripe]
+            state.stripes_left -= stripe.size
         for point, runs in stripe.replies.items():
             for run in runs:  # in the last wave, a finished reply may yet help to decode another tile
                 if not stripe.tiles or (

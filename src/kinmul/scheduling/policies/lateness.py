@@ -114,7 +114,7 @@ class Lateness:
             state.underfilled.update(dict.fromkeys(slot.group.present() if slot.group else ()))
         if isinstance(run.task, Multiply):
             for waiting in [each for each in slot.products.values() if each.state is RunState.WAITING]:
-                state.drop(waiting)
+                state.take_back(waiting)
 
     def _limit_s(self, run: Run) -> float:
         return (FACTOR * self._pace(run).usual_s * self._size(run) + SLACK_S) * 2.0 ** min(run.attempt, 6)
@@ -122,10 +122,11 @@ class Lateness:
     def _size(self, run: Run) -> float:
         """How many ordinary products a task counts as: parity costs more, and a spare also has to check."""
         plan = self._state.plan
+        rounds = 1 if run.slot.outranked else run.rounds  # a task that is paused earns no time by being long
         if not isinstance(run.task, Multiply):
-            return 1
+            return run.stripe.size if isinstance(run.task, Audit) else rounds
         checking = plan.systematic and 1 < plan.needed <= (run.slot.point or 0)
-        return max(plan.relative_price(run.task.point), self._state.spare_slowness * checking)
+        return rounds * max(plan.relative_price(run.task.point), self._state.spare_slowness * checking)
 
     def _pace(self, run: Run) -> Pace:
         kind = "product" if isinstance(run.task, Multiply) else type(run.task).__name__

@@ -65,7 +65,7 @@ class Links:
                 self._remember()
             else:
                 # Two machines that differ need a third, so next time the other ends are left out.
-                tiles = (tile for stripe in self._state.stripes.values() for tile in stripe.tiles.values())
+                tiles = (tile for stripe in self._state.stripes for tile in stripe.tiles.values())
                 stuck = tiles_left == self._state.tiles_left
                 stuck = stuck and any(tile.state is TileState.DISPUTED for tile in tiles)
                 self._wanted = {slot for slot in self._state.slots if stuck and slot.cut_off}

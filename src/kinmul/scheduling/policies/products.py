@@ -6,12 +6,14 @@ the group's last wave, so that the parity is ready before it is needed. It then 
 whichever member is behind.
 """
 
+from collections import deque
 from collections.abc import Iterable, Iterator
-from itertools import chain
+from itertools import accumulate, chain
 
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import Multiply
-from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Run, RunState, Slot, SlotState, Stripe
+from kinmul.scheduling.batching import last_wave_rounds, split
+from kinmul.scheduling.state import Group, JobState, Run, RunState, Slot, SlotState, Stripe, size_of
 
 MOST_ATTEMPTS = 3  # at one point of one stripe at once, not counting workers that are down
 URGENT, PARITY, ORDINARY = -1, 0, 1
@@ -28,9 +30,9 @@ class Products:
     def give(self, group: Group, stripes: list[Stripe]) -> None:
         """Adds to a group's region. The last of these stripes are now its last wave."""
         plan, state = self._plan, self._state
-        threads = max((slot.threads for slot in group.present()), default=1)
         spare_points = range(plan.needed, plan.workers) if plan.scheme == "polynomial" else range(0)
-        last_wave = stripes[-threads * (plan.workers if plan.needed == 1 else LAST_WAVE) :]
+        after = accumulate((each.size for each in reversed(stripes)), initial=0)
+        last_wave = stripes[-sum(size < group.threads * last_wave_rounds(plan) for size in after) :]
         for stripe in last_wave:
             stripe.last_wave = True
         for stripe in stripes:
@@ -40,8 +42,10 @@ class Products:
         # In a systematic code one parity passes one straggler, so the spares share the last wave
         # between them.
         shares = min(2, len(last_wave), len(spare_points)) if plan.systematic else 1
-        for number, stripe in enumerate(last_wave if shares else ()):
-            for point in spare_points[number % shares :: shares]:
+        given = [0] * shares
+        for stripe in last_wave if shares else ():
+            given[share := given.index(min(given))] += stripe.size
+            for point in spare_points[share::shares]:
                 group.queues[point].append(stripe)
         state.underfilled.update(dict.fromkeys(group.present()))
 
@@ -103,7 +107,10 @@ class Products:
             yield from lost[parity:]
 
     def _has_room(self, slot: Slot) -> bool:
-        return len(slot.products) < self.depth * slot.threads and slot.takes_work(self._state.now)
+        """However long its present task is, the next must be in its hands before that ends."""
+        present = next((run.stripe.size for run in slot.products.values()), 0)
+        queued = slot.queued - max(0, present - slot.threads)
+        return queued < self.depth * slot.threads and slot.takes_work(self._state.now)
 
     def _deal_one(self, slot: Slot) -> bool:
         if slot.group is None or slot.point is None:
@@ -112,18 +119,36 @@ class Products:
             queue = slot.group.queues[point]
             while queue and (not queue[0].tiles or point in queue[0].replies):
                 queue.popleft()
-            if queue and self._may_hold(slot, queue[0]):
-                self._issue(slot, queue.popleft(), point, PARITY if point >= self._plan.needed else ORDINARY)
+            if queue and (stripe := self._next_for(slot, slot.group, point)) and self._may_hold(slot, stripe):
+                queue.remove(stripe)
+                self._issue(slot, stripe, point, PARITY if point >= self._plan.needed else ORDINARY)
                 return True
         return False
 
+    def _next_for(self, slot: Slot, group: Group, point: int) -> Stripe | None:
+        """A laggard gets one round. That shows whether it has recovered, and costs little if it has not."""
+        queue = group.queues[point]
+
+        def is_sound(worker: Slot) -> bool:
+            return worker.is_prompt(self._state.now) and not worker.failing
+
+        if is_sound(slot) or not any(map(is_sound, group.present())):
+            return queue[0]
+        for stripe in queue:
+            if stripe.size <= slot.threads and point not in stripe.replies and stripe.tiles:
+                return stripe
+            if stripe.is_loose:
+                return split(self._state, group, stripe, slot.threads)[0]
+        return None
+
     def _may_hold(self, slot: Slot, stripe: Stripe) -> bool:
         """Parity for the last wave is held until the end, so it must not fill the window."""
-        if len(slot.held) < self._window:
+        held = [run.stripe for run in slot.held.values()]
+        if size_of(held) < self._window:
             return True
         if stripe.replies and (stripe.last_wave or not self._plan.systematic):
             return True  # others hold replies that may be of no use without this one
-        return sum(not run.stripe.last_wave for run in slot.held.values()) < self._window
+        return size_of(each for each in held if not each.last_wave) < self._window
 
     def _points_for(self, slot: Slot, group: Group, own: int) -> Iterator[int]:
         """Its own point, and then those of the members that are furthest behind."""
@@ -136,22 +161,25 @@ class Products:
         # Fetching and checking can put its parity off for most of a job, and work behind that would be late.
         owes_parity = any(run.point >= self._plan.needed for run in slot.products.values())
 
+        def near_the_end(queue: deque[Stripe]) -> bool:
+            return queue[min(len(queue) - 1, -(-slot.threads // queue[0].size))].last_wave
+
         def behind(point: int) -> float:
             owner, queue = group.members[point], group.queues[point]
             if not (owner and owner.takes_work(now)):
-                return len(queue)
+                return size_of(queue)
             # A laggard is tried where the job can afford it, or it could never show that it has recovered.
-            if slot.state is not SlotState.PROMPT and queue[min(len(queue) - 1, slot.threads)].last_wave:
+            if slot.state is not SlotState.PROMPT and near_the_end(queue):
                 return 0
             if (
                 self._plan.needed == 1
                 or owner.state is not SlotState.PROMPT
                 or owner.outranked > slot.outranked
             ):
-                return len(queue)
+                return size_of(queue)
             if queue[0].last_wave or not is_spare or owes_parity:
                 return 0
-            return len(queue) + len(owner.products) - self._state.spare_slowness * (len(slot.products) + 1)
+            return size_of(queue) + owner.queued - self._state.spare_slowness * (slot.queued + queue[0].size)
 
         scores = {point: behind(point) for point in range(self._plan.needed) if group.queues[point]}
         yield from (point for point in sorted(scores, key=lambda point: -scores[point]) if scores[point] > 0)
@@ -179,12 +207,12 @@ class Products:
         def drawbacks(slot: Slot) -> tuple[int, ...]:
             blocked = sum(run.state is RunState.LATE for run in slot.products.values()) >= slot.threads
             lagging, cold = not slot.is_prompt(state.now), slot.outranked and slot not in warm
-            return blocked, slot in failed, lagging, slot.outranked, cold, len(slot.products)
+            return blocked, slot in failed, lagging, slot.outranked, cold, slot.queued
 
         for tier in warm, members:
             free = (slot for slot in able(tier) if not (slot.outranked or slot in failed))
             if prompt := [slot for slot in free if slot.is_prompt(state.now)]:
-                return min(prompt, key=lambda slot: len(slot.products))
+                return min(prompt, key=lambda slot: slot.queued)
         others = list(able(state.slots))
         if not others and (worker := next(filter(in_turn, state.reserve), None)):
             return state.recruit(worker)
@@ -193,7 +221,7 @@ class Products:
     def _issue(self, slot: Slot, stripe: Stripe, point: int, priority: int) -> None:
         state, runs = self._state, stripe.replies.setdefault(point, [])
         runs[:] = [run for run in runs if run.state is not RunState.DROPPED]
-        task = Multiply(state.next_id(), stripe.index, point, priority)
+        task = Multiply(state.next_id(), stripe.index, point, priority, following=stripe.following)
         attempt = sum(not run.dependable for run in runs)
         runs.append(state.issue(Run(task, slot, stripe, attempt), can_wait=priority == ORDINARY))
         self._start_next(slot)
@@ -201,6 +229,8 @@ class Products:
     def _start_next(self, slot: Slot) -> None:
         """Marks as running the products that the worker has threads for, the most urgent first."""
         waiting = [run for run in slot.products.values() if run.state is RunState.WAITING]
-        free = slot.threads - (len(slot.products) - len(waiting))
-        for run in sorted(waiting, key=lambda run: getattr(run.task, "priority", 0))[: max(0, free)]:
-            self._state.start(run)
+        begun = slot.queued - size_of(run.stripe for run in waiting)
+        for run in sorted(waiting, key=lambda run: getattr(run.task, "priority", 0)):
+            if begun >= slot.threads:
+                return
+            self._state.start(run, begun := begun + run.stripe.size)

@@ -18,7 +18,7 @@ from kinmul.scheduling.state import Candidate, JobState, Run, RunState, Slot, St
 from kinmul.scheduling.verdicts import Verdicts
 
 MOST_AT_ONCE = 4  # decoders of a tile, or checkers of one attempt at it, not counting workers that are down
-OTHER_BLOCK = 8  # tasks more that a spare must have, before the other spare fetches a block in its place
+OTHER_BLOCK = 8  # tiles more that a spare must have, before the other spare fetches a block in its place
 RELIEF_CHECKS = 4  # that each thread of an idle member takes on at once
 SILENCE_S = 3.0  # after which a task gives up on a worker that it fetches from
 
@@ -65,7 +65,7 @@ class Tiles:
         free = [
             slot
             for slot in idle
-            if len(slot.tile_tasks) < RELIEF_CHECKS * slot.threads
+            if slot.reviewing < RELIEF_CHECKS * slot.threads
             and self._block_of(slot.point or 0) == self._block_of(tile.point)
         ]
         if slot := self._independent(free, tile, candidate):
@@ -193,7 +193,14 @@ class Tiles:
 
     def _decode(self, slot: Slot, stripe: Stripe, tile: Tile, replies: list[Run], attempt: int) -> Run:
         timeout_s = _timeout_s(tile) + connecting_s(self._plan)
-        task = Decode(self._state.next_id(), stripe.index, tile.index, _sources(replies), timeout_s)
+        task = Decode(
+            self._state.next_id(),
+            stripe.index,
+            tile.index,
+            _sources(replies),
+            timeout_s,
+            following=stripe.following,
+        )
         run = self._state.issue(Run(task, slot, stripe, attempt, needs=tuple(replies)))
         tile.candidates.append(Candidate(run, self.verdicts_on(run)))
         return run
@@ -299,8 +306,10 @@ class Tiles:
     def _burden(self, slot: Slot, tile: Tile) -> int:
         """The spares divide the larger cohort's blocks between them, so each has fewer to fetch."""
         if tile.point is None or slot.point is None or slot.point < self._plan.needed:
-            return len(slot.tile_tasks)
-        return len(slot.tile_tasks) + OTHER_BLOCK * (self._block_of(slot.point) != self._block_of(tile.point))
+            return slot.reviewing
+        return slot.reviewing + (OTHER_BLOCK + 2 * len(tile.following)) * (
+            self._block_of(slot.point) != self._block_of(tile.point)
+        )
 
     def _block_of(self, point: int) -> int:
         """The larger cohort's block that a point of the grid multiplies, or that a spare checks."""
@@ -313,9 +322,15 @@ class Tiles:
         maker, where = candidate.maker, (self._state.next_id(), stripe.index, tile.index)
         task: Check | Audit
         if candidate.failed_by:
-            task = Audit(*where, _sources(maker.needs or [maker]), _timeout_s(tile), maker.source)
+            task = Audit(
+                *where,
+                _sources(maker.needs or [maker]),
+                _timeout_s(tile),
+                maker.source,
+                following=stripe.following,
+            )
         else:
-            task = Check(*where, maker.source, _timeout_s(tile))
+            task = Check(*where, maker.source, _timeout_s(tile), following=stripe.following)
         attempt = sum(not run.dependable for run in candidate.reviews)
         can_wait = maker.state is RunState.WAITING and not stripe.last_wave
         return self._state.issue(Run(task, slot, stripe, attempt, needs=(maker,)), can_wait=can_wait)
@@ -327,7 +342,9 @@ class Tiles:
             if waiting and sum(each.available for each in run.needs) >= min(
                 len(run.needs), self._plan.needed
             ):
-                self._state.start(run)
+                # One that was there from the start has done most of its tiles while they were being made.
+                kept_up = any(run.issued_at < each.finished_at for each in run.needs)
+                self._state.start(run, 1 if kept_up else run.stripe.size)
 
 
 def _suits(tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:

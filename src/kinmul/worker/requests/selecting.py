@@ -9,6 +9,7 @@ import numpy as np
 from kinmul.analyses import storage
 from kinmul.analyses.above import AboveReducer
 from kinmul.analyses.interface import ExactTile
+from kinmul.data.chunks import digest
 from kinmul.errors import Corrupt
 from kinmul.protocol.receipts import with_receipt
 from kinmul.protocol.tiles import Select, TileAt
@@ -25,20 +26,23 @@ async def select(equipment: Equipment, request: Select) -> list[bytes | None]:
     effort, found = Effort(rank=time.time()), []
     places = math.ceil(8 * math.prod(request.tile_shape) / equipment.budget.one_tile_task)
     for tile in request.tiles:
-        data = await _read(equipment, request.table, tile.digest)
+        data = await _read(equipment, request.table, tile)
         async with equipment.tile_gate.turn(effort.rank, places):
             work = partial(_large_entries, equipment, request, tile, data)
             found.append(await equipment.tile_threads.run(effort, work))
     return found
 
 
-async def _read(equipment: Equipment, table: str, digest: str) -> bytes | None:
+async def _read(equipment: Equipment, table: str, tile: TileAt) -> bytes | None:
+    data = await equipment.tiles.get_ranges(table, [(*tile.segment, tile.size)])
+    if data and digest(data) == tile.digest:
+        return data
+    name, start = tile.object
     try:
-        return await equipment.tiles.get(table, digest) or await equipment.store.get_checked(
-            keys.table_tile(table, digest), digest
-        )
+        data = await equipment.store.get_range(keys.table_tile(table, name), start, start + tile.size)
     except Corrupt:  # the reader will find the same, and have it repaired
         return None
+    return data if digest(data) == tile.digest else None
 
 
 def _large_entries(equipment: Equipment, request: Select, tile: TileAt, data: bytes | None) -> bytes | None:

@@ -21,7 +21,7 @@ Key = tuple[str, str, int]  # job, digest and epoch
 
 
 class Copier:
-    """Every coordinator works through the whole backlog, so most tiles are asked for more than once."""
+    """Copies each segment once, however often it is asked for."""
 
     def __init__(
         self, files: TileFiles, store: Store, in_demand: Callable[[str], bool] = lambda _: False

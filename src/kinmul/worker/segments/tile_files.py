@@ -1,4 +1,4 @@
-"""The tiles that this worker has synced to its disk. It keeps each until a coordinator releases it."""
+"""The segments that this worker has synced to its disk. It keeps each until a coordinator releases it."""
 
 import asyncio
 import contextlib
@@ -7,16 +7,18 @@ import itertools
 import os
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from kinmul import disks
 from kinmul.data.chunks import digest as digest_of
 from kinmul.errors import Unavailable
-from kinmul.protocol.tiles import Holding, ReadPart, Release
+from kinmul.protocol.replies import Bytes
+from kinmul.protocol.tiles import Holding, Release
 
 UNCHECKED_SHARE = 2 / 3
 ROOM_S = 5.0  # how long a tile waits for the archive to make room, which saves computing it again
@@ -42,8 +44,18 @@ class _Write:
     writers: frozenset[Writer]
 
 
+@dataclass(eq=False)
+class Draft:
+    """A file that has no name yet."""
+
+    path: Path
+    size: int = 0
+    reserved: int = 0  # of the room
+    writing: asyncio.Future[None] | None = None  # its latest write, which goes on if its caller is cancelled
+
+
 class TileFiles:
-    """One file for each tile, named JOB.DIGEST. Use it from one event loop.
+    """One file for each segment, named JOB.DIGEST. Use it from one event loop.
 
     On a full disk `evict` is asked to free so many bytes of something else, until it says that it cannot.
     """
@@ -59,6 +71,7 @@ class TileFiles:
         self._earliest: dict[str, int] = {}  # epoch
         self._numbers = itertools.count(1)
         self._threads = ThreadPoolExecutor(WRITERS, "tiles")
+        self._readers = ThreadPoolExecutor(2, "readers")  # so that a reader does not wait behind syncs
         for path in directory.iterdir():
             job, _, digest = path.name.rpartition(".")
             if digest == _DRAFT:
@@ -70,28 +83,71 @@ class TileFiles:
         self,
         job: str,
         digest: str,
-        data: bytes | bytearray | memoryview,
+        data: Bytes,
         writer: Writer = UNKNOWN,
         *,
         checked: bool = True,
+        after: Draft | None = None,
     ) -> None:
         """Returns once the bytes would survive a power cut. Raises `Unavailable` if there is no room.
 
-        Only checked tiles can leave for the archive, so the others must leave room for a checker's copy.
+        With `after`, they are the end of that draft, and the digest is that of the whole.
         """
-        await self._wait_for_room(len(data), self._limit * (1 if checked else UNCHECKED_SHARE))
-        self.size += len(data)
+        draft = after or self.draft()
+        await self._reserve(draft, size := draft.size + len(data), checked)
         self._writes.add(write := _Write(job, digest, frozenset([writer])))
-        writing = asyncio.get_running_loop().run_in_executor(self._threads, self._write, job, digest, data)
+        writing = self._begin_write(draft, data, self._path(job, digest))
 
         def written(_: object) -> None:  # also if the caller was cancelled, or nobody would remove the file
-            self.size -= len(data)
+            self._unreserve(draft)
             self._writes.remove(write)
             if writing.exception() is None:
-                self._add(job, digest, len(data), write.writers)
+                self._add(job, digest, size, write.writers)
             self._remove_if_abandoned(job, digest)
 
         writing.add_done_callback(written)
+        await self._wait_for(writing)
+
+    def draft(self) -> Draft:
+        return Draft(self._path(secrets.token_hex(8), _DRAFT))  # two segments may have the same bytes
+
+    async def append(self, draft: Draft, data: Bytes, expected: int, *, checked: bool) -> None:
+        """Writes without syncing. `expected` is the size that the draft will probably have in the end."""
+        await self._reserve(draft, expected, checked)
+        await self._wait_for(self._begin_write(draft, data, None))
+
+    def discard(self, draft: Draft) -> None:
+        """Removes a draft, unless it has been given its name."""
+
+        def remove(_: object) -> None:
+            if draft.reserved:
+                self._unreserve(draft)
+                self._threads.submit(draft.path.unlink, missing_ok=True)
+
+        if draft.writing:
+            draft.writing.add_done_callback(remove)
+
+    async def _reserve(self, draft: Draft, size: int, checked: bool) -> None:
+        """Only a new draft waits for room, or two could each hold what the other needs.
+
+        Only checked segments can leave for the archive, so the others must leave room for a checker's copy.
+        """
+        if not draft.reserved:
+            await self._wait_for_room(size, self._limit * (1 if checked else UNCHECKED_SHARE))
+        self.size += size - draft.reserved
+        draft.reserved = size
+
+    def _unreserve(self, draft: Draft) -> None:
+        self.size -= draft.reserved
+        draft.reserved = 0
+
+    def _begin_write(self, draft: Draft, data: Bytes, name: Path | None) -> asyncio.Future[None]:
+        work = partial(self._write, draft.path, draft.size, data, name)
+        draft.writing = asyncio.get_running_loop().run_in_executor(self._threads, work)
+        draft.size += len(data)
+        return draft.writing
+
+    async def _wait_for(self, writing: asyncio.Future[None]) -> None:
         try:
             await asyncio.shield(writing)
         except OSError as error:
@@ -101,13 +157,22 @@ class TileFiles:
         """None unless the file is there and has its digest."""
         return await asyncio.get_running_loop().run_in_executor(self._threads, self._read, job, digest)
 
-    async def get_part(self, part: ReadPart) -> bytes:
-        def read() -> bytes:
-            with contextlib.suppress(OSError), self._path(part.job, part.digest).open("rb") as file:
-                return os.pread(file.fileno(), part.size, part.start)
-            return b""
+    async def get_ranges(self, job: str, ranges: Sequence[tuple[str, int, int]]) -> bytes | None:
+        """For each file's digest, start and size, those bytes, end to end. The caller checks them."""
 
-        return await asyncio.get_running_loop().run_in_executor(self._threads, read)
+        def read(digest: str, start: int, size: int) -> bytes:
+            with self._path(job, digest).open("rb", buffering=0) as file:
+                return os.pread(file.fileno(), size, start)
+
+        def read_all() -> bytes | None:
+            with contextlib.suppress(OSError):
+                return b"".join(itertools.starmap(read, ranges))
+            return None
+
+        files = self._jobs.get(job, {})
+        if not all(digest in files and start + size <= files[digest].size for digest, start, size in ranges):
+            return None
+        return await asyncio.get_running_loop().run_in_executor(self._readers, read_all)
 
     def mark_archived(self, job: str, digest: str) -> None:
         if file := self._jobs.get(job, {}).get(digest):
@@ -194,26 +259,27 @@ class TileFiles:
         self._earliest[job] = min(epoch, self._earliest.get(job, epoch))
         files[digest] = _File(self._newest[job], size, before.writers | writers)
 
-    def _write(self, job: str, digest: str, data: bytes | bytearray | memoryview) -> None:
+    def _write(self, draft: Path, start: int, data: Bytes, name: Path | None) -> None:
         while True:
             try:
-                return self._write_once(job, digest, data)
+                return self._write_once(draft, start, data, name)
             except OSError as error:
-                if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not self._evict(2 * len(data)):
+                # After a failed sync, nobody knows which of the bytes before `start` are on the disk.
+                full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+                if not (full and self._evict(2 * len(data))) or (start and name):
+                    draft.unlink(missing_ok=True)
                     raise
 
-    def _write_once(self, job: str, digest: str, data: bytes | bytearray | memoryview) -> None:
-        draft = self._path(secrets.token_hex(8), _DRAFT)  # two tiles of a job may have the same bytes
-        try:
-            with draft.open("wb") as file:
-                file.write(data)
-                file.flush()
+    def _write_once(self, draft: Path, start: int, data: Bytes, name: Path | None) -> None:
+        with draft.open("r+b" if start else "wb") as file:
+            file.seek(start)
+            file.write(data)
+            file.flush()
+            if name:
                 os.fsync(file.fileno())
-            draft.replace(self._path(job, digest))
-        except OSError:
-            draft.unlink(missing_ok=True)
-            raise
-        disks.sync(self._directory)
+        if name:
+            draft.replace(name)
+            disks.sync(self._directory)
 
     def _read(self, job: str, digest: str) -> bytes | None:
         try:

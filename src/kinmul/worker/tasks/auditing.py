@@ -30,6 +30,14 @@ _REMEDY = (
 
 
 async def audit(context: JobContext, task: Audit, effort: Effort) -> Ending:
+    """Goes through the tiles in order, so that two auditors find the same fault."""
+    for each in task.one_by_one(context.plan):
+        if (ending := await _audit_tile(context, each, effort))["status"] != "done":
+            break
+    return ending
+
+
+async def _audit_tile(context: JobContext, task: Audit, effort: Effort) -> Ending:
     await sketching.prefetch_bands(context, task.tile, effort)
     gathered = await gather(context, task, len(task.replies))
     with fetching(context, task, task.source) as arrival:
@@ -93,7 +101,7 @@ async def _compare(
 
 async def _own_reply_fails(context: JobContext, task: Audit, point: int, effort: Effort) -> bool:
     """It computes the whole stripe, since a bug may show only in a product of that shape."""
-    pieces = await multiplying.compute(context, Multiply(task.id, task.stripe, point), effort, sync=False)
+    pieces = await multiplying.compute(context, Multiply(task.id, task.stripe, point), effort)
     own = Gathered(context.plan, {point: pieces[WHOLE if context.plan.systematic else task.tile]}, ())
     async with context.tile_turn(effort):
         try:

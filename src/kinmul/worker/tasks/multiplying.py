@@ -1,4 +1,4 @@
-"""Answering one stripe at one point."""
+"""Answering stripes at one point."""
 
 import asyncio
 from functools import cache
@@ -14,21 +14,29 @@ from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Multiply
 from kinmul.worker.inputs.rows import Input
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.segments.held import Result
 from kinmul.worker.tasks import gathering, marker_counts, tile_tasks
+from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
 
 
 async def multiply(context: JobContext, task: Multiply, effort: Effort) -> None:
-    with context.equipment.demand.working(effort.rank):
-        pieces = await compute(context, task, effort, sync=True)
-    context.equipment.held.add(
-        (context.job, context.epoch, task.id), Result(effort.rank, task.stripe, pieces)
-    )
+    parts = task.one_by_one(context.plan)
+    tiles = [context.plan.tile_at(each.stripe, task.point) for each in parts]
+    stored = [each for each in tiles if each is not None]
+    with segment_writer(context, task, stored, checked=False) as segment:
+        output = Output(context, task, segment)
+
+        async def answer(part: Multiply, own: Effort) -> None:
+            with context.equipment.demand.working(own.rank):
+                await compute(context, part, own, output=output)
+
+        await side_by_side(answer, parts, effort)
 
 
-async def compute(context: JobContext, task: Multiply, effort: Effort, *, sync: bool) -> dict[int, Piece]:
-    """This point's reply, by the tiles in its pieces' tags. With `sync`, one that is a tile goes to disk."""
+async def compute(
+    context: JobContext, task: Multiply, effort: Effort, *, output: Output | None = None
+) -> dict[int, Piece]:
+    """Offers this point's reply for one stripe. Without `output` it returns the pieces, by their tiles."""
     plan, equipment = context.plan, context.equipment
     sides = await context.sides()
     stripe = plan.stripes[task.stripe]
@@ -42,17 +50,22 @@ async def compute(context: JobContext, task: Multiply, effort: Effort, *, sync: 
     counts = await marker_counts.fetch(context, effort)
     with equipment.unsynced.claim(effort.rank) as claim:
         async with context.product_turn(effort), equipment.inputs.memory.making_room(product_bytes(plan)):
-            made = await _make(context, task, needs, counts, effort, sync=sync)
-            if not isinstance(made, tile_tasks.Finished):
-                return made
-            await claim.take(made.size)  # within the turn, so that a slow disk holds up the next product
+            made = await _make(context, task, needs, counts, effort, sync=output is not None)
+            if isinstance(made, Finished):
+                await claim.take(made.size)  # within the turn, so that a slow disk holds up the next product
         tag = context.tag(task.stripe, WHOLE, task.point, task.id)
-        return {WHOLE: await tile_tasks.offer(context, tag, made, effort)}
+        if output is None:
+            return {WHOLE: seal(tag, made.packed)} if isinstance(made, Finished) else made
+        if isinstance(made, Finished):
+            await output.offer_tile(tag, made, effort)
+        else:
+            output.offer(list(made.values()), effort)
+        return {}
 
 
 async def _make(
     context: JobContext, task: Multiply, needs: list[list[int]], counts: bytes, effort: Effort, *, sync: bool
-) -> dict[int, Piece] | tile_tasks.Finished:
+) -> dict[int, Piece] | Finished:
     """Its inputs and its sums are freed when it returns, and so do not outlast the turn that covers them."""
     plan, equipment, sides = context.plan, context.equipment, await context.sides()
     loaded = [await equipment.inputs.load(sides[side], needs[side], effort) for side in (0, 1)]

@@ -6,7 +6,8 @@ and syncs the same bytes.
 
 import asyncio
 import contextlib
-from typing import NamedTuple, TypedDict
+from functools import partial
+from typing import TypedDict
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,13 +16,13 @@ from kinmul.analyses import storage
 from kinmul.data.chunks import digest
 from kinmul.planning import costs
 from kinmul.planning.plan import Plan
-from kinmul.protocol.replies import Piece, Tag, seal
+from kinmul.protocol.replies import Piece
 from kinmul.protocol.tasks import DECODED, Check, Decode, Fault, Status
-from kinmul.protocol.vouchers import voucher
 from kinmul.worker.resources.room import Claim
 from kinmul.worker.resources.turns import Effort, Threads
-from kinmul.worker.segments.held import Result
+from kinmul.worker.segments.writing import SegmentWriter
 from kinmul.worker.tasks import reducing, sketching
+from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.gathering import Products, Unreadable, fetching, gather, pack, stored_part, unpack
 
@@ -40,17 +41,7 @@ class Ending(TypedDict, total=False):
     faults: tuple[Fault, ...]
     detail: str
     voucher: str
-
-
-class Finished(NamedTuple):
-    packed: bytes  # for its checkers
-    stored: bytes  # what the reducer makes of them; empty for a reply that the table does not store
-    digest: str
-    voucher: str = ""
-
-    @property
-    def size(self) -> int:
-        return len(self.packed) + (0 if self.stored is self.packed else len(self.stored))
+    index: bytes
 
 
 async def finish(
@@ -58,41 +49,37 @@ async def finish(
 ) -> Finished:
     plan, equipment = context.plan, context.equipment
     if tile is None:
-        return Finished(await equipment.tile_threads.run(effort, lambda: pack(plan, products, b"")), b"", "")
+        return Finished(await equipment.tile_threads.run(effort, lambda: pack(plan, products, b"")))
     products[0] = equipment.drill.decoded(products[0])
     products, reduced = await reducing.make(context, tile, products, effort, threads)
 
     def store() -> Finished:
         name = digest(stored := storage.compress(reduced))
-        vouched = voucher(context.key, tile, name, len(stored), digest(reduced.data.cast("B")))
         stored = equipment.drill.stored(stored)
-        return Finished(pack(plan, products, stored), stored, name, vouched)
+        return Finished(pack(plan, products, stored), tile, stored, name, digest(reduced.data.cast("B")))
 
     return await equipment.tile_threads.run(effort, store)
 
 
-async def offer(context: JobContext, tag: Tag, finished: Finished, effort: Effort) -> Piece:
-    """A checker takes the piece as proof that its maker has the tile on disk, so that comes first."""
-    if finished.stored:
-        writer = tag.epoch, tag.task
-        await context.equipment.tiles.put(
-            context.job, finished.digest, finished.stored, writer, checked=False
-        )
-    return seal(tag, finished.packed, finished.digest, effort.cpu_s, finished.voucher)
-
-
 async def decode(context: JobContext, task: Decode, effort: Effort) -> Ending:
+    parts = task.one_by_one(context.plan)
+    with segment_writer(context, task, [each.tile for each in parts], checked=False) as segment:
+        work = partial(_decode_tile, context, Output(context, task, segment))
+        return (await side_by_side(work, parts, effort, _is_short))[0]
+
+
+def _is_short(ending: Ending) -> bool:
+    return ending["status"] == "short"
+
+
+async def _decode_tile(context: JobContext, output: Output, task: Decode, effort: Effort) -> Ending:
     plan, equipment = context.plan, context.equipment
     if plan.reducer.needs_counts or plan.centred_by:
         await sketching.prefetch_bands(context, task.tile, effort)
     with equipment.unsynced.claim(effort.rank) as claim:
         ending, finished = await _solve(context, task, claim, effort)
         if finished:
-            tag = context.tag(task.stripe, task.tile, DECODED, task.id)
-            result = Result(
-                effort.rank, task.stripe, {task.tile: await offer(context, tag, finished, effort)}
-            )
-            equipment.held.add((context.job, context.epoch, task.id), result)
+            await output.offer_tile(context.tag(task.stripe, task.tile, DECODED, task.id), finished, effort)
     return ending
 
 
@@ -121,6 +108,21 @@ async def _solve(
 
 
 async def verify(context: JobContext, task: Check, effort: Effort) -> Ending:
+    """A wrong tile is reported only when all have come, since the owner takes that for the maker's end."""
+    parts = task.one_by_one(context.plan)
+    with segment_writer(context, task, [each.tile for each in parts], checked=True) as segment:
+        endings = await side_by_side(partial(_verify_tile, context, segment), parts, effort, _is_short)
+    whole = Ending()
+    for ending in endings:
+        if ending["status"] != "done":
+            return ending
+        whole.update(ending)
+    whole["source_cpu_s"] = sum(each["source_cpu_s"] for each in endings)
+    whole["voucher"] = "".join(each["voucher"] for each in endings)
+    return whole
+
+
+async def _verify_tile(context: JobContext, segment: SegmentWriter, task: Check, effort: Effort) -> Ending:
     """The verdict is on the very bytes that this worker then syncs."""
     equipment = context.equipment
     with equipment.demand.working(effort.rank):
@@ -140,15 +142,11 @@ async def verify(context: JobContext, task: Check, effort: Effort) -> Ending:
             named = await equipment.tile_threads.run(effort, lambda: digest(stored) == piece.digest)
             fault = Fault(task.source.task, "spoiled", "sent a tile that does not match its digest")
             return Ending(status="wrong", faults=() if named else (fault,))
-        await equipment.tiles.put(context.job, piece.digest, stored, (context.epoch, task.id))
-    return Ending(
-        status="done",
-        source_cpu_s=piece.cpu_s,
-        digest=piece.digest,
-        entries_hash=entries,
-        size=len(stored),
-        voucher=piece.voucher,
-    )
+        sealed = await segment.add(task.tile, stored, piece.digest, entries)
+    ending = Ending(status="done", source_cpu_s=piece.cpu_s, voucher=piece.voucher)
+    if sealed:
+        ending["digest"], ending["size"], ending["entries_hash"], ending["index"] = sealed
+    return ending
 
 
 async def _receive(context: JobContext, task: Check, claim: Claim, effort: Effort) -> Piece | Fault:

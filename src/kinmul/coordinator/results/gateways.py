@@ -1,0 +1,41 @@
+"""The gateways to which a coordinator sends readers."""
+
+from collections.abc import Sequence
+
+from kinmul.config import Config, Node
+from kinmul.gateway import signing
+from kinmul.ledger.records.segments import Segments
+from kinmul.protocol import models
+
+
+class Gateways:
+    def __init__(self, config: Config, node: Node, node_start: str, segments: Segments) -> None:
+        self._config, self._node, self._node_start, self._segments = config, node, node_start, segments
+        self._own = signing.Signer(config, node_start)
+        self._others: dict[str, signing.Signer] = {}  # by address
+
+    async def refresh(self) -> None:
+        """Tells the other coordinators how to sign for this one's gateway, and learns the same of theirs."""
+        starts = await self._segments.announce_gateway(self._node.name, self._node_start)
+        self._others = {
+            signing.address(self._config, node): signing.Signer(self._config, starts[node.name])
+            for node in self._config.nodes_of("coordinator")
+            if node.name != self._node.name and node.name in starts
+        }
+
+    def addresses(self, host: str | None) -> list[str]:
+        """Of all gateways, for a user who reached this coordinator as `host`."""
+        listed = [signing.address(self._config, node) for node in self._config.nodes_of("coordinator")]
+        return list(dict.fromkeys([*self._signers(host), *listed]))
+
+    def urls(self, paths: Sequence[str], user: str, host: str | None) -> list[list[str]]:
+        """For each path, a signed URL at every gateway. This node's comes first, as it is surely up."""
+        signers = self._signers(host).items()
+        return [[at + signer.sign(path, user, models.URL_LIFE_S) for at, signer in signers] for path in paths]
+
+    def _signers(self, host: str | None) -> dict[str, signing.Signer]:
+        """An operator's own certificate is valid for the name that the user gave, and perhaps no other."""
+        config = self._config
+        if config.tls and config.tls.api_certificate_file and not config.external.gateway_urls:
+            return {signing.address(config, self._node, host): self._own}
+        return {signing.address(config, self._node): self._own, **self._others}

@@ -1,0 +1,112 @@
+"""Where a table's segments lie, and which gateways serve them. Callers decide who may read them."""
+
+from collections.abc import Collection, Sequence
+from functools import cached_property
+
+import msgspec
+
+from kinmul.ledger.database import Database
+from kinmul.protocol.segments import EMPTY_PART, Part, stored_parts
+
+WANTED_S = 2.0  # a reader that still waits says so again sooner
+
+
+class StoredSegment(msgspec.Struct, frozen=True, dict=True):
+    table_id: str
+    tile: int  # its first, which names it
+    digest: str
+    size_bytes: int
+    good: bool
+    following: tuple[int, ...] = ()
+    index: bytes = b""
+    pack: str | None = None
+    start: int = 0  # in its object
+    unarchived_epoch: int | None = None  # that committed it, while it lies only on workers
+    holders: dict[str, str] = {}  # the names and HOST:PORT of those workers
+
+    @property
+    def object(self) -> str:
+        """The digest under which the store has it."""
+        return self.pack or self.digest
+
+    @property
+    def is_archived(self) -> bool:
+        return self.unarchived_epoch is None
+
+    @property
+    def whole(self) -> Part:
+        return Part(0, self.size_bytes, self.digest)
+
+    @cached_property
+    def parts(self) -> dict[int, Part]:
+        """By tile."""
+        empty = dict.fromkeys((self.tile, *self.following), EMPTY_PART)
+        return empty | dict(stored_parts(self.tile, self.whole, self.index))
+
+
+def described(segments: str) -> str:
+    """A query for the `StoredSegment` of each row of this relation."""
+    return f"""
+        SELECT s.job_id AS table_id, s.tile, s.digest, s.size_bytes, good, following, index, pack, start,
+            u.epoch AS unarchived_epoch, (
+                SELECT coalesce(json_object_agg(name, host || ':' || port), '{{}}')
+                FROM members WHERE name = ANY (u.holders)) AS holders
+        FROM {segments} AS s LEFT JOIN LATERAL (
+            SELECT * FROM unarchived_segments WHERE job_id = s.job_id AND tile = s.tile OFFSET 0
+        ) AS u ON true"""
+
+
+def with_tiles(table: str) -> str:
+    """A relation of the table's segments that have any of %(tiles)s."""
+    return f"""(
+        SELECT * FROM segments WHERE job_id = {table} AND tile = ANY (%(tiles)s::int[])
+        UNION ALL
+        SELECT * FROM segments WHERE job_id = {table} AND following <> '{{}}'
+            AND NOT tile = ANY (%(tiles)s::int[])
+            AND EXISTS (SELECT FROM unnest(following) AS other WHERE other = ANY (%(tiles)s::int[])))"""
+
+
+def by_tile(segments: Sequence[StoredSegment], tiles: Collection[int]) -> dict[int, StoredSegment]:
+    wanted = set(tiles)
+    return {tile: each for each in segments for tile in wanted.intersection((each.tile, *each.following))}
+
+
+_NAMED = described("(SELECT * FROM segments WHERE job_id = %(id)s AND tile = ANY (%(tiles)s::int[]))")
+_WITH_TILES = described(with_tiles("%(id)s"))
+_WANT = f"""
+INSERT INTO wanted_segments
+SELECT %(id)s, tile, now() + interval '{WANTED_S} s' FROM unnest(%(tiles)s::int[]) AS tile ORDER BY tile
+ON CONFLICT (job_id, tile) DO UPDATE SET until = excluded.until
+"""
+_ANNOUNCE = """
+INSERT INTO gateways SELECT %(name)s, %(start)s
+WHERE NOT EXISTS (SELECT FROM gateways WHERE name = %(name)s AND node_start = %(start)s)
+ON CONFLICT (name) DO UPDATE SET node_start = excluded.node_start;
+TABLE gateways
+"""
+
+
+class Segments:
+    """Its answers need no confirmation, since every reader checks the bytes against their digests."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def named(self, table_id: str, first_tiles: Sequence[int]) -> list[StoredSegment]:
+        return await self._read(_NAMED, table_id, first_tiles)
+
+    async def with_tiles(self, table_id: str, tiles: Sequence[int]) -> list[StoredSegment]:
+        return await self._read(_WITH_TILES, table_id, tiles)
+
+    async def want(self, table_id: str, first_tiles: Collection[int]) -> None:
+        """Tells the table's archiver that a reader waits for these, so it gives their holders up sooner."""
+        await self._database.run(_WANT, {"id": table_id, "tiles": list(set(first_tiles))}, confirm=False)
+
+    async def announce_gateway(self, name: str, node_start: str) -> dict[str, str]:
+        """Records the start of this gateway's node. Returns the latest of every gateway, by name."""
+        rows = await self._database.run(_ANNOUNCE, {"name": name, "start": node_start}, confirm=False)
+        return {row["name"]: row["node_start"] for row in rows}
+
+    async def _read(self, sql: str, table_id: str, tiles: Sequence[int]) -> list[StoredSegment]:
+        rows = await self._database.run(sql, {"id": table_id, "tiles": list(tiles)}, confirm=False)
+        return msgspec.convert(rows, list[StoredSegment])

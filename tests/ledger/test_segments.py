@@ -1,0 +1,103 @@
+"""A table of four tiles, committed as segments of several."""
+
+import pytest
+from msgspec.structs import replace
+
+from kinmul.ledger.records.ownership import Fenced, JobProgress
+from kinmul.protocol.segments import EMPTY_TILE_DIGEST, MadeTile, Part, write_index
+from tests.ledger.desk import verified
+
+
+def segment(sizes):
+    made = [MadeTile(tile, size, f"{tile + 16:064x}", "") for tile, size in sizes.items()]
+    first, *following = sizes
+    return replace(
+        verified(first), following=tuple(following), size=sum(sizes.values()), index=write_index(made)
+    )
+
+
+ONE, OTHER, EMPTY = segment({2: 30, 0: 70}), segment({1: 0, 3: 50}), segment({1: 0, 3: 0})
+
+
+async def commit(desk, *segments, finished=True):
+    [claim] = await desk.claim()
+    await desk.ledger.ownership.commit(claim.job_id, claim.epoch, segments, JobProgress(), finished=finished)
+    return claim
+
+
+async def test_each_tile_is_found_in_its_segment(desk, ledger):
+    job = await desk.job(minimum=7)
+    await commit(desk, ONE, OTHER)
+    placed = await ledger.tables.locate("ann", job.id, [0, 1, 2, 3, 4])
+    assert {tile: (each.tile, each.parts[tile]) for tile, each in placed.items()} == {
+        0: (2, Part(30, 70, f"{16:064x}")),
+        1: (1, Part(0, 0, EMPTY_TILE_DIGEST)),
+        2: (2, Part(0, 30, f"{18:064x}")),
+        3: (1, Part(0, 50, f"{19:064x}")),
+    }
+    table = await ledger.tables.get("ann", job.id)
+    assert table.stored_tiles(with_empty=True) == {
+        tile: each.parts[tile].digest for tile, each in placed.items()
+    }
+    assert list(table.stored_tiles(with_empty=False)) == [0, 2, 3]
+
+
+async def test_a_job_cannot_finish_without_one_of_its_segments(desk):
+    await desk.job(minimum=7)
+    with pytest.raises(ValueError, match="never committed"):
+        await commit(desk, ONE)
+
+
+async def test_an_empty_segment_counts_as_archived(desk, ledger):
+    job = await desk.job(minimum=7)
+    await commit(desk, ONE, EMPTY)
+    record, [behind] = await ledger.jobs.get("ann", job.id), await ledger.archive.backlog({})
+    assert (record.state, record.tiles_committed, record.tiles_unarchived) == ("done", 4, 2)
+    assert [each.tile for each in behind.tiles] == [2]
+    await desk.archive()
+    assert (await ledger.jobs.get("ann", job.id)).tiles_unarchived == 0
+
+
+@pytest.mark.parametrize("alike", [True, False])
+async def test_a_pack_is_lost_as_a_whole_and_its_segments_must_come_back_as_they_were(desk, ledger, alike):
+    job = await desk.job(minimum=7)
+    await commit(desk, ONE, OTHER)
+    [behind] = await ledger.archive.backlog({})
+    packed = [replace(each, pack="p" * 64, start=50 * at) for at, each in enumerate(behind.tiles)]
+    await ledger.archive.archived(job.id, packed)
+    stored = (await ledger.tables.locate("ann", job.id, [0]))[0]
+    assert (stored.object, stored.start, stored.is_archived) == ("p" * 64, 50, True)
+
+    await ledger.tables.reopen(stored)
+    if not alike:
+        with pytest.raises(Fenced):
+            await commit(desk, segment({2: 30, 3: 50}), finished=False)
+        assert "other entries" in (await ledger.jobs.get("ann", job.id)).error
+        return
+    claim = await commit(desk, ONE, OTHER)
+    assert (claim.done, sorted(claim.lost)) == (set(), [(1, 3), (2, 0)])
+    stored = (await ledger.tables.locate("ann", job.id, [0]))[0]
+    assert (stored.object, stored.start, stored.is_archived) == (ONE.digest, 0, False)
+
+
+async def test_one_archiver_has_a_table_until_its_lease_lapses(desk, ledger):
+    job = await desk.done()
+
+    async def tables(archiver, **asked):
+        return [
+            (each.id, each.awaited) for each in await ledger.archive.backlog({}, archiver=archiver, **asked)
+        ]
+
+    assert await tables("one") == [(job, False)]
+    assert await tables("other", hurried=[job]) == []
+    assert await tables("one") == [(job, True)]
+    desk.server.sql("UPDATE archive_leases SET lease_until = now() - interval '1 s'")
+    assert await tables("one", able=False) == await tables("other") == [(job, False)]
+    assert await tables("one") == []
+
+
+async def test_the_archiver_hears_of_a_wanted_segment_wherever_it_has_got_to(desk, ledger):
+    job = await desk.done()
+    await ledger.segments.want(job, [1, 1])
+    [behind] = await ledger.archive.backlog({job: 2}, skip=[job])
+    assert [(each.tile, each.wanted) for each in behind.tiles] == [(1, True)]
