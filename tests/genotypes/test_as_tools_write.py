@@ -83,6 +83,7 @@ DOUBTFUL = [
     (".vcf", column(1, "1e+05"), "line 8 has the position .*scipen"),
     (".vcf", sub("1/1", "1-Jan"), "'1-Jan' is no call"),
     (".vcf", column(0, " X"), "a space in its chromosome"),
+    (".vcf", sub(r"\t(1/1)$", r",\1\t"), "is no call"),
     (".vcf", sub("s2", "s1"), "--allow-duplicate-ids"),
     (".bim", sub(r"\A", "CHR SNP CM BP A1 A2\n"), "looks like headings"),
     (".bim", sub("^(?=.)", "7\t"), "row numbers"),

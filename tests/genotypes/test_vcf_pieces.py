@@ -2,12 +2,14 @@
 
 import gzip
 import os
+import struct
 from collections import Counter
 
 import numpy as np
 import pytest
 import zstandard
 
+from kinmul.data.calls import UNUSUAL
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.formats.vcf import pieces, plain, reader
 from kinmul.data.packing import unpack
@@ -34,8 +36,8 @@ def rows_of(path, hard_calls):
 
 def in_small_pieces(path, hard_calls):
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(pieces, "PIECE_BYTES", 300)
-        patch.setattr(reader, "_ROOM", 100)
+        patch.setattr(pieces, "PIECE_BYTES", 600)
+        patch.setattr(reader, "_STEP_BYTES", 250)
         return rows_of(path, hard_calls)
 
 
@@ -43,7 +45,7 @@ def one_by_one(path, hard_calls):
     def distrusting(decode):
         def distrusted(*arguments, **keywords):
             decoded = decode(*arguments, **keywords)
-            decoded[-1][:] = plain.UNUSUAL
+            decoded[-1][:] = UNUSUAL
             return decoded
 
         return distrusted
@@ -54,13 +56,13 @@ def one_by_one(path, hard_calls):
         return rows_of(path, hard_calls)
 
 
-def test_random_files_are_read_as_htslib_reads_them(tmp_path):
+def test_random_files_are_read_as_htslib_reads_them(either, tmp_path):
     for seed in range(ROUNDS // 4):
         path, hard_calls = random_file(seed, tmp_path, damaged=False), seed % 5 == 0
         assert in_small_pieces(path, hard_calls) == by_htslib(path, hard_calls), seed
 
 
-def test_damage_is_judged_alike_in_bulk_and_record_by_record(tmp_path):
+def test_damage_is_judged_alike_in_bulk_and_record_by_record(either, tmp_path):
     refused = Counter()
     for seed in range(ROUNDS):
         path, hard_calls = random_file(seed, tmp_path, damaged=True), seed % 5 == 0
@@ -89,10 +91,28 @@ def test_records_that_two_pieces_share_are_read_once(large):
     assert np.array_equal(codes(source), DATA.calls) and source.labels.markers == DATA.markers
 
 
-def test_bcf_has_no_marks_between_its_records_and_is_cut_into_pieces_all_the_same(tmp_path):
+def test_bcf_has_no_marks_between_its_records_and_is_cut_into_pieces_all_the_same(tmp_path, monkeypatch):
+    monkeypatch.setattr(pieces, "PIECE_BYTES", 200_000)
     data = study(1000, 2200)
     path = write(data, tmp_path / "a.bcf")
     path.write_bytes(bgzf(gzip.decompress(path.read_bytes()), lambda: 60_000, level=0))
+    assert np.array_equal(codes(open_source(path)), data.calls)
+
+
+def test_a_piece_that_does_not_begin_where_the_last_has_ended_is_read_again(tmp_path, monkeypatch):
+    """Each record of this BCF has a copy of another within it, at which a thread may begin."""
+    path = write(data := study(4, 200), tmp_path / "a.bcf")
+    whole = gzip.decompress(path.read_bytes())
+    at = 9 + int.from_bytes(whole[5:9], "little")
+    nested = whole[:at]
+    while at < len(whole):
+        shared, own = struct.unpack_from("<II", whole, at)
+        record, at = whole[at : at + 8 + shared + own], at + 8 + shared + own
+        nested += (
+            struct.pack("<II", shared + 9 * len(record), own) + record[8:-own] + 9 * record + record[-own:]
+        )
+    path.write_bytes(nested)
+    monkeypatch.setattr(pieces, "PIECE_BYTES", 200)
     assert np.array_equal(codes(open_source(path)), data.calls)
 
 

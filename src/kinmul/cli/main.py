@@ -1,5 +1,8 @@
 """The `kinmul` command. Only the module of the command being run is imported, so that nodes stay small."""
 
+import atexit
+import ctypes
+import gc
 import io
 import json
 import os
@@ -42,6 +45,7 @@ COMMANDS = {
     "backup": ("backup:backup", "Running the service"),
     "restore": ("backup:restore", "Running the service"),
 }
+_MALLOC = {-8: 1, -3: 32 << 20, -1: 256 << 20}  # glibc's M_ARENA_MAX, M_MMAP_THRESHOLD and M_TRIM_THRESHOLD
 
 
 def _show_version(wanted: bool) -> None:
@@ -101,6 +105,21 @@ def _open_closed_streams() -> None:
         sys.stderr = open(os.devnull, "w", errors="backslashreplace")  # noqa: SIM115
 
 
+def _tune_for_one_command() -> None:
+    """Spares a researcher's command what only pays in a long-lived process.
+
+    journal/reading-near-the-floor.md says what each line gains.
+    """
+    gc.set_threshold(500_000)  # or it goes through all the modules and labels again and again
+    atexit.register(gc.freeze)
+    sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]  # its own command line
+    # Fresh memory takes longer than any work that is done in it, so freed memory is kept for the next chunk.
+    os.environ.setdefault("NUMPY_MADVISE_HUGEPAGE", "0")
+    if sys.platform == "linux" and (mallopt := getattr(ctypes.CDLL(None), "mallopt", None)):
+        for option, value in _MALLOC.items():
+            mallopt(option, value)
+
+
 def main() -> None:
     _open_closed_streams()
     # Every command brings its own threads, and BLAS's would spin for a second of CPU on being started.
@@ -108,6 +127,8 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):  # on Windows a pipe has no ᵀ, nor the letters of every name
         sys.stdout.reconfigure(errors="backslashreplace")
     named = [word for word in sys.argv[1:2] if word in COMMANDS]
+    if named and COMMANDS[named[0]][1] != "Running the service":
+        _tune_for_one_command()
     try:
         _application(named or COMMANDS)()
     except (KinmulError, OSError) as error:

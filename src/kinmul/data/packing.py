@@ -5,11 +5,12 @@ from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
+from kinmul.data.native import library
 
 MISSING = 3
 ZEROS = -1  # in place of a marker's number: a marker at which every sample has no copy
 LOW_BITS = 0x55
-_BLOCK_BYTES = 1 << 18  # what `transpose` turns at a time, so that it stays in the cache
+_BLOCK_BYTES = 1 << 21  # that numpy turns at a time. With less, threads mostly wait for each other
 _SUMMED_ROWS = 255  # the most whose count fits a byte
 _CODES = ((np.arange(256)[:, None] >> np.array([0, 2, 4, 6])) & 3).astype(np.uint8)
 
@@ -32,18 +33,19 @@ def unpack(packed: Packed, columns: int) -> NDArray[np.uint8]:
 
 
 def count_missing(packed: Packed, columns: int) -> int:
-    both = packed >> 1
-    both &= packed
-    both &= LOW_BITS
-    return int(np.bitwise_count(both[both != 0]).sum()) - len(packed) * (-columns % 4)
+    return int(count_by_sample(packed, columns)[:, MISSING].sum())
 
 
 def count_by_sample(packed: Packed, columns: int) -> NDArray[np.int64]:
     """(rows, 4): how many columns have each code in each row."""
-    low, high = packed & LOW_BITS, (packed >> 1) & LOW_BITS
-    odd, large, both = (
-        np.bitwise_count(bits).sum(axis=1, dtype=np.int64) for bits in (low, high, low & high)
-    )
+    set_bits = np.empty((3, len(packed)), np.int64)  # codes with their low bit set, their high bit, and both
+    if library.usable(packed):
+        library.call("count_in_rows", packed, *packed.shape, set_bits.ravel())
+    else:
+        words = np.pad(packed, ((0, 0), (0, -packed.shape[1] % 8))).copy("C").view(np.uint64)
+        low, high = (each & int.from_bytes([LOW_BITS] * 8) for each in (words, words >> 1))
+        set_bits[:] = [np.bitwise_count(bits).sum(axis=1) for bits in (low, high, low & high)]
+    odd, large, both = set_bits
     zeros = 4 * packed.shape[1] - odd - large + both
     return np.stack([zeros, odd - both, large - both, both - (-columns % 4)], axis=1)
 
@@ -66,6 +68,9 @@ def count_by_marker(packed: Packed, columns: int) -> NDArray[np.int64]:
     set_bits = np.zeros((3, width, 4), np.int64)  # codes with their low bit set, their high bit, and both
     for top in range(0, rows, _SUMMED_ROWS):
         some = packed[top : top + _SUMMED_ROWS]
+        if library.usable(some):
+            library.call("count_in_columns", some, *some.shape, set_bits.ravel())
+            continue
         low, high = some & LOW_BITS, (some >> 1) & LOW_BITS
         for sums, bits in zip(set_bits, (low, high, low & high), strict=True):
             threes = bits[::3].copy()  # three rows add up within the two bits of each code
@@ -87,8 +92,20 @@ def take_markers(
     return transpose(by_marker, len(packed))
 
 
-def transpose(packed: Packed, columns: int) -> Packed:
+def transpose(packed: Packed, columns: int, out: Packed | None = None) -> Packed:
     """The packed transpose of a packed (rows, columns) matrix. The input's filler may be anything."""
+    shape = columns, row_bytes(len(packed))
+    out = np.empty(shape, np.uint8) if out is None else out
+    if out.shape != shape or packed.shape[1] < row_bytes(columns):
+        raise ValueError(f"{packed.shape} bytes of {columns:,} columns do not turn into {out.shape}")
+    if library.usable(packed, out):
+        library.call("transpose", packed, len(packed), columns, out)
+    else:
+        out[:] = _transpose_in_numpy(packed, columns)
+    return out
+
+
+def _transpose_in_numpy(packed: Packed, columns: int) -> Packed:
     rows, width = packed.shape
     out = np.empty((4 * width, row_bytes(rows)), np.uint8)
     tall = 4 * max(128, _BLOCK_BYTES // max(1, 4 * width))

@@ -6,11 +6,14 @@ from itertools import repeat
 from pathlib import Path
 from typing import Literal
 
+import numpy as np
+from numpy.typing import NDArray
+
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.labels import Marker, is_utf8
 from kinmul.errors import Refused
 
-SLAB_BYTES = 8 << 20
+SLAB_BYTES = 4 << 20
 
 # Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele, or are not to be read:
 # in PLINK, a negative position excludes a marker.
@@ -26,10 +29,12 @@ class Slab:
     markers: list[Marker]
     calls: Packed  # one row a marker
     flaws: dict[int, Flaw] = field(default_factory=dict)  # by row; those rows hold nothing of use
+    place: tuple[Path, NDArray[np.int64]] | None = None  # a .bed file, and the byte in it of each row
 
     def take(self, rows: Sequence[int]) -> "Slab":
         flaws = {new: self.flaws[old] for new, old in enumerate(rows) if old in self.flaws}
-        return Slab([self.markers[row] for row in rows], self.calls[list(rows)], flaws)
+        place = self.place and (self.place[0], self.place[1][list(rows)])
+        return Slab([self.markers[row] for row in rows], self.calls[list(rows)], flaws, place)
 
 
 @dataclass(frozen=True)
@@ -67,7 +72,8 @@ def markers_from(*columns: Iterable[object]) -> list[Marker]:
 
 
 def slab_markers(bytes_a_marker: int) -> int:
-    return 4 * min(4096, max(1, SLAB_BYTES // (4 * bytes_a_marker)))
+    """A power of two, so that transposing works on whole words."""
+    return 4 << min(4096, max(1, SLAB_BYTES // (4 * bytes_a_marker))).bit_length() - 1
 
 
 def bad_file(path: Path | str, why: str) -> Refused:

@@ -6,9 +6,10 @@ import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TextIO
 
 import zstandard
-from isal import igzip, isal_zlib
+from isal import isal_zlib
 from typing_extensions import Buffer
 
 from kinmul.data.panel import bad_file
@@ -34,7 +35,8 @@ def open_bytes(path: Path) -> Iterator[io.BufferedIOBase]:
 
 
 def gunzipped(file: io.BufferedIOBase) -> io.BufferedIOBase:
-    return igzip.IGzipFile(fileobj=file)  # type: ignore[no-untyped-call]
+    """What `igzip.open` wraps. The wrapper copies every byte while no other thread can run."""
+    return io.BufferedReader(isal_zlib._GzipReader(file, 1 << 19))  # type: ignore[type-var, arg-type]
 
 
 class _Frames(io.RawIOBase):
@@ -74,9 +76,15 @@ def naming_damage(path: Path) -> Iterator[None]:
         raise bad_file(path, NOT_UTF8) from error
 
 
+@contextmanager
+def open_text(path: Path, errors: str) -> Iterator[TextIO]:
+    with open_bytes(path) as stream, io.TextIOWrapper(stream, "utf-8-sig", errors) as file:  # type: ignore[type-var]
+        yield file
+
+
 def read_text(path: Path, errors: str = "strict") -> Iterator[tuple[int, str]]:
     """The number and the text of each line that is not blank."""
-    with open_bytes(path) as stream, io.TextIOWrapper(stream, "utf-8-sig", errors) as file:  # type: ignore[type-var]
+    with open_text(path, errors) as file:
         for number, line in enumerate(file, start=1):
             if not line.isspace():
                 yield number, line.rstrip("\n")

@@ -1,10 +1,15 @@
 """Shares the reading of one input among the machine's cores."""
 
+import math
+import mmap
 import os
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -17,6 +22,15 @@ def threads_for(bytes_each: int) -> int:
     """One for each core, or fewer if they would take too much memory."""
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     return min(cores, MOST_THREADS, max(2, WORKING_BYTES // max(1, bytes_each)))
+
+
+def reserve(*shape: int) -> NDArray[np.uint8]:
+    """A large array, of which only what is written takes memory.
+
+    numpy would ask for huge pages, and a virtual machine may take ten times as long to provide those.
+    """
+    size = math.prod(shape)
+    return np.frombuffer(mmap.mmap(-1, size or 1, access=mmap.ACCESS_COPY), np.uint8, size).reshape(shape)
 
 
 def in_order(work: Callable[[T], R], items: Iterable[T], threads: int) -> Generator[R, None, None]:

@@ -1,24 +1,22 @@
 """Saves a table as a .npy file with a JSON file beside it, or as a plain Zarr v3 array."""
 
 import json
-import os
 import shutil
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from kinmul import disks
 from kinmul.analyses.storage import compress_tile, expand_tile
+from kinmul.client.export import npy
 from kinmul.client.export.destinations import ZARR_METADATA, check_destination, sidecar, together, whole
 from kinmul.client.tiles.tiled import Bands, TiledMatrix
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.threads import in_order
 from kinmul.errors import Refused
 
-SYNCERS = 8
+WRITERS = 8
 
 Table = TiledMatrix[np.int32]
 
@@ -66,18 +64,7 @@ def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
                 "no-room",
                 f"{path} needs {needed:,} bytes and its disk has {free:,}; .zarr takes about a third",
             )
-        start = np.lib.format.open_memmap(draft, "w+", "<i4", table.shape).offset
-        if hasattr(os, "posix_fallocate"):  # or else a disk that fills up would kill the process by SIGBUS
-            with draft.open("r+b") as file:
-                os.posix_fallocate(file.fileno(), start, needed)
-
-        def write(top: int, left: int, entries: NDArray[np.int32]) -> None:
-            # Map each block separately, so that written pages do not stay in this process's memory.
-            height, width = entries.shape
-            band = np.memmap(draft, "<i4", "r+", start + 4 * top * table.shape[1], (height, table.shape[1]))
-            band[:, left : left + width] = entries
-
-        list(table.each_block(write, progress))
+        npy.write(table, draft, progress)
         notes.write_text(json.dumps(attributes(table), indent=1))
 
 
@@ -87,14 +74,13 @@ def _save_zarr(table: Table, path: Path, progress: Progress | None) -> None:
     def arrange(number: int, stored: bytes) -> dict[Bands, bytes]:
         return {bands: zarr_chunk(table, stored, table.locate(bands)[1]) for bands in places[number]}
 
-    def write(draft: Path) -> Iterator[Path]:
-        """On this thread alone: after a failure, no other may add files while the draft is removed."""
-        for arranged in table.each_tile(list(places), arrange, progress):
-            for (row, column), data in arranged.items():
-                (draft / "c" / str(row)).mkdir(parents=True, exist_ok=True)
-                (file := draft / "c" / str(row) / str(column)).write_bytes(data)
-                yield file
+    def write(arranged: dict[Bands, bytes]) -> None:
+        for (row, column), data in arranged.items():
+            (draft / "c" / str(row)).mkdir(parents=True, exist_ok=True)
+            (file := draft / "c" / str(row) / str(column)).write_bytes(data)
+            disks.sync(file)  # the disk works while the link does, and not after it
 
-    with whole(path) as draft, ThreadPoolExecutor(SYNCERS) as syncers:
-        list(syncers.map(disks.sync, write(draft)))  # the disk works while the link does, and not after it
+    with whole(path) as draft:
+        # Unlike those that fetch, these threads have ended before a failure removes the draft.
+        list(in_order(write, table.each_tile(list(places), arrange, progress), WRITERS))
         (draft / ZARR_METADATA).write_text(json.dumps(zarr_metadata(table), indent=1))

@@ -11,7 +11,7 @@ _OTHER_STRAND = str.maketrans("ACGT", "TGCA")
 
 def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:
     """As in PLINK, an IID need be unique only within its family."""
-    if labels.samples is None:
+    if labels.samples is None or len(set(labels.samples)) == len(labels.samples):
         return
     counts = Counter(zip(labels.families or [""] * len(labels.samples), labels.samples, strict=True))
     if repeated := [(" ".join(ids).strip(), count) for ids, count in counts.items() if count > 1]:
@@ -25,6 +25,8 @@ def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:
 
 def refuse_repeated_markers(name: str, markers: Sequence[Marker], autosomes: int | None = None) -> None:
     """Two probes for one variant have different names and pass, as they do in PLINK."""
+    if len({marker.name for marker in markers}) == len(markers):
+        return
     known = [marker for marker in markers if marker.position or marker.name != UNNAMED]
     alike = Counter((marker.name, marker.position) for marker in known)  # so that few need be normalised
     variants: dict[Hashable, list[Marker]] = {}

@@ -7,19 +7,20 @@ from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
 from dataclasses import replace
 from numbers import Integral
+from operator import itemgetter
 from pathlib import Path
 
 import numpy as np
 
-from kinmul.arithmetic.kernel import Packed
 from kinmul.data import species
 from kinmul.data.cohorts import duplicates
 from kinmul.data.cohorts.files import open_panel
 from kinmul.data.cohorts.reading import NameList, Names, Reading
+from kinmul.data.formats import bed_bands
 from kinmul.data.labels import DECLARED, Marker, SourceLabels, Step, bare_name, is_autosome, label_text
 from kinmul.data.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, check_name
+from kinmul.data.rows.transposed import Transposed
 from kinmul.data.text import read_text, split
-from kinmul.data.transposing import Transposed
 from kinmul.errors import Refused
 
 _FLAWS: dict[Flaw, str] = {
@@ -48,17 +49,21 @@ def read_lists(reading: Reading) -> Reading:
 
 def read_panels(
     paths: Sequence[Path], name: str, reading: Reading
-) -> tuple[Transposed, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
+) -> tuple[Transposed | bed_bands.Bands, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
     """The chosen calls, their labels, the steps that chose them, and the places of the other markers."""
     selection = Selection(reading, species.declared_by_all(paths))
     first = open_panel(paths[0], reading)
-    with closing(first.slabs), closing(selection.calls(paths, first)) as calls:
+    with closing(first.slabs), closing(selection.slabs(paths, first)) as slabs:
         rows = selection.choose_samples(first.samples, first.families, paths[0])
         families = first.families and [first.families[row] for row in rows]
         labels = SourceLabels([first.samples[row] for row in rows], families, selection.markers)
         if not reading.allow_duplicate_ids:
             duplicates.refuse_duplicate_ids(name, labels)
-        by_sample = Transposed(calls, len(first.samples), None if reading.keep is None else np.array(rows))
+        if reading.keep is None and bed_bands.suits(paths, len(rows)):
+            by_sample = bed_bands.rows_of(paths, slabs, len(rows))
+        else:
+            kept = None if reading.keep is None else np.array(rows)
+            by_sample = Transposed((slab.calls for slab in slabs), len(first.samples), kept)
     selection.refuse_unknown_species(name)
     if paths[1:] and not reading.allow_duplicate_markers:
         duplicates.refuse_overlap(selection.files, selection.declared_autosomes)
@@ -88,6 +93,7 @@ class Selection:
         self.seen = 0  # markers, whether kept or not
         self._census = species.Census()  # of all those markers
         self.declared_autosomes = declared_autosomes
+        self._others: set[str] = set()  # chromosomes to leave out, among those of the markers at hand
         self._dropped_as_haploid = False  # a dosage on 23, 24 or 26
         self._reading, self._autosomes = reading, reading.autosomes or reading.autosomes_if_known
         self._keep, self._names = _listed(reading.keep), _listed(reading.extract)
@@ -115,7 +121,7 @@ class Selection:
         self.left_out["samples_not_found"] = len(wanted.difference(present, (ids[1:] for ids in present)))
         return rows
 
-    def calls(self, paths: Sequence[Path], first: Panel) -> Generator[Packed, None, None]:
+    def slabs(self, paths: Sequence[Path], first: Panel) -> Generator[Slab, None, None]:
         families = None  # of the first file that has any. An IID need be unique only within its family.
         for number, path in enumerate(paths):
             panel = open_panel(path, self._reading) if number else first
@@ -164,11 +170,20 @@ class Selection:
             if asked or counts:
                 yield Step(option, listed.file if listed else None, samples, markers, counts)
 
-    def choose_markers(self, markers: list[Marker], flaws: dict[int, Flaw], path: Path | str) -> list[int]:
+    def choose_markers(
+        self, markers: list[Marker], flaws: dict[int, Flaw], path: Path | str
+    ) -> Sequence[int]:
         """The places of those to keep among a source's next markers."""
-        self._census.add((marker.chromosome, marker.position) for marker in markers)
+        self._census.add(map(itemgetter(1, 2), markers))
         unscaled = {bare_name(markers[row].chromosome) for row, flaw in flaws.items() if flaw == "unscaled"}
         self._dropped_as_haploid |= bool(unscaled & species.NUMBERED)
+        self.seen += len(markers)
+        if self._autosomes:
+            chromosomes = {marker.chromosome for marker in markers}
+            self._others = {each for each in chromosomes if not is_autosome(each, self.declared_autosomes)}
+        if not (flaws or self._others) and self._extract is None:
+            self.markers += markers
+            return range(len(markers))
         reasons = [self._reason(marker, flaws.get(row), path) for row, marker in enumerate(markers)]
         self.left_out.update(f"dropped_{reason}" for reason in reasons if reason)
         rows = [row for row, reason in enumerate(reasons) if not reason]
@@ -176,12 +191,11 @@ class Selection:
         for marker, reason in zip(markers, reasons, strict=True):
             if reason not in (None, "not_autosomal"):
                 self.places_left_out[marker.chromosome].append(marker.position)
-        self.seen += len(markers)
         return rows
 
-    def _filter(self, slab: Slab, path: Path) -> Packed:
+    def _filter(self, slab: Slab, path: Path) -> Slab:
         rows = self.choose_markers(slab.markers, slab.flaws, path)
-        return slab.calls if len(rows) == len(slab.markers) else slab.calls[rows]
+        return slab if len(rows) == len(slab.markers) else slab.take(rows)
 
     def _reason(self, marker: Marker, flaw: Flaw | None, path: Path | str) -> str | None:
         """Why the marker is left out, if it is."""
@@ -193,7 +207,7 @@ class Selection:
                 remedy = "rename it, or pass a list in Python"
                 raise bad_file(path, f"{marker.name!r} has a space, at which --extract cuts names; {remedy}")
             return "not_extracted"
-        if self._autosomes and not is_autosome(marker.chromosome, self.declared_autosomes):
+        if marker.chromosome in self._others:
             return "not_autosomal"
         if flaw and not self._reading.drop_unusable:
             raise bad_file(

@@ -1,7 +1,6 @@
 """A cohort as packed rows of genotypes, with its labels and the record of what was done to it."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from typing import Self, TypeVar
 
@@ -9,13 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
-from kinmul.data.chunks import MAX_MARKERS, chunk_rows
+from kinmul.data.chunks import CHUNK_BYTES, MAX_MARKERS, chunk_rows
 from kinmul.data.cohorts.reading import Missing
 from kinmul.data.labels import SourceLabels, Step
 from kinmul.data.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
+from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import Refused
 
-COUNTERS = 4  # threads
 T = TypeVar("T")
 
 
@@ -70,8 +69,8 @@ class Source:
 
     def each_chunk(self, work: Callable[[Packed, int], T], spans: Iterable[tuple[int, int]]) -> Iterator[T]:
         """Yields `work(rows, markers)` for each range of samples, in their order."""
-        with ThreadPoolExecutor(COUNTERS) as pool:
-            yield from pool.map(lambda span: work(self.read(*span), self.markers), spans)
+        threads = threads_for(2 * CHUNK_BYTES + 100 * self.markers)  # with the counts of each marker
+        return in_order(lambda span: work(self.read(*span), self.markers), spans, threads)
 
     def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> Self:
         """Selects these markers, or ZEROS, in this order. The `swapped` ones count their other allele."""
@@ -101,14 +100,10 @@ class Source:
 
     def count_codes(self) -> NDArray[np.int64]:
         """(markers, 4): how many samples have 0, 1 or 2 copies at each marker, and how many have no call."""
-        spans = list(self.spans())
-
-        def count(first: int) -> NDArray[np.int64]:
-            counts = (count_by_marker(self.read(*span), self.markers) for span in spans[first::COUNTERS])
-            return sum(counts, start=np.zeros((self.markers, 4), np.int64))
-
-        with ThreadPoolExecutor(COUNTERS) as pool:
-            return np.asarray(np.sum(list(pool.map(count, range(COUNTERS))), axis=0))
+        total = np.zeros((self.markers, 4), np.int64)
+        for counts in self.each_chunk(count_by_marker, self.spans()):
+            total += counts
+        return total
 
     def after(self, step: str, value: str, counts: dict[str, int]) -> Self:
         """Notes the step that has just given the source its present size."""

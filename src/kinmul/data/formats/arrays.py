@@ -1,6 +1,7 @@
 """Arrays, and anything else with a shape and row slices: samples by markers."""
 
 import threading
+from contextlib import nullcontext
 from typing import Any, Protocol
 
 import numpy as np
@@ -8,11 +9,14 @@ from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
-from kinmul.data.packing import MISSING, pack
+from kinmul.data.native import library
+from kinmul.data.packing import MISSING, pack, transpose
 from kinmul.errors import Refused
 
 MISSING_VALUES = (-1, -9, -127)  # of scikit-allel, pgenlib and bed-reader; NaN and masked entries count too
+_NATIVE_TYPES = ("uint8", "int8", "int16", "int32", "int64", "float32", "float64")
 _FETCH_ENTRIES = 1 << 23
+_THREADS_ENTRIES = 1 << 22  # in a slice, if every thread may hold one
 _PACK_ENTRIES = 1 << 21  # with fewer, the threads of an upload mostly wait for each other to release the GIL
 
 
@@ -35,24 +39,31 @@ def in_memory(rows: Any) -> NDArray[Any]:
 
 
 class ArrayRows:
-    def __init__(self, array: Matrix, name: str, *, transposed: bool = False) -> None:
+    def __init__(
+        self, array: Matrix, name: str, *, transposed: bool = False, thread_safe: bool = False
+    ) -> None:
         """`transposed` means that these rows are the user's columns, which matters for messages."""
         shape = tuple(array.shape)
         if len(shape) != 2 or not all(isinstance(size, int | np.integer) for size in shape):
             raise Refused("bad-input", f"{name} has the shape {shape}; a cohort is samples by markers")
         self.samples, self.markers = int(shape[0]), int(shape[1])
         self._array, self._name, self._transposed = array, name, transposed
-        self._turn = threading.Lock()  # not every kind of array can be sliced by two threads at once
+        self._entries = _THREADS_ENTRIES if thread_safe else _FETCH_ENTRIES
+        self._turn = nullcontext() if thread_safe else threading.Lock()
 
     def packed(self, lo: int, hi: int) -> Packed:
         out = np.empty((hi - lo, row_bytes(self.markers)), np.uint8)
-        fetch, step = (max(1, entries // self.markers) for entries in (_FETCH_ENTRIES, _PACK_ENTRIES))
-        for top in range(lo, hi, fetch):
-            rows = self._fetch(top, min(top + fetch, hi))
-            for start in range(0, len(rows), step):
-                some = rows[start : start + step]
-                out[top - lo + start :][: len(some)] = pack(self._codes(some, top + start))
+        step = max(1, hi - lo if type(self._array) is np.ndarray else self._entries // self.markers)
+        for top in range(lo, hi, step):
+            rows = self._fetch(top, min(top + step, hi))
+            if not _pack_natively(rows, part := out[top - lo :][: len(rows)]):
+                self._pack_in_numpy(rows, part, top)
         return out
+
+    def _pack_in_numpy(self, rows: NDArray[np.number], out: Packed, top: int) -> None:
+        step = max(1, _PACK_ENTRIES // self.markers)
+        for start in range(0, len(rows), step):
+            out[start : start + step] = pack(self._codes(rows[start : start + step], top + start))
 
     def _fetch(self, lo: int, hi: int) -> NDArray[np.number]:
         with self._turn:
@@ -78,3 +89,15 @@ class ArrayRows:
             why = "fractional dosages are never rounded" if 0 < value < 2 else "genotypes are 0, 1 or 2"
             raise Refused("bad-input", f"{self._name} has {value} at row {row}, column {column}; {why}")
         return np.where(valid, values, MISSING)
+
+
+def _pack_natively(rows: NDArray[np.number], out: Packed) -> bool:
+    """False if the library lacks this type or layout, or finds a value that is no genotype."""
+    if rows.dtype.name not in _NATIVE_TYPES or not rows.dtype.isnative:
+        return False
+    if library.usable(rows):
+        return not library.call(f"pack_{rows.dtype.name}", rows, *rows.shape, out)
+    turned = np.empty((rows.shape[1], row_bytes(len(rows))), np.uint8)  # bed-reader and pandas go by columns
+    if packed := library.usable(rows.T) and _pack_natively(rows.T, turned):
+        transpose(turned, len(rows), out)
+    return packed

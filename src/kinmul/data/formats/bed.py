@@ -11,10 +11,14 @@ from kinmul.data.chunks import row_bytes
 from kinmul.data.formats.marker_lists import read_markers
 from kinmul.data.formats.sample_lists import read_samples
 from kinmul.data.labels import Marker
+from kinmul.data.native import library
 from kinmul.data.packing import LOW_BITS, unpack
 from kinmul.data.panel import Panel, Slab, bad_file, slab_markers
+from kinmul.data.rows.scattered import read_rows
+from kinmul.data.threads import in_order, threads_for
 
 MAGIC = b"\x6c\x1b\x01"
+_TWOS = 0xAA  # what a byte of zeros in the file becomes
 _TELLING_MARKERS = 20  # with fewer, a sample may well have two copies of allele 1 at them all
 
 
@@ -26,6 +30,19 @@ def read(path: Path) -> Panel:
 def labelled(path: Path, samples: list[str], families: list[str] | None, markers: list[Marker]) -> Panel:
     _check(path, len(samples), len(markers))
     return Panel(samples, families, _slabs(path, len(samples), markers))
+
+
+def read_calls(path: Path, offsets: NDArray[np.int64], size: int) -> Packed:
+    """A row of `size` bytes from each offset, in kinmul's codes."""
+    try:
+        with path.open("rb") as file:
+            calls = read_rows(file, offsets, size)
+    except EOFError:
+        raise bad_file(path, "was truncated while it was being read") from None
+    except OSError as error:
+        raise bad_file(path, f"cannot be read ({error.strerror})") from error
+    _recode(calls)
+    return calls
 
 
 def _check(path: Path, samples: int, markers: int) -> None:
@@ -44,21 +61,21 @@ def _check(path: Path, samples: int, markers: int) -> None:
 def _slabs(path: Path, samples: int, markers: list[Marker]) -> Generator[Slab, None, None]:
     width = row_bytes(samples)
     step = slab_markers(width)
-    bits = np.zeros(width, np.uint8)  # those that are set at any marker
-    with path.open("rb") as file:
-        file.seek(len(MAGIC))
-        for start in range(0, len(markers), step):
-            some = markers[start : start + step]
-            calls = np.empty((len(some), width), np.uint8)
-            if file.readinto(calls.data) != calls.size:
-                raise bad_file(path, "was truncated while it was being read")
-            if samples % 4 and np.ptp(calls[:, -1] >> 2 * (samples % 4)):
-                raise bad_file(path, f"has calls for more than the {samples:,} samples that its .fam lists")
-            bits |= np.bitwise_or.reduce(calls, axis=0)
-            _recode(calls)
-            yield Slab(
-                some, calls, {row: "negative_position" for row, each in enumerate(some) if each.position < 0}
-            )
+    bits = np.zeros(width, np.uint8)  # those that are set at any marker, while the last sample has none
+
+    def read_slab(start: int) -> Slab:
+        some = markers[start : start + step]
+        offsets = len(MAGIC) + np.arange(start, start + len(some)) * width
+        calls = read_calls(path, offsets[:1], len(some) * width).reshape(len(some), width)
+        if samples % 4 and np.ptp(calls[:, -1] >> 2 * (samples % 4)):
+            raise bad_file(path, f"has calls for more than the {samples:,} samples that its .fam lists")
+        excluded = [row for row, each in enumerate(some) if each.position < 0]
+        return Slab(some, calls, dict.fromkeys(excluded, "negative_position"), (path, offsets))
+
+    for slab in in_order(read_slab, range(0, len(markers), step), threads_for(2 * step * width)):
+        if not bits[-1] >> 2 * ((samples - 1) % 4) & 3:
+            bits |= np.bitwise_or.reduce(slab.calls ^ _TWOS, axis=0)
+        yield slab
     if len(markers) >= _TELLING_MARKERS:
         _refuse_padding(path, samples, bits)
 
@@ -82,6 +99,9 @@ def _refuse_padding(path: Path, samples: int, bits: Packed) -> None:
 def _recode(calls: Packed) -> None:
     """PLINK's 0, 1, 2 and 3 stand for two copies of allele 1, a missing call, one copy and none."""
     flat = calls.reshape(-1)
+    if library.usable():
+        library.call("recode_bed", flat, len(flat))
+        return
     words = flat[: len(flat) // 8 * 8].view(np.uint64)
     parts: list[NDArray[np.integer]] = np.array_split(words, 1 + len(words) // 32768)  # each fits the cache
     for part in [*parts, flat[8 * len(words) :]]:

@@ -3,6 +3,7 @@
 A child writes messages to its standard output, each after its length: the samples, the slabs, and the end.
 """
 
+import gc
 import json
 import os
 import queue
@@ -24,7 +25,16 @@ from kinmul.data.panel import Flaw, Panel, Slab, bad_file
 from kinmul.errors import Refused
 
 SILENCE_S = 300.0
-AHEAD = 8  # slabs that are taken from a reader before they are wanted
+_SETTINGS = {
+    "OPENBLAS_NUM_THREADS": "1",  # or numpy starts a spinning thread for each core
+    # Fresh memory takes longer than decoding into it, so freed memory is kept for the next slab.
+    "NUMPY_MADVISE_HUGEPAGE": "0",
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+}
+_PIPE_BYTES = 1 << 19  # with the usual 64 KiB, the two processes mostly wake each other
+AHEAD = 2  # slabs that are taken from a reader before they are wanted
 
 
 class _Samples(msgspec.Struct, tag=True):
@@ -34,7 +44,7 @@ class _Samples(msgspec.Struct, tag=True):
 
 class _Slab(msgspec.Struct, tag=True):
     markers: list[Marker]
-    calls: bytes
+    calls: memoryview
     flaws: dict[int, Flaw]
 
 
@@ -77,7 +87,7 @@ class _Child:
         arguments = [reader, str(path), json.dumps(options)]
         self._process = subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, *arguments],
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # or numpy starts a spinning thread for each core
+            env=os.environ | _SETTINGS,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -135,7 +145,7 @@ def _read_here(reader: str, path: Path, options: dict[str, bool]) -> Iterator[_M
     panel = import_module(f"kinmul.data.formats.{reader}").read(path, **options)
     yield _Samples(panel.samples, panel.families)
     for slab in panel.slabs:
-        yield _Slab(slab.markers, slab.calls.tobytes(), slab.flaws)
+        yield _Slab(slab.markers, slab.calls.reshape(-1).data, slab.flaws)
 
 
 def _judged(messages: Iterator[_Message], path: Path) -> Iterator[_Message]:
@@ -153,6 +163,12 @@ def _judged(messages: Iterator[_Message], path: Path) -> Iterator[_Message]:
 
 def _serve(reader: str, name: str, options: str) -> None:
     path = Path(name)
+    gc.set_threshold(200_000)  # or it would go through all the labels again and again
+    if sys.platform == "linux":
+        with suppress(ImportError, OSError):
+            import fcntl
+
+            fcntl.fcntl(1, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
     with os.fdopen(os.dup(1), "wb") as pipe:
         os.dup2(2, 1)  # whatever a library prints must not mix with the messages
         for message in _judged(_read_here(reader, path, json.loads(options)), path):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,8 +10,9 @@ from numpy.typing import NDArray
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
 from kinmul.data.formats.arrays import ArrayRows
-from kinmul.data.panel import NO_MARKERS, Versions, bad_file, slab_markers
-from kinmul.data.transposing import Transposed
+from kinmul.data.panel import NO_MARKERS, SLAB_BYTES, Versions, bad_file, slab_markers
+from kinmul.data.rows.transposed import Transposed
+from kinmul.data.threads import in_order, threads_for
 
 
 def read(paths: Sequence[Path], name: str) -> ArrayRows | Transposed:
@@ -22,31 +24,55 @@ def read(paths: Sequence[Path], name: str) -> ArrayRows | Transposed:
         if paths[1:] and not array.shape[1]:
             raise bad_file(path, NO_MARKERS)
     if all(array.flags.c_contiguous for array in arrays):
-        return ArrayRows(_NpyRows(paths, (samples, sum(array.shape[1] for array in arrays))), name)
+        return ArrayRows(
+            _NpyRows(paths, (samples, sum(array.shape[1] for array in arrays))), name, thread_safe=True
+        )
     # In Fortran order, which is what bed-reader returns, every slice of rows would touch the whole file.
     return Transposed((slab for path in paths for slab in _slabs(path)), samples)
 
 
 class _NpyRows:
-    """Maps the files afresh for each slice, so that the rows read earlier do not stay in memory."""
+    """Reads slices of rows into memory of their own, so that the rows read earlier do not stay there."""
 
     def __init__(self, paths: Sequence[Path], shape: tuple[int, int], *, transposed: bool = False) -> None:
-        self._paths, self.shape, self._transposed = paths, shape, transposed
-        self._versions = Versions(paths)
+        self.shape, self._transposed, self._versions = shape, transposed, Versions(paths)
+        self._layouts = {path: self._layout(path) for path in paths}
 
     def __getitem__(self, rows: slice) -> NDArray[np.number]:
-        parts = [(_map(path).T if self._transposed else _map(path))[rows] for path in self._paths]
-        self._versions.refuse_change()
-        copied = np.hstack(parts)  # a map would show what is written to the file later
-        self._versions.refuse_change()
-        return copied
+        try:
+            parts = [self._read(path, rows) for path in self._layouts]
+        finally:
+            self._versions.refuse_change()
+        return parts[0] if len(parts) == 1 else np.hstack(parts)
+
+    def _layout(self, path: Path) -> tuple[int, np.dtype[Any]] | None:
+        """Where the rows begin and the type of a row, if each lies in one piece."""
+        array = self._map(path)
+        if not array.flags.c_contiguous:
+            return None
+        return path.stat().st_size - array.nbytes, np.dtype((array.dtype, array.shape[1:]))
+
+    def _read(self, path: Path, rows: slice) -> NDArray[np.number]:
+        if not (layout := self._layouts[path]):
+            return np.array(self._map(path)[rows])
+        start, row = layout
+        return np.fromfile(path, row, rows.stop - rows.start, offset=start + rows.start * row.itemsize)
+
+    def _map(self, path: Path) -> NDArray[np.number]:
+        return _map(path).T if self._transposed else _map(path)
 
 
 def _slabs(path: Path) -> Iterator[Packed]:
     samples, markers = _map(path).shape
-    columns = ArrayRows(_NpyRows([path], (markers, samples), transposed=True), str(path), transposed=True)
+    columns = ArrayRows(
+        _NpyRows([path], (markers, samples), transposed=True), str(path), transposed=True, thread_safe=True
+    )
     step = slab_markers(row_bytes(samples))
-    return (columns.packed(lo, min(lo + step, markers)) for lo in range(0, markers, step))
+    return in_order(
+        lambda lo: columns.packed(lo, min(lo + step, markers)),
+        range(0, markers, step),
+        threads_for(3 * SLAB_BYTES),
+    )
 
 
 def _map(path: Path) -> NDArray[np.number]:

@@ -2,23 +2,30 @@
 
 import io
 import struct
-from collections.abc import Generator, Iterator
+import threading
+from collections.abc import Callable, Generator
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pgenlib
+from numpy.typing import NDArray
 
 from kinmul.data.calls import from_dosages
 from kinmul.data.formats import bed
+from kinmul.data.formats.arrays import ArrayRows
 from kinmul.data.formats.marker_lists import read_markers
 from kinmul.data.formats.sample_lists import read_samples
 from kinmul.data.labels import Marker
-from kinmul.data.packing import pack
+from kinmul.data.packing import MISSING
 from kinmul.data.panel import Flaw, Panel, Slab, bad_file
+from kinmul.data.threads import in_order, threads_for
 
-_STEP_CALLS = 1 << 18  # few enough to stay in the cache
+_STEP_CALLS, _STEP_MARKERS = 1 << 22, 512  # the most in a slab
 _HEADER = struct.Struct("<2xBIIB")  # its storage mode, its markers and samples, and the form of its index
 _BLOCK_MARKERS = 1 << 16  # the index lists them in blocks
+_ONLY_CALLS = 2  # a storage mode
+_DOSAGES = 0x60  # the bits of a record's type which say that it has any
 _FURTHER_ALLELES = 8  # the bit of a record's type which says that it has calls of a second ALT
 
 
@@ -39,15 +46,20 @@ def read(path: Path, hard_calls: bool) -> Panel:
         return bed.labelled(path, samples, families, markers)
     _refuse_other_counts(path, listed, len(markers), path.with_suffix(lists[0]), len(samples))
     offsets = np.insert(alleles.cumsum(), 0, 0) if alleles.max() > 2 else None
-    reader = pgenlib.PgenReader(bytes(path), len(samples), len(markers), allele_idx_offsets=offsets)
-    for number in _with_further_alleles(path):
+    open_reader = partial(
+        pgenlib.PgenReader, bytes(path), len(samples), len(markers), allele_idx_offsets=offsets
+    )
+    open_reader().close()  # which checks the index
+    types = _record_types(path)
+    for number in np.flatnonzero(types & _FURTHER_ALLELES):
         if alleles[number] == 2:  # pgenlib would count every ALT as the first
             raise bad_file(
                 listed,
                 f"lists one ALT for {markers[number]}, but {path.name} has calls of more; it is "
                 "cut short, edited or of another cohort, so copy it again",
             )
-    return Panel(samples, families, _slabs(reader, markers, len(samples), hard_calls))
+    with_dosages = (types & _DOSAGES > 0) & (not hard_calls)
+    return Panel(samples, families, _slabs(open_reader, markers, len(samples), with_dosages))
 
 
 def _refuse_other_counts(path: Path, pvar: Path, markers: int, psam: Path, samples: int) -> None:
@@ -65,45 +77,49 @@ def _refuse_other_counts(path: Path, pvar: Path, markers: int, psam: Path, sampl
             raise bad_file(listed, f"lists {count:,} {what}, but {path.name} has {its:,}; {why}")
 
 
-def _with_further_alleles(path: Path) -> Iterator[int]:
-    """The markers that have calls of a second ALT. pgenlib does not show the types of records."""
+def _record_types(path: Path) -> NDArray[np.uint8]:
+    """What each marker's record holds, which pgenlib does not show."""
     with path.open("rb") as file:
         mode, markers, _, form = _HEADER.unpack(file.read(_HEADER.size))
         if mode != 0x10 or form & 8:  # not the usual index, with the types
-            return
+            return np.full(markers, 0 if mode == _ONLY_CALLS else _DOSAGES, np.uint8)
         file.seek(8 * -(-markers // _BLOCK_MARKERS), io.SEEK_CUR)
+        blocks = []
         for start in range(0, markers, _BLOCK_MARKERS):
             count = min(_BLOCK_MARKERS, markers - start)
             types = np.frombuffer(file.read(count if form & 4 else -(-count // 2)), np.uint8)
-            if not form & 4:  # two in each byte
-                types = np.column_stack([types, types >> 4]).ravel()[:count]
-            yield from (start + np.flatnonzero(types & _FURTHER_ALLELES)).tolist()
+            blocks.append(types if form & 4 else np.column_stack([types & 15, types >> 4]).ravel()[:count])
             lengths, allele_counts = count * (1 + (form & 3)), count * (form >> 4 & 3)
             provisional_flags = -(-count // 8) if form >> 6 == 3 else 0
             file.seek(lengths + allele_counts + provisional_flags, io.SEEK_CUR)
+    return np.concatenate(blocks)
 
 
 def _slabs(
-    reader: pgenlib.PgenReader, markers: list[Marker], samples: int, hard_calls: bool
+    open_reader: Callable[[], pgenlib.PgenReader],
+    markers: list[Marker],
+    samples: int,
+    with_dosages: NDArray[np.bool_],
 ) -> Generator[Slab, None, None]:
-    count, step = len(markers), max(1, _STEP_CALLS // samples)
-    for start in range(0, count, step):
-        numbers = range(start, min(start + step, count))
+    step, own = max(1, min(_STEP_MARKERS, _STEP_CALLS // samples)), threading.local()
+
+    def read_slab(start: int) -> Slab:
+        if not hasattr(own, "reader"):
+            own.reader, own.calls = open_reader(), np.empty((step, samples), np.int8)
+        some = markers[start : start + step]
+        calls, dosages = own.calls[: len(some)], np.empty((1, samples), np.float32)
+        own.reader.read_range(start, start + len(some), calls)
+        flaws: dict[int, Flaw] = {
+            row: "negative_position" if marker.position < 0 else "multi_allelic"
+            for row, marker in enumerate(some)
+            if marker.position < 0 or "," in marker.counted
+        }
         # Hard calls are dosages that plink2 has rounded, so only the dosages show the fractions.
-        dosages = np.zeros((len(numbers), samples), np.float32)
-        calls = np.empty(samples, np.int8)
-        flaws: dict[int, Flaw] = {}
-        for row, number in enumerate(numbers):
-            if markers[number].position < 0:
-                flaws[row] = "negative_position"
-            elif "," in markers[number].counted:
-                flaws[row] = "multi_allelic"
-            elif hard_calls:
-                reader.read(number, calls)
-                dosages[row] = calls
-            else:
-                reader.read_dosages(number, dosages[row])
-        dosages[dosages == -9] = np.nan
-        codes, fractional = from_dosages(dosages)
-        flaws |= dict.fromkeys(np.flatnonzero(fractional).tolist(), "fractional")
-        yield Slab(markers[start : start + step], pack(codes), flaws)
+        for row in set(np.flatnonzero(with_dosages[start : start + step]).tolist()) - flaws.keys():
+            own.reader.read_dosages(start + row, dosages[0])
+            calls[row], fractional = from_dosages(np.where(dosages == -9, np.nan, dosages))
+            calls[row, calls[row] == MISSING] = -9
+            flaws |= {row: "fractional"} if fractional[0] else {}
+        return Slab(some, ArrayRows(calls, "pgenlib's answer").packed(0, len(some)), flaws)
+
+    return in_order(read_slab, range(0, len(markers), step), threads_for(2 * _STEP_CALLS + 10 * len(markers)))

@@ -11,13 +11,16 @@ import numpy as np
 import zarr
 from numpy.typing import NDArray
 
-from kinmul.data.calls import NO_COPY, from_alleles, from_dosages
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data.calls import NO_COPY, UNUSUAL, from_alleles, from_dosages, from_pairs
 from kinmul.data.chunks import row_bytes
 from kinmul.data.labels import UNKNOWN_ALLELE, Marker
 from kinmul.data.packing import pack
 from kinmul.data.panel import Flaw, Panel, Slab, bad_file
+from kinmul.data.threads import in_order, threads_for
 
 _SLAB_BYTES = 64 << 20  # generous, since a chunk that is taller than a slab is expanded once for each
+_SHARE = 2  # times the usual memory, since its chunks are large and its process does nothing else
 _FETCH_CALLS = 1 << 23
 _NEEDED = ("call_genotype", "sample_id", "contig_id", "variant_contig", "variant_position", "variant_allele")
 _DOSAGES = ("call_DS", "call_HDS", "call_dosage")
@@ -112,49 +115,92 @@ def _slabs(path: Path, arrays: dict[str, Any]) -> Generator[Slab, None, None]:
     count, samples, _ = arrays["call_genotype"].shape
     step = max(1, min(arrays["call_genotype"].chunks[0], _SLAB_BYTES // row_bytes(samples)))
     contigs = _strings(arrays["contig_id"][:])
-    for start in range(0, count, step):
+    markers = _markers(arrays, contigs)
+
+    def read_slab(start: int) -> Slab:
         rows = slice(start, min(start + step, count))
         for name, array in arrays.items():
             if name.startswith("call_"):
                 _refuse_cut_chunks(path / name, array, rows)
-        yield _slab(path, arrays, rows, _markers(arrays, rows, contigs))
+        return _slab(path, arrays, rows, markers[rows])
+
+    calls = (array for name, array in arrays.items() if name.startswith("call_"))
+    held = sum(math.prod(array.chunks) * array.dtype.itemsize for array in calls) + step * row_bytes(samples)
+    yield from in_order(read_slab, range(0, count, step), threads_for(held // _SHARE))
 
 
 def _slab(path: Path, arrays: dict[str, Any], rows: slice, markers: list[Marker]) -> Slab:
     genotypes = arrays["call_genotype"]
     listed = np.array([0 if m.counted == UNKNOWN_ALLELE else 1 + m.counted.count(",") for m in markers])
     flaws: dict[int, Flaw] = {}
-    parts = []
+    calls = np.empty((len(markers), row_bytes(genotypes.shape[1])), np.uint8)
     step = 4 * row_bytes(min(genotypes.chunks[1], 1 + 4 * _FETCH_CALLS // len(markers)))
     for left in range(0, genotypes.shape[1], step):
-        alleles = genotypes[rows, left : left + step]
-        if _MASK in arrays:  # it also covers the copies that a sample does not have
-            masked = arrays[_MASK][rows, left : left + step].astype(bool)
-            alleles = np.where(masked & (alleles >= 0), np.int8(-1), alleles)
-        wrong = (alleles.max(axis=(1, 2)) > listed) | (alleles.min(axis=(1, 2)) < NO_COPY)
-        if wrong.any():
+        columns = slice(left, min(left + step, genotypes.shape[1]))
+        alleles = _fetch(path / "call_genotype", genotypes, rows, columns)
+        # The mask also covers the copies that a sample does not have.
+        if _MASK in arrays and (masked := _fetch(path / _MASK, arrays[_MASK], rows, columns)).any():
+            alleles = alleles | -(masked.astype(bool, copy=False) & (alleles >= 0)).view(np.int8)
+        calls[:, left // 4 : row_bytes(columns.stop)], largest, polyploid = _decode(alleles)
+        if (wrong := largest > listed).any():
             raise bad_file(path, f"{markers[wrong.argmax()]} has a call of an allele that it does not list")
-        codes, polyploid = from_alleles(alleles)
-        parts.append(pack(codes))
         flaws |= _flag(polyploid, "polyploid")
         for name in arrays.keys() & _DOSAGES:
-            dosages = arrays[name][rows, left : left + step]
+            dosages = _fetch(path / name, arrays[name], rows, columns)
             flaws |= _flag(from_dosages(dosages.reshape(len(markers), -1))[1], "fractional")
-    return Slab(markers, np.hstack(parts), flaws | _flag(listed > 1, "multi_allelic"))
+    return Slab(markers, calls, flaws | _flag(listed > 1, "multi_allelic"))
+
+
+def _fetch(folder: Path, array: Any, rows: slice, columns: slice) -> NDArray[Any]:
+    """Expands a usual chunk on this thread, since Zarr copies every chunk on a single thread of its own."""
+    (down, top), (across, left) = divmod(rows.start, array.chunks[0]), divmod(columns.start, array.chunks[1])
+    bottom, right = top + rows.stop - rows.start, left + columns.stop - columns.start
+    within_one = (
+        bottom <= array.chunks[0] and right <= array.chunks[1] and array.chunks[2:] == array.shape[2:]
+    )
+    is_usual = (
+        array.metadata.zarr_format == 2 and array.order == "C" and array.compressors and not array.filters
+    )
+    file = folder / array.metadata.encode_chunk_key((down, across, *[0] * (array.ndim - 2)))
+    if not (within_one and is_usual):
+        return np.asarray(array[rows, columns])
+    if not file.exists():
+        shape = bottom - top, right - left, *array.shape[2:]
+        return (
+            np.full(shape, array.fill_value, array.dtype)
+            if array.fill_value
+            else np.zeros(shape, array.dtype)
+        )
+    chunk = np.frombuffer(array.compressors[0].decode(file.read_bytes()), array.dtype)
+    return chunk.reshape(array.chunks)[top:bottom, left:right]
+
+
+def _decode(alleles: NDArray[Any]) -> tuple[Packed, NDArray[np.float64], NDArray[np.bool_]]:
+    """Returns the calls, and for each marker its largest allele and whether it is polyploid."""
+    markers, samples, ploidy = alleles.shape
+    calls, kinds = np.empty((markers, row_bytes(samples)), np.uint8), np.full(markers, UNUSUAL, np.uint8)
+    if ploidy == 2 and alleles.dtype == np.int8:
+        calls, kinds = from_pairs(alleles.ravel().view(np.uint8), np.arange(markers) * 2 * samples, samples)
+    largest, polyploid = kinds.astype(float), np.zeros(markers, bool)
+    if (rows := kinds == UNUSUAL).any():
+        codes, polyploid[rows] = from_alleles(some := alleles[rows])
+        calls[rows] = pack(codes)
+        largest[rows] = np.where(some.min(axis=(1, 2)) < NO_COPY, np.inf, some.max(axis=(1, 2)))
+    return calls, largest, polyploid
 
 
 def _flag(rows: NDArray[np.bool_], flaw: Flaw) -> dict[int, Flaw]:
     return dict.fromkeys(np.flatnonzero(rows).tolist(), flaw)
 
 
-def _markers(arrays: dict[str, Any], rows: slice, contigs: list[str]) -> list[Marker]:
-    positions = arrays["variant_position"][rows].tolist()
-    names = _strings(arrays["variant_id"][rows]) if "variant_id" in arrays else ["."] * len(positions)
-    alleles = map(_strings, arrays["variant_allele"][rows])
+def _markers(arrays: dict[str, Any], contigs: list[str]) -> list[Marker]:
+    positions = arrays["variant_position"][:].tolist()
+    names = _strings(arrays["variant_id"][:]) if "variant_id" in arrays else ["."] * len(positions)
+    alleles = map(_strings, arrays["variant_allele"][:])
     return [
         Marker(name or ".", contigs[contig], position, ",".join(filter(None, alt)) or UNKNOWN_ALLELE, ref)
         for name, contig, position, (ref, *alt) in zip(
-            names, arrays["variant_contig"][rows].tolist(), positions, alleles, strict=True
+            names, arrays["variant_contig"][:].tolist(), positions, alleles, strict=True
         )
     ]
 

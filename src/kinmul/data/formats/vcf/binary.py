@@ -3,13 +3,14 @@
 import io
 import re
 import struct
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.data.calls import NO_COPY
+from kinmul.data.calls import NO_COPY, UNUSUAL
 from kinmul.data.chunks import row_bytes
 from kinmul.data.formats.vcf import plain
 from kinmul.data.formats.vcf.records import MOST_RECORD_BYTES, BadRecord, Rules, sample_names
@@ -21,6 +22,8 @@ MAGIC = b"BCF\x02"
 _HEADER = struct.Struct("<5xI")  # the bytes of its text
 _SIZES = struct.Struct("<II")  # of the part that describes the marker, and of the samples' part
 _FIXED = struct.Struct("<IIii10xHI")  # those, its contig, position and alleles, and its samples and fields
+_SAMPLES_AT = _FIXED.size - 4
+_MISFITS = (LookupError, ValueError, struct.error)
 _DEFINITION = re.compile(rb"^##(contig|INFO|FILTER|FORMAT)=<(?:.*?,)??ID=([^,>\n]+)(.*)", re.MULTILINE)
 _INDEX = re.compile(rb",IDX=(\d+)[,>][^\"]*$")
 _TYPES: dict[int, np.dtype[Any]] = {
@@ -61,6 +64,16 @@ class Binary:
     def name(self, number: int) -> str:
         return f"record {number + 1:,}"
 
+    def first_record(self, data: bytearray, stop: int) -> int | None:
+        """Nothing marks a record's start, but each states the number of samples."""
+        stated, at = len(self.samples).to_bytes(3, "little"), _SAMPLES_AT - 1
+        while (at := data.find(stated, at + 1, stop - 1)) >= 0:
+            with suppress(*_MISFITS):
+                if _FIXED.unpack_from(data, at - _SAMPLES_AT)[2] in self._contigs:
+                    self._outline(data, at - _SAMPLES_AT)
+                    return at - _SAMPLES_AT
+        return None
+
     def end_of_records(self, data: bytearray, start: int, stop: int) -> int:
         return _bounds(data, start, stop)[-1]
 
@@ -71,13 +84,13 @@ class Binary:
         for row, at in enumerate(starts):
             try:
                 marker, own = self._outline(data, at)
-            except (LookupError, ValueError, struct.error):
+            except _MISFITS:
                 raise BadRecord(row, "is damaged: it does not fit the header, or its own size") from None
             slab.markers.append(marker)
             fields.append(own)
             if len(own) == 1 and (calls := own.get(b"GT")) and calls[:2] == (1, 2):
                 pairs[row] = calls.start
-        kinds = np.full(len(starts), plain.UNUSUAL, np.uint8)
+        kinds = np.full(len(starts), UNUSUAL, np.uint8)
         slab.calls[list(pairs)], kinds[list(pairs)] = plain.decode_bcf(data, list(pairs.values()), samples)
         for row in plain.doubtful(slab.markers, kinds):
             try:

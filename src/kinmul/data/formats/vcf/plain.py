@@ -1,5 +1,6 @@
 """Decodes the usual records of VCF and BCF in bulk. It refuses nothing, and only marks the others."""
 
+import re
 from collections.abc import Sequence
 from itertools import accumulate
 from typing import NamedTuple
@@ -8,14 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
+from kinmul.data.calls import UNUSUAL, from_pairs, pack_pairs
 from kinmul.data.chunks import row_bytes
 from kinmul.data.labels import UNKNOWN_ALLELE, Marker
-from kinmul.data.packing import MISSING, pack
+from kinmul.data.native import library
 
-# The kind of a record is the largest allele in its calls, if that is 0 or 1, or else one of these.
+# The kind of a record is the largest allele in its calls, if that is 0 or 1, or else UNUSUAL or one of these.
 DOSAGES = 2  # it has no GT, and its calls are its whole dosages
 FRACTIONAL = 3
-UNUSUAL = 4  # its calls were not decoded
 
 Kinds = NDArray[np.uint8]
 
@@ -37,12 +38,28 @@ def doubtful(markers: Sequence[Marker], kinds: Kinds) -> list[int]:
 
 
 def decode_lines(text: memoryview, samples: int, *, hard_calls: bool) -> Lines:
-    """Decodes the lines that have only GT, with two alleles of one character for every sample."""
+    """Decodes text that is empty or ends in a line break."""
+    if bytes(text[-1:]) not in (b"", b"\n"):
+        raise ValueError("the last line has no end")
+    if not library.usable():
+        return _decode_even_lines(text, samples, hard_calls)
+    letters = np.frombuffer(text, np.uint8)
+    count = library.call("count_lines", letters, len(text))
+    bounds, labels = np.zeros(count + 1, np.int64), np.empty(len(text) + 5 * count, np.uint8)
+    calls, kinds = np.empty((count, row_bytes(samples)), np.uint8), np.empty(count, np.uint8)
+    size = library.call("decode_lines", letters, len(text), samples, hard_calls, bounds, labels, calls, kinds)
+    return Lines(bounds, labels[:size].tobytes(), calls, kinds)
+
+
+def _decode_even_lines(text: memoryview, samples: int, hard_calls: bool) -> Lines:
+    """Decodes the lines of which only GT matters, if every sample has two alleles of one character."""
     lines = bytes(text).split(b"\n")[:-1]
     labels, rows, entries = [], [], []
     for row, line in enumerate(lines):
         columns = line.removesuffix(b"\r").split(b"\t", 9)
         labels += columns[:5] if len(columns) == 10 else [b""] * 5
+        if columns[9:] and columns[8].startswith(b"GT:") and (hard_calls or b"DS" not in columns[8]):
+            columns[8:] = b"GT", re.sub(rb":[^\t]*", b"", columns[9])
         if (
             columns[8:-1] == [b"GT"]
             and len(columns[9]) == 4 * samples - 1
@@ -54,7 +71,7 @@ def decode_lines(text: memoryview, samples: int, *, hard_calls: bool) -> Lines:
     first, sign, second, tab = ((letters >> shift).astype(np.uint8) for shift in (0, 8, 16, 24))
     calls = np.empty((len(lines), row_bytes(samples)), np.uint8)
     kinds = np.full(len(lines), UNUSUAL, np.uint8)
-    calls[rows], found = _decode_pairs(first, second, ord("."), ord("0"))
+    calls[rows], found = pack_pairs(first - ord("0"), second - ord("0"), (ord(".") - ord("0")) % 256)
     fits = (((sign == ord("/")) | (sign == ord("|"))) & (tab == ord("\t"))).all(axis=1)
     kinds[rows] = np.where(fits, found, UNUSUAL)
     bounds = np.array([0, *accumulate(len(line) + 1 for line in lines)])
@@ -62,17 +79,5 @@ def decode_lines(text: memoryview, samples: int, *, hard_calls: bool) -> Lines:
 
 
 def decode_bcf(data: bytearray, starts: Sequence[int], samples: int) -> tuple[Packed, Kinds]:
-    """Decodes GT fields of two bytes a sample. A byte is twice the allele's number from 1, plus the phase."""
-    joined = b"".join(data[at : at + 2 * samples] for at in starts)
-    alleles = np.frombuffer(joined, np.uint8).reshape(len(starts), samples, 2)
-    return _decode_pairs(alleles[..., 0] >> 1, alleles[..., 1] >> 1, 0, 1)
-
-
-def _decode_pairs(
-    first: NDArray[np.integer], second: NDArray[np.integer], missing: int, zero: int
-) -> tuple[Packed, Kinds]:
-    ones = (first == zero + 1).view(np.uint8) + (second == zero + 1).view(np.uint8)
-    absent = first == missing, second == missing
-    known = (absent[0] | (first - zero < 2)) & (absent[1] | (second - zero < 2))
-    kinds = np.where(known.all(axis=1), ones.any(axis=1), UNUSUAL).astype(np.uint8)
-    return pack(ones | (absent[0] | absent[1]).view(np.uint8) * MISSING), kinds
+    """Decodes GT fields of two bytes a sample."""
+    return from_pairs(np.frombuffer(data, np.uint8), np.array(starts, np.int64), samples, is_bcf=True)

@@ -1,32 +1,34 @@
 """Reads a VCF or BCF file on all cores.
 
-A thread decompresses one piece, and takes from the thread before it the start of the record that they share.
-It passes on its own unfinished last record at once, and only then decodes its whole ones.
+Each thread decompresses a piece, looks for the first record that begins in it, and decodes the whole ones
+from there on. No thread waits for another. The records that two pieces share are decoded when their results
+are joined, which also proves that each thread began where a record does.
 """
 
 import threading
 from collections.abc import Generator, Iterator
-from concurrent.futures import Future
 from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from kinmul.data.formats.vcf import pieces
 from kinmul.data.formats.vcf.binary import MAGIC, Binary
+from kinmul.data.formats.vcf.pieces import Piece, pieces_of
 from kinmul.data.formats.vcf.records import BadRecord
 from kinmul.data.formats.vcf.text import Text
 from kinmul.data.panel import Panel, Slab, bad_file
 from kinmul.data.text import naming_damage, open_bytes
 from kinmul.data.threads import in_order, threads_for
 
-_ROOM = 1 << 20  # before a piece, for the start of its first record
+_STEP_BYTES = 3 << 20  # that a thread decompresses and decodes at a time
+
+Decoded = tuple[Slab, int]  # with the number of records, blank lines included
 
 
-class _Turn(NamedTuple):
-    piece: pieces.Piece
-    header_bytes: int  # at the piece's start
-    before: Future[bytes]  # the unfinished record of the piece before
-    after: Future[bytes]
+class _Part(NamedTuple):
+    piece: Piece
+    head: bytes  # before the first record, or all of the piece if none was found
+    body: list[Decoded] | None  # None if a record seems bad
+    tail: bytes
 
 
 def read(path: Path, hard_calls: bool) -> Panel:
@@ -40,54 +42,57 @@ def read(path: Path, hard_calls: bool) -> Panel:
 class _Reader:
     def __init__(self, path: Path, form: Text | Binary) -> None:
         self._path, self._form = path, form
-        self._own = threading.local()  # fresh memory for each piece would take longer than decoding it
-        self._rest: Future[bytes] = Future()
-        self._rest.set_result(b"")
+        self._own = threading.local()  # fresh memory for each step would take longer than decoding it
 
     def slabs(self) -> Generator[Slab, None, None]:
         done = 0
         try:
-            with naming_damage(self._path), closing(self._decoded()) as decoded:
-                for slab, records in decoded:
+            with (
+                naming_damage(self._path),
+                closing(pieces_of(self._path, self._form.header_bytes)) as pieces,
+                closing(in_order(self._decode, pieces, threads_for(_STEP_BYTES * 3 // 2))) as parts,
+            ):
+                for slab, records in self._joined(parts):
                     done += records
                     if slab.markers:
                         yield slab
         except BadRecord as error:
             raise bad_file(self._path, f"{self._form.name(done + error.number)} {error.why}") from None
 
-    def _decoded(self) -> Generator[tuple[Slab, int], None, None]:
-        with closing(pieces.pieces_of(self._path)) as each:
-            yield from in_order(self._decode, self._turns(each), threads_for(pieces.PIECE_BYTES + _ROOM))
-        if rest := self._rest.result():
-            yield self._form.decode_unfinished(rest)
+    def _joined(self, parts: Iterator[_Part]) -> Iterator[Decoded]:
+        form, rest = self._form, b""
+        for piece, head, body, tail in parts:
+            seam = bytearray(rest + head)
+            if body is None or (
+                len(head) < piece.size and form.end_of_records(seam, 0, len(seam)) < len(seam)
+            ):
+                with piece.open() as stream:  # again, from where its first record is now known to begin
+                    seam, body, tail = bytearray(rest + stream.read(piece.size)), [], b""
+            if end := form.end_of_records(seam, 0, len(seam)):
+                yield form.decode(seam, 0, end)
+            yield from body
+            rest = bytes(seam[end:]) + tail
+        if rest:
+            yield form.decode_unfinished(rest)
 
-    def _turns(self, each: Iterator[pieces.Piece]) -> Iterator[_Turn]:
-        header = self._form.header_bytes
-        for piece in each:
-            before, self._rest = self._rest, Future()
-            yield _Turn(piece, min(header, piece.size), before, self._rest)
-            header -= min(header, piece.size)
-
-    def _decode(self, turn: _Turn) -> tuple[Slab, int]:
-        try:
-            data, start, stop = self._joined(turn)
-            end = self._form.end_of_records(data, start, stop)
-            turn.after.set_result(bytes(memoryview(data)[end:stop]))
-        except BaseException as error:
-            turn.after.set_exception(error)
-            raise
-        return self._form.decode(data, start, end)
-
-    def _joined(self, turn: _Turn) -> tuple[bytearray, int, int]:
-        """Returns a buffer, and where in it the piece lies, with the start of its first record."""
-        stop = _ROOM + turn.piece.size
-        if len(data := getattr(self._own, "data", bytearray())) < stop:
-            data = self._own.data = bytearray(stop + stop // 32)
-        if turn.piece.fill(memoryview(data)[_ROOM:stop]) != turn.piece.size:
-            raise bad_file(self._path, "is damaged, or was truncated while it was being read")
-        before, start = turn.before.result(), _ROOM + turn.header_bytes
-        if len(before) > start:
-            data = bytearray().join([before, memoryview(data)[start:stop]])
-            return data, 0, len(data)
-        data[start - len(before) : start] = before
-        return data, start - len(before), stop
+    def _decode(self, piece: Piece) -> _Part:
+        form, data = self._form, vars(self._own).setdefault("data", bytearray())
+        head, body, held = None, [], 0  # the first `held` bytes of `data` are not decoded yet
+        with piece.open() as stream:
+            for left in range(piece.size, 0, -_STEP_BYTES):
+                stop = held + min(left, _STEP_BYTES)
+                if stop > len(data):
+                    data = self._own.data = data[:held].ljust(stop + stop // 8)
+                if stream.readinto(memoryview(data)[held:stop]) != stop - held:
+                    raise bad_file(self._path, "is damaged, or was truncated while it was being read")
+                start, held = form.first_record(data, stop) if head is None else 0, stop
+                if start is None:
+                    continue
+                head = bytes(data[:start]) if head is None else head
+                try:
+                    body.append(form.decode(data, start, end := form.end_of_records(data, start, stop)))
+                except BadRecord:
+                    return _Part(piece, b"", None, b"")
+                data[: stop - end], held = data[end:stop], stop - end
+        rest = bytes(data[:held])
+        return _Part(piece, rest, [], b"") if head is None else _Part(piece, head, body, rest)

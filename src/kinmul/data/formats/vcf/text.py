@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.data.calls import NO_COPY
+from kinmul.data.calls import NO_COPY, UNUSUAL
 from kinmul.data.formats.vcf import plain
 from kinmul.data.formats.vcf.records import COLUMNS, MOST_RECORD_BYTES, BadRecord, Rules, sample_names
 from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, is_utf8
@@ -46,6 +46,10 @@ class Text:
         """What messages call a record."""
         return f"line {self._header_lines + number + 1:,}"
 
+    def first_record(self, data: bytearray, stop: int) -> int | None:
+        """Where a record seems to begin, in bytes that may start in the middle of one."""
+        return data.find(b"\n", 0, stop) + 1 or None
+
     def end_of_records(self, data: bytearray, start: int, stop: int) -> int:
         """Where the last whole record ends."""
         end = max(start, data.rfind(b"\n", start, stop) + 1)
@@ -63,7 +67,7 @@ class Text:
         blank = set()
         for row in doubtful:
             line = text[lines.bounds[row] : lines.bounds[row + 1]]
-            if lines.kinds[row] == plain.UNUSUAL and bytes(line).isspace():
+            if lines.kinds[row] == UNUSUAL and bytes(line).isspace():
                 blank.add(row)
                 continue
             try:
@@ -91,7 +95,7 @@ class Text:
         if b"\0" in line:
             raise ValueError("is damaged: it has a NUL byte")
         line, expected = line.rstrip(b"\r\n "), len(COLUMNS) + len(self.samples)
-        if kind == plain.UNUSUAL and line.count(b"\t") + 1 != expected:
+        if kind == UNUSUAL and line.count(b"\t") + 1 != expected:
             line = line.rstrip()
             if (found := line.count(b"\t") + 1) != expected:
                 raise ValueError(f"has {found:,} columns where {expected:,} belong")

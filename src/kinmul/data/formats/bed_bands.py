@@ -1,0 +1,118 @@
+"""Reads the samples of large .bed files where they lie, so that an upload needs no scratch file to wait for.
+
+A band is a few thousand samples, and costs one read for each marker. The next band is read while this one is
+being sent. journal/reading-near-the-floor.md has the race against the scratch file.
+"""
+
+import threading
+import time
+from collections.abc import Iterable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import groupby
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data.chunks import chunk_rows, row_bytes
+from kinmul.data.formats import bed
+from kinmul.data.native import library
+from kinmul.data.packing import transpose
+from kinmul.data.panel import Slab, Versions, slab_markers
+from kinmul.data.rows.transposed import Transposed
+from kinmul.data.threads import in_order, reserve, threads_for
+
+BAND_BYTES = 64 << 20
+LEAST_READ_BYTES = 512  # with less, the system calls cost more than a scratch file does
+SLOWEST_READ_S = 20e-6  # a read from the system's cache takes 1 µs, and one from a disk at least 50
+_KEPT_BANDS = 3  # the chunks that are under way lie in two, and one is read ahead
+_STEP = 2048  # markers that one thread reads and turns at a time
+
+
+def suits(paths: Sequence[Path], samples: int) -> bool:
+    """Whether these are .bed files that are larger than the bands, and of few enough markers."""
+    if not (library.usable() and all(path.suffix == ".bed" for path in paths)):
+        return False
+    size = sum(path.stat().st_size for path in paths)
+    return _KEPT_BANDS * BAND_BYTES < size <= row_bytes(samples) * (BAND_BYTES // LEAST_READ_BYTES)
+
+
+def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], samples: int) -> "Bands | Transposed":
+    """Goes through the slabs, which checks the files and brings them into the system's cache if they fit."""
+    versions = Versions(path.absolute() for path in paths)
+    if not (places := [slab.place for slab in slabs if slab.place and slab.markers]):
+        return Transposed([], samples)
+    bands = Bands(places, samples, versions)
+    return bands if bands.is_quick() else bands.copied()
+
+
+class Bands:
+    def __init__(
+        self, places: list[tuple[Path, NDArray[np.int64]]], samples: int, versions: Versions
+    ) -> None:
+        """`places` say in which file each marker is, and at which byte."""
+        self._paths = [each for path, offsets in places for each in [path.absolute()] * len(offsets)]
+        self._offsets = np.concatenate([offsets for _, offsets in places])
+        self.samples, self.markers, self._versions = samples, len(self._paths), versions
+        step = max(4, chunk_rows(self.markers))
+        self._height = step * max(1, BAND_BYTES // (step * row_bytes(self.markers)))
+        self._bands: dict[int, Future[Packed]] = {}
+        self._lock = threading.Lock()
+
+    def is_quick(self) -> bool:
+        """Times small reads of the first markers, which a cache that is too small has lost by now."""
+        markers = range(min(self.markers, 256))
+
+        def seconds(top: int) -> float:
+            began = time.perf_counter()
+            self._read(markers, top, 4)
+            return time.perf_counter() - began
+
+        # Two places, since this thread may have had to wait for a core.
+        return min(seconds(0), seconds(self.samples // 8 * 4)) < len(markers) * SLOWEST_READ_S
+
+    def copied(self) -> Transposed:
+        groups = self._groups(slab_markers(row_bytes(self.samples)))
+        return Transposed((self._read(markers, 0, self.samples) for markers in groups), self.samples)
+
+    def packed(self, lo: int, hi: int) -> Packed:
+        parts = [np.empty((0, row_bytes(self.markers)), np.uint8)]
+        for top in range(lo - lo % self._height, hi, self._height):
+            band = self._band(top)
+            if top + self._height < self.samples:
+                self._band(top + self._height)
+            parts.append(band.result()[max(0, lo - top) : hi - top])
+        return np.concatenate(parts)  # a copy, so that a chunk that is slow to send holds no whole band
+
+    def _band(self, top: int) -> Future[Packed]:
+        with self._lock:
+            if not (band := self._bands.pop(top, None)):
+                helper = ThreadPoolExecutor(1, thread_name_prefix="kinmul-band")
+                band = helper.submit(self._load, top)
+                helper.shutdown(wait=False)
+            self._bands[top] = band
+            while len(self._bands) > _KEPT_BANDS:
+                del self._bands[next(iter(self._bands))]
+            return band
+
+    def _load(self, top: int) -> Packed:
+        band = reserve(min(self._height, self.samples - top), row_bytes(self.markers))
+
+        def fill(markers: range) -> None:
+            out = band[:, markers.start // 4 : row_bytes(markers.stop)]
+            transpose(self._read(markers, top, len(band)), len(band), out)
+
+        list(in_order(fill, self._groups(_STEP), threads_for(_STEP * row_bytes(len(band)))))
+        self._versions.refuse_change()
+        return band
+
+    def _groups(self, step: int) -> list[range]:
+        return [range(first, min(first + step, self.markers)) for first in range(0, self.markers, step)]
+
+    def _read(self, markers: range, top: int, samples: int) -> Packed:
+        parts, first = [], markers.start
+        for path, run in groupby(self._paths[markers.start : markers.stop]):
+            offsets = self._offsets[first : (first := first + len(list(run)))]
+            parts.append(bed.read_calls(path, offsets + top // 4, row_bytes(samples)))
+        return parts[0] if len(parts) == 1 else np.concatenate(parts)

@@ -1,0 +1,144 @@
+/* Packs, counts and transposes two-bit codes. The twins are in packing.py, calls.py and formats/. */
+#include <errno.h>
+#include <unistd.h>
+
+#include "codes.h"
+
+static const uint64_t LOW_BITS = 0x5555555555555555;
+
+typedef uint64_t Words __attribute__((vector_size(32)));
+
+/* Exchanges the two off-diagonal quarters of every square of 2 * `half` codes, in two of its rows. */
+INLINE void exchange(Words *upper, Words *lower, int half) {
+    Words change = (*upper >> 2 * half ^ *lower) & UINT64_MAX / ((UINT64_C(1) << 2 * half) + 1);
+    *lower ^= change;
+    *upper ^= change << 2 * half;
+}
+
+/* Transposes four squares of 32 codes, one in each word, in two passes that fit the registers. */
+INLINE void turn_squares(Words rows[32]) {
+    for (Words *some = rows; some < rows + 32; some += 8)
+#pragma GCC unroll 3
+        for (int half = 1; half < 8; half *= 2)
+#pragma GCC unroll 8
+            for (int row = 0; row < 8; row++)
+                if (!(row & half)) exchange(some + row, some + row + half, half);
+    for (Words *some = rows; some < rows + 8; some++) {
+        exchange(some, some + 8, 8), exchange(some + 16, some + 24, 8);
+        exchange(some, some + 16, 16), exchange(some + 8, some + 24, 16);
+    }
+}
+
+INLINE void copy_up_to(i64 most, void *to, const void *from, i64 bytes) {
+    if (bytes == most) memcpy(to, from, most); /* which needs no call */
+    else for (i64 at = 0; at < bytes; at++) ((volatile u8 *)to)[at] = ((const u8 *)from)[at];
+}
+
+VECTORISED int transpose(const u8 *in, i64 in_step, i64 rows, i64 columns, u8 *out, i64 out_step) {
+    enum { TALL = 256, WIDE = 4 * sizeof(Words) }; /* codes, so that a row of the result is a cache line */
+    Words squares[32] = {0};
+    uint64_t turned[WIDE][TALL / 32];
+    for (i64 left = 0; left < columns; left += WIDE)
+        for (i64 top = 0; top < rows; top += TALL) {
+            i64 height = least(TALL, rows - top), width = least(WIDE, columns - left);
+            const u8 *from = in + top * in_step + left / 4;
+            for (int group = 0; 32 * group < height; group++) {
+                for (int row = 0; row < 32; row++, from += in_step)
+                    if (32 * group + row < height) {
+                        __builtin_prefetch(from + 128, 0, 2);
+                        copy_up_to(WIDE / 4, squares + row, from, (width + 3) / 4);
+                    } else squares[row] = ~(Words){0};
+                turn_squares(squares);
+                for (int row = 0; row < 32; row++)
+                    for (int word = 0; word < 4; word++) turned[32 * word + row][group] = squares[row][word];
+            }
+            for (i64 row = 0; row < width; row++)
+                copy_up_to(TALL / 4, out + (left + row) * out_step + top / 4, turned[row], (height + 3) / 4);
+        }
+    return 0;
+}
+
+/* For each row, counts the codes that have their low bit set, their high bit, and both. */
+VECTORISED int count_in_rows(const u8 *in, i64 step, i64 rows, i64 bytes, i64 *counts) {
+    for (i64 row = 0; row < rows; row++, in += step) {
+        i64 odd = 0, large = 0, both = 0;
+        for (i64 at = 0; at < bytes; at += 8) {
+            uint64_t word = 0;
+            if (at + 8 <= bytes) memcpy(&word, in + at, 8);
+            else for (i64 last = at; last < bytes; last++) word = word << 8 | in[last];
+            odd += __builtin_popcountll(word & LOW_BITS);
+            large += __builtin_popcountll(word & ~LOW_BITS);
+            both += __builtin_popcountll(word & word >> 1 & LOW_BITS);
+        }
+        counts[row] = odd, counts[rows + row] = large, counts[2 * rows + row] = both;
+    }
+    return 0;
+}
+
+/* Adds the same three counts for each column. At most 255 rows, whose count fits a byte. */
+VECTORISED int count_in_columns(const u8 *in, i64 step, i64 rows, i64 bytes, i64 *counts) {
+    for (i64 left = 0; left < bytes; left += sizeof(Words)) {
+        Words sums[3][4] = {0};
+        i64 width = least(sizeof(Words), bytes - left);
+        for (i64 top = 0; top < rows; top += 3) {
+            Words threes[3] = {0}; /* three rows add up within the two bits of each code */
+            for (i64 row = top; row < least(top + 3, rows); row++) {
+                Words codes = {0};
+                copy_up_to(sizeof(Words), &codes, in + row * step + left, width);
+                Words odd = codes & LOW_BITS, large = codes >> 1 & LOW_BITS;
+                threes[0] += odd, threes[1] += large, threes[2] += odd & large;
+            }
+            for (int kind = 0; kind < 3; kind++)
+                for (int place = 0; place < 4; place++)
+                    sums[kind][place] += threes[kind] >> 2 * place & 0x0303030303030303;
+        }
+        for (int kind = 0; kind < 3; kind++)
+            for (i64 at = 0; at < width; at++)
+                for (int place = 0; place < 4; place++)
+                    counts[4 * (kind * bytes + left + at) + place] += ((u8 *)&sums[kind][place])[at];
+    }
+    return 0;
+}
+
+/* PLINK's 0, 1, 2 and 3 stand for two copies of allele 1, a missing call, one copy and none. */
+VECTORISED int recode_bed(u8 *calls, i64 bytes) {
+    for (i64 at = 0; at < bytes; at++) calls[at] ^= (calls[at] >> 1 & 0x55) ^ 0xAA;
+    return 0;
+}
+
+/* Packs genotypes. Returns 1 at a value that is neither 0, 1, 2 nor one that marks a missing call. */
+#define PACK(name, type, is_missing)                                                              \
+    VECTORISED int name(const u8 *in, i64 in_step, i64 rows, i64 columns, u8 *out, i64 out_step) { \
+        u8 codes[RUN + 3], wrong = 0;                                                             \
+        for (i64 row = 0; row < rows && !wrong; row++)                                            \
+            for (i64 left = 0; left < columns; left += RUN) {                                     \
+                const type *values = (const type *)(in + row * in_step) + left;                   \
+                i64 count = least(RUN, columns - left);                                           \
+                for (i64 at = 0; at < count; at++) {                                              \
+                    type x = values[at];                                                          \
+                    codes[at] = (x == 1) | (x == 2) * 2 | (is_missing) * MISSING;                 \
+                    wrong |= (codes[at] == 0) & (x != 0);                                         \
+                }                                                                                 \
+                pack_run(codes, count, out + row * out_step + left / 4);                          \
+            }                                                                                     \
+        return wrong;                                                                             \
+    }
+#define MARKED ((x == -1) | (x == -9) | (x == -127))
+PACK(pack_uint8, u8, 0)
+PACK(pack_int8, int8_t, MARKED)
+PACK(pack_int16, int16_t, MARKED)
+PACK(pack_int32, int32_t, MARKED)
+PACK(pack_int64, i64, MARKED)
+PACK(pack_float32, float, MARKED | (x != x))
+PACK(pack_float64, double, MARKED | (x != x))
+
+/* Fills each row from its own place in a file. Returns errno, or -1 if the file ends first. */
+int read_rows(i64 file, const i64 *offsets, i64 rows, i64 bytes, u8 *out, i64 step) {
+    for (i64 row = 0; row < rows; row++)
+        for (i64 done = 0; done < bytes;) {
+            i64 count = pread(file, out + row * step + done, bytes - done, offsets[row] + done);
+            if (count > 0) done += count;
+            else if (!count || errno != EINTR) return count ? errno : -1;
+        }
+    return 0;
+}

@@ -1,0 +1,153 @@
+/* Decodes the usual records of VCF, BCF and VCF Zarr, and only marks the others. See formats/vcf/plain.py. */
+#include "codes.h"
+
+enum { DOSAGES = 2, FRACTIONAL = 3, UNUSUAL = 4 }; /* kinds of record, beyond the largest allele */
+enum { NO_ALLELE = (u8)('.' - '0'), FRACTION = 4, NO_NUMBER = 5 };
+
+INLINE u8 kind_of(u8 seen) { return seen > 1 ? UNUSUAL : seen; }
+
+/* Packs rows of two bytes a sample, which begin at `starts`. A byte is an allele's number or -1, but in BCF
+   twice that number from 1, plus the phase. */
+VECTORISED int decode_pairs(const u8 *data, const i64 *starts, i64 rows, i64 samples, i64 is_bcf, u8 *out,
+                            i64 step, u8 *kinds) {
+    u8 codes[RUN + 3];
+    for (i64 row = 0; row < rows; row++) {
+        u8 seen = 0;
+        for (i64 left = 0; left < samples; left += RUN) {
+            const u8 *pairs = data + starts[row] + 2 * left;
+            i64 count = least(RUN, samples - left);
+            for (i64 at = 0; at < count; at++) {
+                u8 first = pairs[2 * at], second = pairs[2 * at + 1];
+                if (is_bcf) first = (first >> 1) - 1, second = (second >> 1) - 1;
+                codes[at] = code_of(first, second, 0xFF, &seen);
+            }
+            pack_run(codes, count, out + row * step + left / 4);
+        }
+        kinds[row] = kind_of(seen);
+    }
+    return 0;
+}
+
+/* Entries such as "0/1", four bytes apart. The last is followed by the line's end, and not by a tab. */
+INLINE u8 decode_even(const u8 *text, i64 samples, u8 *out) {
+    u8 codes[RUN + 3], seen = 0;
+    i64 tabs = 0;
+    for (i64 left = 0; left < samples; left += RUN) {
+        const u8 *some = text + 4 * left;
+        i64 count = least(RUN, samples - left);
+        uint16_t more = 0;
+        for (i64 at = 0; at < count; at++) {
+            codes[at] = code_of(some[4 * at] - '0', some[4 * at + 2] - '0', NO_ALLELE, &seen);
+            seen |= -((some[4 * at + 1] != '/') & (some[4 * at + 1] != '|'));
+            more += some[4 * at + 3] == '\t';
+        }
+        pack_run(codes, count, out + left / 4);
+        tabs += more;
+    }
+    return tabs == samples - 1 && text[4 * samples - 1] != '\t' ? kind_of(seen) : UNUSUAL;
+}
+
+/* The next two take a field from `*text` on. They stop at a line break, so they stay within the line. */
+INLINE u8 take_call(const u8 **text, u8 *seen) {
+    const u8 *at = *text;
+    u8 first = at[0] - '0', second = first; /* a haploid call counts as homozygous */
+    if (at[0] >= '.' && (at[1] == '/' || at[1] == '|')) second = (at += 2)[0] - '0';
+    *text = at + (at[0] >= '.');
+    return code_of(first, second, NO_ALLELE, seen);
+}
+
+INLINE u8 take_dosage(const u8 **text) {
+    const u8 *at = *text;
+    u8 whole = *at++ - '0', decimals = 0;
+    if (whole == NO_ALLELE) return *text = at, MISSING;
+    if (whole > 2) return NO_NUMBER;
+    if (*at == '.')
+        while ((u8)(*++at - '0') < 10) decimals |= *at - '0';
+    if (at - *text > 12) return NO_NUMBER; /* so many digits could round to a whole number */
+    return *text = at, decimals ? FRACTION : whole;
+}
+
+/* The first tab from `at` on, or `end`. */
+INLINE const u8 *next_tab(const u8 *at, const u8 *end) {
+    for (uint64_t word; end - at >= 8; at += 8) {
+        memcpy(&word, at, 8);
+        word ^= 0x0909090909090909;
+        uint64_t found = (word - 0x0101010101010101) & ~word & 0x8080808080808080;
+        if (found) return at + __builtin_ctzll(found) / 8;
+    }
+    while (at < end && *at != '\t') at++;
+    return at;
+}
+
+/* Entries of any length. `gt`, `ds` and `hds` are the places of those fields in an entry, or -1. */
+INLINE u8 decode_uneven(const u8 *at, const u8 *end, i64 samples, i64 gt, i64 ds, i64 hds, u8 *out) {
+    u8 codes[RUN + 3], seen = 0, fractional = 0;
+    i64 last = -least(-gt, least(-ds, -hds));
+    for (i64 left = 0; left < samples; left += RUN) {
+        i64 count = least(RUN, samples - left);
+        for (i64 sample = 0; sample < count; sample++) {
+            if (at > end) return UNUSUAL;
+            const u8 *stop = next_tab(at, end);
+            codes[sample] = MISSING;
+            for (i64 field = 0; field <= last && at <= stop; field++, at++) {
+                if (field == gt) codes[sample] = take_call(&at, &seen);
+                else if (field == ds || field == hds) {
+                    u8 dosage = take_dosage(&at), other = 0;
+                    if (field == hds && *at == ',') at++, other = take_dosage(&at);
+                    if (dosage == NO_NUMBER || other == NO_NUMBER) return UNUSUAL;
+                    if (field == hds && (dosage == 2 || other == 2)) return UNUSUAL;
+                    fractional |= dosage == FRACTION || other == FRACTION;
+                    if (gt < 0) codes[sample] = dosage & 3;
+                } else while (at < stop && *at != ':') at++;
+                if (at < stop && *at != ':') return UNUSUAL;
+            }
+            at = stop + 1;
+        }
+        pack_run(codes, count, out + left / 4);
+    }
+    return at <= end || seen > 1 ? UNUSUAL : fractional ? FRACTIONAL : gt < 0 ? DOSAGES : seen;
+}
+
+/* The place of a key among those of FORMAT, or -1. */
+static i64 place_of(const char *key, const u8 *at, const u8 *end) {
+    for (i64 place = 0, size = strlen(key); at <= end; place++, at++) {
+        const u8 *start = at;
+        while (at < end && *at != ':') at++;
+        if (at - start == size && !memcmp(start, key, size)) return place;
+    }
+    return -1;
+}
+
+int count_lines(const u8 *at, i64 bytes) {
+    int count = 0;
+    for (const u8 *end = at + bytes; at < end && (at = memchr(at, '\n', end - at)); at++) count++;
+    return count;
+}
+
+/* Decodes lines that each end in a line break. Returns the bytes that it has written to `labels`: at most
+   the text's, and five more for each line. */
+VECTORISED int decode_lines(const u8 *text, i64 bytes, i64 samples, i64 hard_calls, i64 *bounds, u8 *labels,
+                            u8 *out, i64 step, u8 *kinds) {
+    u8 *label = labels;
+    for (const u8 *line = text, *next; line < text + bytes; line = next, out += step, kinds++) {
+        const u8 *end = memchr(line, '\n', text + bytes - line), *columns[10] = {line};
+        *++bounds = (next = end + 1) - text;
+        while (end > line && (end[-1] == '\r' || end[-1] == ' ' || end[-1] == '\t')) end--;
+        int found = 0;
+        while (found < 9 && (columns[found + 1] = next_tab(columns[found], end) + 1) <= end) found++;
+        i64 size = found == 9 ? columns[5] - line : 5;
+        label = (u8 *)memcpy(label, found == 9 ? line : (const u8 *)"\t\t\t\t\t", size) + size;
+        *kinds = UNUSUAL;
+        if (found < 9 || *line == '#' || memchr(line, 0, end - line)) continue;
+
+        const u8 *keys = columns[8], *entries = columns[9];
+        i64 gt = place_of("GT", keys, entries - 1), ds = -1, hds = -1;
+        if (gt < 0 || !hard_calls) ds = place_of("DS", keys, entries - 1);
+        if (gt >= 0 && !hard_calls) hds = place_of("HDS", keys, entries - 1);
+        if (gt == 0 && ds < 0 && hds < 0) {
+            if (end - entries == 4 * samples - 1) *kinds = decode_even(entries, samples, out);
+            if (*kinds == UNUSUAL) *kinds = decode_uneven(entries, end, samples, 0, -1, -1, out);
+        } else if (gt >= 0 || ds >= 0) *kinds = decode_uneven(entries, end, samples, gt, ds, hds, out);
+    }
+    return label - labels;
+}
