@@ -15,6 +15,7 @@ from typing import Self
 
 import psutil
 from blake3 import blake3
+from msgspec.structs import replace
 from obstore.store import S3Store
 
 from kinmul.bundled.ceph import reports, rules
@@ -22,6 +23,7 @@ from kinmul.config import Config, Node
 from kinmul.ops import configure
 from kinmul.store import keys
 from kinmul.store.client import Store, connect
+from kinmul.supervision import ports
 from kinmul.supervision.children import alive
 from kinmul.supervision.private_files import save_config
 from tests import health, logs, needs
@@ -77,6 +79,13 @@ class Stores:
 
     def node(self, name: str) -> Node:
         return next(node for node in self.config.nodes if node.name == name)
+
+    def add_nodes(self, count: int) -> list[str]:
+        """To the configuration, which a running node does not read again."""
+        blocks, names = ports.free_blocks(), [f"store-{len(self.names) + n}" for n in range(count)]
+        new = (Node(name=name, role="store", host=configure.LOOPBACK, port=next(blocks)) for name in names)
+        self.config = replace(self.config, nodes=(*self.config.nodes, *new))
+        return names
 
     def url(self, name: str) -> str:
         return self.config.store_urls[self.names.index(name)]

@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from kinmul.bundled.ceph import rules
+from kinmul.bundled.ceph import placement, rules
 from kinmul.bundled.ceph.reports import Group, Report
 from kinmul.config import Node
 
@@ -13,7 +13,7 @@ A, B, C, D = NODES = [Node(name=f"store-{n}", role="store", host=f"host-{n}", po
 
 
 def all_groups(states: str, acting: tuple[int, ...] = (0, 1, 2), epoch: int = 10) -> tuple[Group, ...]:
-    names = [f"{pool}.{n:x}" for pool, count in enumerate(rules.POOLS.values()) for n in range(count)]
+    names = [f"{pool}.{n:x}" for pool, count in enumerate(placement.pools(3).values()) for n in range(count)]
     return tuple(Group(name, frozenset(states.split("+")), epoch, acting, 100) for name in names)
 
 

@@ -1,20 +1,19 @@
-"""Making the pools and the bucket, and setting its quota. Every step is safe to repeat."""
+"""Making the pools and the bucket, and keeping their settings up to date. Every step is safe to repeat."""
 
 import base64
+import contextlib
 import email.utils
 import hmac
 import json
 import logging
 import math
 import ssl
-import sys
 import time
 
 import httpx
 
-from kinmul.bundled.ceph import index, rules
-from kinmul.bundled.ceph.programs import COMMAND_S, RUN, Ceph, secret
-from kinmul.bundled.ceph.rules import POOLS
+from kinmul.bundled.ceph import librados, placement, rules
+from kinmul.bundled.ceph.programs import COMMAND_S, COPIES, RUN, Ceph, CommandFailed, number, secret
 from kinmul.config import Config, Node
 from kinmul.supervision.children import Child, Children
 from kinmul.supervision.private_files import write_private
@@ -22,19 +21,23 @@ from kinmul.supervision.private_files import write_private
 log = logging.getLogger(__name__)
 
 QUOTA_STEP = 0.02  # a smaller change of the room is not worth a new quota
+SETTLE_S = 3  # after which the reports show what an order to the monitors has changed
 OWNER, USER = "owner", "kinmul"
 # RGW 16 obeys these although no signature covers them. docs/ceph.md says what could be done with them.
 _UNSIGNED = ("copy-source", "acl", "grant-full-control")
 _UNSIGNED_GRANTS = ("grant-read", "grant-read-acp", "grant-write", "grant-write-acp")
 
 
-def make_pools(ceph: Ceph) -> None:
-    ceph.run(*(["ceph", "osd", "pool", "create", name, str(groups)] for name, groups in POOLS.items()))
+def make_pools(config: Config, ceph: Ceph) -> None:
+    pools = placement.pools(len(config.nodes_of("store")))
+    ceph.run(*(["ceph", "osd", "pool", "create", name, str(groups)] for name, groups in pools.items()))
 
 
 def require_copies(ceph: Ceph, copies: int) -> None:
     """Lets a placement group serve only while so many of its OSDs are up."""
-    ceph.run(*(["ceph", "osd", "pool", "set", name, "min_size", str(copies)] for name in POOLS))
+    ceph.run(
+        *(["ceph", "osd", "pool", "set", name, "min_size", str(copies)] for name in placement.pools(COPIES))
+    )
 
 
 def make_users(config: Config, ceph: Ceph) -> None:
@@ -57,8 +60,8 @@ def make_users(config: Config, ceph: Ceph) -> None:
 def make_bucket(config: Config, node: Node, ceph: Ceph, quota: int) -> None:
     """The policy comes last, and without it the user can store nothing."""
     _put(config, node, config.bucket, "")
-    shards = ceph.output_of(["rados", f"--pool={index.POOL}", "ls"], COMMAND_S).decode().split()
-    ceph.run([sys.executable, "-I", index.__file__, *shards], _setting_quota(config, quota))
+    shards = ceph.output_of(["rados", f"--pool={librados.INDEX_POOL}", "ls"], COMMAND_S).decode().split()
+    ceph.run(librados.command("remember-writes", shards), _setting_quota(config, quota))
     ceph.run(["radosgw-admin", "quota", "enable", f"--bucket={config.bucket}"])
     _put(config, node, f"{config.bucket}?policy", json.dumps(_policy(f"arn:aws:s3:::{config.bucket}")))
 
@@ -77,16 +80,22 @@ class _Setting:
         self._value = -1
 
     def _follow(self, value: int, argv: list[str], step: float = 0) -> None:
+        if not self._is_busy() and abs(value - self._value) > step * value:
+            self._begin(argv)
+            self._value = value
+
+    def _begin(self, argv: list[str]) -> None:
+        self._command, self._began = self._ceph.begin(self._name, argv), time.monotonic()
+
+    def _is_busy(self) -> bool:
         if command := self._command:
             if command.alive and time.monotonic() < self._began + COMMAND_S:
-                return
+                return True
             self._end_command()
             if command.process.returncode:
                 log.warning("the %s is not set yet: %s", self._name, command.last_words())
                 self._value = -1
-        if abs(value - self._value) > step * value:
-            self._command = self._ceph.begin(self._name, argv)
-            self._value, self._began = value, time.monotonic()
+        return False
 
     def _end_command(self) -> None:
         if self._command:
@@ -124,6 +133,66 @@ class Refilling(_Setting):
         self._due_at = min(self._due_at, now + self._after_s) if rules.lack_an_osd(reports) else math.inf
         allowed = now >= self._due_at and rules.may_refill(reports)
         self._follow(allowed, _setting_refilling(allowed))
+
+
+class Spreading(_Setting):
+    """Splits the placement groups as nodes are added, and keeps each node's share in line with its disk."""
+
+    def __init__(self, ceph: Ceph, children: Children) -> None:
+        super().__init__("placement", ceph, children)
+        self._before: placement.Places = {}
+        self._next_look = 0.0
+        self._listed_at, self._counted_in = 0, set[int]()
+
+    def hand_over(self) -> None:
+        super().hand_over()
+        self._before = {}
+
+    def follow(self, reports: rules.Reports) -> None:
+        if self._command:
+            self._next_look = time.monotonic() + SETTLE_S
+        if self._is_busy() or time.monotonic() < self._next_look or not rules.may_move_copies(reports):
+            return
+        with contextlib.suppress(CommandFailed):
+            if orders := self._orders(reports):
+                self._begin(librados.command("tell-monitors", list(map(json.dumps, orders))))
+
+    def _orders(self, reports: rules.Reports) -> list[dict[str, object]]:
+        data = rules.data_groups(reports)
+        now = {group.number: group.up for group in data}
+        sizes = self._sizes(reports, {osd for osds in now.values() for osd in osds})
+        self._before = self._before or now
+        if (wanted := placement.pools(len(sizes)))[placement.DATA_POOL] > len(now):
+            log.info("splitting the placement groups, for %d nodes", len(sizes))
+            return _splitting(wanted)
+        if moves := placement.moves(now, self._before, sizes):
+            log.info("moving %d placement groups, so that each node has its share", len(moves))
+        self._before = {**now, **moves}  # or the next look would take these moves for Ceph's, and undo them
+        return [
+            {"prefix": "osd pg-upmap", "pgid": f"{data[0].pool}.{group:x}", "id": osds}
+            for group, osds in moves.items()
+        ]
+
+    def _sizes(self, reports: rules.Reports, holding: set[int]) -> dict[int, int]:
+        """Of the OSDs that may hold copies. One that holds none may be new, or taken out by an operator."""
+        sizes = {
+            number(n): each.disk_bytes for n, each in reports.items() if each.osd_epoch and each.disk_bytes
+        }
+        if sizes.keys() == holding:
+            return sizes
+        if (epoch := max(report.osd_epoch for report in reports.values())) != self._listed_at:
+            listed = json.loads(self._ceph.output_of(["ceph", "osd", "dump", "--format=json"], SETTLE_S))
+            self._listed_at, self._counted_in = epoch, {each["osd"] for each in listed["osds"] if each["in"]}
+        return {osd: size for osd, size in sizes.items() if osd in holding or osd in self._counted_in}
+
+
+def _splitting(wanted: dict[str, int]) -> list[dict[str, object]]:
+    """Only the index's groups are drawn anew. For the objects, that would move half of them at once."""
+    steps = (librados.INDEX_POOL, "pg"), (librados.INDEX_POOL, "pgp"), (placement.DATA_POOL, "pg")
+    return [
+        {"prefix": "osd pool set", "pool": pool, "var": f"{what}_num_actual", "val": str(wanted[pool])}
+        for pool, what in steps
+    ]
 
 
 def _setting_refilling(allowed: bool) -> list[str]:

@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from kinmul.bundled.ceph import bucket, hanging, reports, rules
+from kinmul.bundled.ceph.board import Board
 from kinmul.bundled.ceph.disk import Disk
 from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, RUN, Ceph, CommandFailed, has_monitor, number
 from kinmul.bundled.ceph.reports import Report
@@ -30,6 +31,7 @@ log = logging.getLogger(__name__)
 LOOK_S, IDLE_LOOK_S = 0.4, 1
 REMIND_S = 30
 PROBE_S = 1
+TELL_ROOM_S = 3  # each time takes a new connection to the ledger
 OSD_START_S = 30  # after an erasure; one that takes longer counts as away
 FAREWELL_S = 10  # in which the other emptied nodes learn that this one is empty too
 # These matter only if `policy.erase_within_s` is a minute or two, when the nodes would do little else.
@@ -70,14 +72,16 @@ class Supervisor:
         self._erasing, self._next_erasure = False, 0.0
         self._quota = bucket.Quota(config, self._ceph, children)
         self._refilling = bucket.Refilling(config, self._ceph, children)
+        self._spreading = bucket.Spreading(self._ceph, children)
         self._room: tuple[int, int, int] | None = None
         own = credentials.issue(config, node, RUN, "ceph")
         self._survey = reports.Survey(self._peers, own)
-        self._watch = hanging.Watch(self._ceph.signal_daemons, self._survey.reports)
-        reports.serve(node, own, self._report)
+        self._board = Board(node, self._peers, own, self._report)
+        self._watch = hanging.Watch(self._ceph.signal_daemons, self._board.reports)
+        self._board.start()
         Poll(self._probe_the_disk, PROBE_S)
         if config.external.ledger_dsn or config.nodes_of("ledger"):
-            Poll(lambda: self._room and room.report(config, *self._room), 1)
+            Poll(lambda: self._room and room.report(config, *self._room), TELL_ROOM_S)
 
     def join(self) -> None:
         """Starts the monitor and the OSD."""
@@ -126,7 +130,7 @@ class Supervisor:
 
     def open_gateway(self) -> None:
         """The first node makes the bucket, since two that did so at once would make two zones."""
-        if number(self._node) == 0 and not any(report.in_use for report in self._look().values()):
+        if number(self._node) == 0 and not any(report.in_use for report in self._look_afresh().values()):
             self._insist(self._make_bucket)
         else:
             self._wait(lambda: any(report.in_use for report in self._look().values()))
@@ -141,17 +145,10 @@ class Supervisor:
             self._show_ready(clean and self._gateway_listens())
             if rules.all_groups_are("clean", seen):
                 self._disk.record_room(rules.room(seen)[1])
-            if not seen[self._node].leads:
-                self._room = None
-                self._quota.hand_over()
-                self._refilling.hand_over()
-            elif rules.all_groups_are("active", seen):
-                self._limit_the_bucket(seen)
-            if seen[self._node].leads and len(self._peers) >= COPIES:
-                self._refilling.follow(seen)
-            if seen[self._node].leads and rules.comparison_was_abandoned(self._peers, seen):
-                with contextlib.suppress(CommandFailed):
-                    bucket.require_copies(self._ceph, FEWEST_COPIES)
+            if seen[self._node].leads:
+                self._lead(seen)
+            else:
+                self._hand_over()
             if any(group.unfound for group in rules.groups(seen)):
                 self._drop_stuck_requests()
             if any(report.erasing for report in seen.values()):
@@ -162,6 +159,24 @@ class Supervisor:
                 self._erase()
             catching_up = not clean and all(peer in seen for peer in self._peers)
             self._ceph.pause(LOOK_S if catching_up else IDLE_LOOK_S)
+
+    def _lead(self, seen: rules.Reports) -> None:
+        """What one node does for all. It is the one whose monitor leads."""
+        if rules.all_groups_are("active", seen):
+            self._limit_the_bucket(seen)
+        elif all(
+            rules.comparison_was_abandoned(self._peers, look()) for look in (self._look, self._look_afresh)
+        ):
+            with contextlib.suppress(CommandFailed):
+                bucket.require_copies(self._ceph, FEWEST_COPIES)
+        if len(self._peers) >= COPIES:
+            self._refilling.follow(seen)
+            self._spreading.follow(seen)
+
+    def _hand_over(self) -> None:
+        self._room = None
+        for setting in (self._quota, self._refilling, self._spreading):
+            setting.hand_over()
 
     def _report(self) -> Report:
         """Other threads call this too."""
@@ -182,13 +197,17 @@ class Supervisor:
         )
 
     def _look(self) -> dict[Node, Report]:
-        seen = {self._node: self._report()} | self._survey.reports()
+        seen = {self._node: self._board.post()} | self._board.reports()
         if self._empty and seen[self._node].osd_epoch:
             self._disk.record_joining()
             self._empty = False
         if rules.has_peered(self._node, seen):
             self._caught_up = True
         return seen
+
+    def _look_afresh(self) -> dict[Node, Report]:
+        """Asks every node, so it is only for the moment before a step that must not rest on old news."""
+        return {self._node: self._report()} | self._survey.reports()
 
     def _probe_the_disk(self) -> None:
         with self._watch.writing(), contextlib.suppress(OSError):  # a full disk must not take the node down
@@ -208,16 +227,19 @@ class Supervisor:
                 self._ceph.pause(1)
 
     def _wait_for_the_others(self, rule: Callable[[rules.Reports], str]) -> rules.Reports:
-        """Returns the reports with which the rule was content."""
-        said_at = 0.0
-        while reason := rule(others := self._survey.reports()):
+        """Returns the reports with which the rule was content. Those are fresh ones."""
+        said_at, others = 0.0, self._survey.reports()
+        while reason := rule(others):
             if OVERRIDE.exists():
                 log.warning("not waiting for %s, because of the file %s", reason, OVERRIDE)
                 break
             if reason != self._waiting_for or time.monotonic() > said_at + REMIND_S:
                 log.warning("%s waits for %s", self._node.name, reason)
                 self._waiting_for, said_at = reason, time.monotonic()
+            self._board.post()
             self._ceph.pause(LOOK_S)
+            if not rule(others := self._board.reports()) or OVERRIDE.exists():
+                others = self._survey.reports()
         self._waiting_for = ""
         return others
 
@@ -237,7 +259,7 @@ class Supervisor:
 
     def _make_bucket(self) -> None:
         self._wait(lambda: self._look()[self._node].osd_epoch)
-        bucket.make_pools(self._ceph)
+        bucket.make_pools(self._config, self._ceph)
         self._wait(lambda: rules.all_groups_are("active", self._look()))
         bucket.make_users(self._config, self._ceph)
         self._ceph.start("gateway")
@@ -298,7 +320,9 @@ class Supervisor:
     def _erase(self) -> None:
         """One node at a time: each says that it is about to, and only then looks whether another does."""
         self._erasing = True
-        if any(report.erasing for report in self._survey.reports().values()):
+        seen = self._look_afresh()
+        another = any(report.erasing for node, report in seen.items() if node != self._node)
+        if another or not self._erasure_is_due(seen, rules.is_clean(self._node, seen)):
             self._put_off_erasure(BETWEEN_ERASURES_S + random.uniform(0, 2))
         else:
             self._erase_now()

@@ -48,6 +48,7 @@ _SETTINGS: dict[str, object] = {
     "mon_mgr_mkfs_grace": 10**9,  # or the monitors commit a complaint about that every second
     # By its size, a small disk would be drawn too rarely, and some placement groups would get only two OSDs.
     "osd_crush_initial_weight": 1,
+    "mon_max_pg_per_osd": 10_000,  # the first three nodes of a large store hold all groups until more are up
     "osd_scrub_auto_repair": True,
     # A request must get past a silent node within 10 s. It waits until the monitors have a new quorum, an OSD
     # has reported the silence, and the silent OSD's read lease has run out. Ceph's own timers take over 20 s.
@@ -77,6 +78,8 @@ _SETTINGS: dict[str, object] = {
     "osd_recovery_max_active": 16,
     "osd_async_recovery_min_cost": 1 << 40,  # so an OSD that is catching up counts for new writes at once
     "osd_recovery_sleep_hdd": 0,  # virtual disks claim to rotate, and each object would cost 0.1 s
+    # Or a node would get new copies far faster than it drops those that have moved away.
+    **{f"osd_delete_sleep_{disk}": 0 for disk in ("hdd", "hybrid", "ssd")},
     "osd_memory_target": GIB,
     "bdev_aio_max_queue_depth": 128,  # at 1024, some thirty nodes use up a machine's fs.aio-max-nr
     "bluestore_prefer_deferred_size_hdd": 0,  # or small objects pass through a log, which is not erased

@@ -4,29 +4,23 @@ Ceph's manager would gather most of this, but its figures are seconds old, and i
 node must also be able to ask when there is none.
 """
 
-import asyncio
 import contextlib
 import json
 import socket
 import tempfile
-import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import httpx
 import msgspec
-import uvloop
 
 from kinmul.bundled.ceph.programs import OFFSETS, RUN
 from kinmul.config import Config, Node
-from kinmul.net.listener import Listener
 from kinmul.supervision.credentials import Credentials, issue
 
 ANSWER_S = 2
-PATIENCE_S = 10  # with one caller, who by then has stopped waiting
-REPORTING = 64  # at once
 
 
 class Group(msgspec.Struct, frozen=True):
@@ -40,6 +34,14 @@ class Group(msgspec.Struct, frozen=True):
     degraded: int = 0  # copies that are missing
     unfound: int = 0  # objects of which no running OSD has the newest version
     up: tuple[int, ...] = ()  # the running OSDs on which it belongs, whether or not they have it yet
+
+    @property
+    def pool(self) -> str:
+        return self.id.partition(".")[0]
+
+    @property
+    def number(self) -> int:
+        return int(self.id.partition(".")[2], 16)
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
@@ -108,30 +110,6 @@ def _ask(part: str, command: str, **arguments: str) -> Any:
         with daemon.makefile("rb") as answer:
             return json.loads(answer.read(int.from_bytes(answer.read(4))))
     return {}
-
-
-def serve(node: Node, credentials: Credentials, report: Callable[[], Report]) -> None:
-    """In threads of its own, for as long as the process lives. A caller without a certificate gets none."""
-    listener, loop = Listener(), uvloop.new_event_loop()
-    threads = ThreadPoolExecutor(REPORTING)
-
-    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        listener.vouch_for(writer.get_extra_info("peername"))  # the handshake has ended
-        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, asyncio.LimitOverrunError):
-            async with asyncio.timeout(PATIENCE_S):
-                await reader.readuntil(b"\r\n\r\n")
-                body = msgspec.json.encode(await loop.run_in_executor(threads, report))
-            if not writer.is_closing():
-                writer.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
-
-    async def start() -> None:
-        port, tls = node.port + OFFSETS["report"], credentials.context(server=True)
-        listener.start(
-            node.host, port, lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), answer), tls
-        )
-
-    threading.Thread(target=loop.run_forever, daemon=True).start()
-    asyncio.run_coroutine_threadsafe(start(), loop).result()
 
 
 def of_all(config: Config) -> dict[Node, Report]:

@@ -2,20 +2,12 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import zip_longest
 
+from kinmul.bundled.ceph import placement
 from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, MONITORS, has_monitor, number
 from kinmul.bundled.ceph.reports import Group, Report
 from kinmul.config import Node
-
-# The gateways' pools, and how many placement groups each has.
-POOLS = {
-    ".rgw.root": 1,
-    "default.rgw.log": 1,
-    "default.rgw.control": 1,
-    "default.rgw.meta": 1,
-    "default.rgw.buckets.index": 4,
-    "default.rgw.buckets.data": 32,
-}
 
 # Of the last `WATCHED_S`, for how long a node's small writes to its disk were waiting.
 WATCHED_S, HUNG_AFTER_S, SLOW_AFTER_S = 10, 5, 2.5
@@ -31,9 +23,26 @@ def groups(reports: Reports) -> list[Group]:
     return list({group.id: group for group in told}.values())
 
 
+def _unreported(known: Sequence[Group]) -> int:
+    """How many more groups there are at least. A pool has a power of two, and never shrinks."""
+    sizes: dict[str, int] = {}
+    for group in known:
+        sizes[group.pool] = max(sizes.get(group.pool, 0), group.number + 1)
+    seen = sorted(map(placement.power_of_two, sizes.values()), reverse=True)
+    fewest = sorted(placement.pools(COPIES).values(), reverse=True)
+    return sum(map(max, zip_longest(seen, fewest, fillvalue=0))) - len(known)
+
+
+def data_groups(reports: Reports) -> list[Group]:
+    """Those of the pool that holds the objects, which is the one with the most."""
+    known = groups(reports)
+    [(pool, _)] = Counter(group.pool for group in known).most_common(1)
+    return [group for group in known if group.pool == pool]
+
+
 def all_groups_are(state: str, reports: Reports, since: int = 0) -> bool:
     known = groups(reports)
-    return len(known) >= sum(POOLS.values()) and all(state in g.states and g.epoch >= since for g in known)
+    return not _unreported(known) and all(state in g.states and g.epoch >= since for g in known)
 
 
 def is_clean(node: Node, reports: Reports) -> bool:
@@ -88,7 +97,7 @@ def _counts_on(node: Node, reports: Reports) -> bool:
 def _settled(states: set[str], reports: Reports) -> bool:
     """Whether every placement group is in one of these states, by the newest map that any OSD has."""
     known, newest = groups(reports), max((report.osd_epoch for report in reports.values()), default=0)
-    return len(known) >= sum(POOLS.values()) and all(g.states & states and g.epoch >= newest for g in known)
+    return not _unreported(known) and all(g.states & states and g.epoch >= newest for g in known)
 
 
 def _history_is_settled(reports: Reports) -> bool:
@@ -192,18 +201,23 @@ def room(reports: Reports) -> tuple[int, int, int]:
     """The bytes of objects that the disks could hold, that they can as things are, and that they do hold.
 
     The store is full as soon as one node is, and each node gets the share of the objects that it has of the
-    data pool's groups.
+    data pool's groups, or will have.
     """
-    known = groups(reports)
-    [(pool, size)] = Counter(group.id.partition(".")[0] for group in known).most_common(1)
-    data = [group for group in known if group.id.startswith(f"{pool}.")]
-    held = Counter(osd for group in data for osd in group.acting)
+    size = len(data := data_groups(reports))
+    held = Counter(osd for g in data for osd in g.acting) | Counter(osd for g in data for osd in g.up)
     shares = [(report, held[number(node)] / size) for node, report in reports.items() if held[number(node)]]
     return (
         int(min(report.disk_bytes / share for report, share in shares)),
         int(min(report.capacity_bytes / share for report, share in shares)),
         sum(group.stored_bytes for group in data),
     )
+
+
+def may_move_copies(reports: Reports) -> bool:
+    """Whether all is served, and every node that holds copies is up and has reported its size."""
+    running = {number(node) for node, report in reports.items() if report.osd_epoch and report.disk_bytes}
+    whole = all(len(group.up) == COPIES and running.issuperset(group.up) for group in groups(reports))
+    return whole and _settled({"active"}, reports)
 
 
 def lack_an_osd(reports: Reports) -> bool:
@@ -219,14 +233,17 @@ def may_refill(reports: Reports) -> bool:
 def missing_copies_fit(reports: Reports) -> bool:
     """Whether every running OSD has room for all the copies that are missing, wherever Ceph puts them."""
     known = groups(reports)
-    if len(known) < sum(POOLS.values()):  # nobody reports those that a frozen OSD leads
+    if _unreported(known):  # nobody reports those that a frozen OSD leads
         return False
-    short = [group for group in known if len(group.acting) < COPIES]
-    if not short:
+    if all(len(group.acting) >= COPIES for group in known):
         return True
 
     def most_bytes(osd: int) -> int:
-        return sum(group.stored_bytes for group in known if osd in group.acting or group in short)
+        return sum(
+            group.stored_bytes
+            for group in known
+            if osd in group.acting + group.up or len(group.acting) < COPIES
+        )
 
     return all(most_bytes(number(n)) <= each.capacity_bytes for n, each in reports.items() if each.osd_epoch)
 
@@ -244,7 +261,7 @@ def problems(nodes: Sequence[Node], reports: Reports) -> Iterator[str]:
         elif not report.osd_epoch and not report.erasing:
             yield f"the OSD on {node.name} is not up; see logs/osd.log in its folder"
     known = groups(reports)
-    if stopped := max(len(known), sum(POOLS.values())) - sum("active" in group.states for group in known):
+    if stopped := _unreported(known) + sum("active" not in group.states for group in known):
         yield (
             f"{stopped} placement groups do not serve, so requests wait; bring back the nodes that are away, "
             "and see that all can reach each other"
@@ -259,7 +276,7 @@ def problems(nodes: Sequence[Node], reports: Reports) -> Iterator[str]:
             f"{sum(group.degraded for group in unclean):,} copies of objects are missing, and {len(unclean)} "
             f"placement groups are degraded; take no other node away until all have {COPIES} copies again"
         )
-    if len(nodes) > COPIES and len(known) >= sum(POOLS.values()) and not missing_copies_fit(reports):
+    if len(nodes) > COPIES and not _unreported(known) and not missing_copies_fit(reports):
         yield "the other nodes may lack the room for the missing copies; replace the node, or delete data"
     if any(group.states & {"recovery_toofull", "backfill_toofull"} for group in known):
         yield "a node has no room for the copies that it lacks; delete data, or give it a larger disk"
