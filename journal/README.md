@@ -71,6 +71,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Stock SeaweedFS, alone or as its own cluster](stock-seaweedfs.md), which replaces the store that we had written; the cluster was replaced by the next
 - [Ceph as the replicated store](ceph-as-the-replicated-store.md)
 - [When an emptied or old store node may join](when-a-store-node-may-join.md)
+- [A bundled Ceph that grows](a-ceph-that-grows.md)
 - [Erasing deleted genotypes from Ceph's disks](erasing-from-ceph.md)
 - [Independent store nodes, and two copies written by the client](store-of-independent-nodes.md)
 - [Making the store survive a power cut, and what a write costs](store-durability-and-cost.md)
