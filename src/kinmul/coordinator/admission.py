@@ -86,7 +86,7 @@ class ResolvedSubmission:
             return None
         code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis"}, exclude_none=True)
         fitting = [table for table in stored if all(getattr(table.plan, k) == v for k, v in code.items())]
-        fitting = [table for table in fitting if table.plan.reducer == self._as_planned(table.plan.reducer)]
+        fitting = [table for table in fitting if table.plan.reducer == self._as_planned(self.reducer)]
         if self.asked.split_both:
             fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
