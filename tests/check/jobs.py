@@ -72,6 +72,8 @@ JOBS = {
     "parity": Job("grid", 2, 2, (0, 3, 4, 5), WORDS),
     "parity missing": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, markers=9001, reducer="kinship", missing=True),
     "differences": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, form=Form.DIFFERENCES),
+    "bits": Job("grid", 2, 2, range(4), WORDS, frequency=0.5, form=Form.BITS),
+    "bits parity": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, markers=9001, frequency=0.5, form=Form.BITS),
     "small": Job("grid", 2, 2, (0, 3, 6, 7), WORDS, form=Form.SMALL),
     "grm": Job("grid", 2, 2, range(4), THREE_WORDS, markers=9001, frequency=0.3, reducer="grm", missing=True),
     "grm parity": Job("grid", 2, 2, (0, 3, 4, 5), THREE_WORDS, markers=9001, reducer="grm"),

@@ -58,6 +58,18 @@ _BUGS = {
         "a borrow is counted as a carry": ("= ~add_sixteen(", "= add_sixteen(", "differences"),
         "rows gain the columns' offset": ("slab.centred = NULL;", "", "centred"),
     },
+    "arithmetic/kernel/c/bits/planes.h": {
+        "turned twos are not put right": ("(is_king(share) ? 0 : twos)", "turned_twos", "bits"),
+        "offsets ignore the other side's weights": ("* others * 2", "* 2", "bits parity"),
+    },
+    "arithmetic/kernel/c/bits/counting.h": {
+        "lists of bits padded with a marker": ("end[i] = SLAB * listing->entry", "end[i] = 0", "bits"),
+        "a counter's last carry is lost": ("half_add(to + a, carry[a])", "all(0)", "bits"),
+    },
+    "arithmetic/kernel/c/bits/bits.h": {
+        "twos count once": ("listed == ONES ? 1 : 2", "1", "bits"),
+        "a complement is not put right": ("if (weight < 0) own", "if (0) own", "bits parity"),
+    },
     "arithmetic/kernel/c/terms.h": {
         "lists of terms padded with a marker": ("next[i] = NO_TERMS * TERM_UNIT", "next[i] = 0", "grm"),
         "the usual term is counted twice": ("subtract(x[other + 1], x[0])", "x[other + 1]", "grm"),
@@ -182,7 +194,11 @@ _BUGS = {
             "long parity",
         ),
         "A's coding for B on the grid": ("[1], codings[1])", "[1], codings[0])", "raw missing"),
-        "negative raw entries are lost": ("WIDE // 2] -= WIDE", "WIDE // 2] = 0", "raw missing"),
+        "negative raw entries are lost": (
+            "(entries >> 30) * np.int32(WIDE)",
+            "(entries >> 30) * entries",
+            "raw missing",
+        ),
         "A's weights of terms lost": ("stop) * np.int64(weight)", "stop)", "grm parity"),
         "terms of the first span for all": ("terms[start:end] *", "terms[: end - start] *", "grm rare"),
         "weighted terms are cut to 16 bits": (

@@ -94,9 +94,9 @@ async def test_the_checker_of_a_screened_tile_screens_and_recounts_by_its_own_co
 
 def test_the_two_c_libraries_have_no_header_in_common():
     for folder in (PACKAGE / "arithmetic" / "kernel" / "c", PACKAGE / "check" / "c"):
-        files = list(folder.glob("*.[ch]"))
-        included = {name for file in files for name in re.findall(r'#\s*include\s*"(.*)"', file.read_text())}
-        assert files and included <= {file.name for file in files}
+        files = {file.resolve() for file in folder.rglob("*.[ch]")}
+        names = {file: re.findall(r'#\s*include\s*"(.*)"', file.read_text()) for file in files}
+        assert files and {(file.parent / name).resolve() for file in files for name in names[file]} <= files
 
 
 async def test_the_check_of_a_relationship_matrix_makes_its_own_terms(recorder, tmp_path):

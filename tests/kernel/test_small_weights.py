@@ -156,10 +156,11 @@ def test_tall_shares_are_cut_and_can_be_stopped(kernel, form):
 
 
 @pytest.mark.parametrize(
-    ("p", "spare", "form"), [(2, 0, Form.DIFFERENCES), (2, 1, Form.DIFFERENCES), (3, 0, Form.SMALL)]
+    ("p", "spare", "forms"),
+    [*((2, spare, {Form.BITS, Form.DIFFERENCES}) for spare in (0, 1)), (3, 0, {Form.SMALL})],
 )
 @on_compiled_paths
-def test_a_spare_makes_one_product(kernel, forms_used, p, spare, form):
+def test_a_spare_makes_one_product(kernel, forms_used, p, spare, forms):
     rng = np.random.default_rng(0)
     frequencies = rng.choice([0.1, 0.9], 4096)
     left, right = (
@@ -167,4 +168,4 @@ def test_a_spare_makes_one_product(kernel, forms_used, p, spare, form):
         for side in grid.spare_weights(p, p)[spare]
     )
     kernel.product(left, right, 4096, LARGEST)
-    assert forms_used == [form]
+    assert len(forms_used) == 1 and forms_used[0] in forms

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from kinmul.arithmetic.coding import field, grid
 from kinmul.arithmetic.coding.code import Basis, root_order
 from kinmul.arithmetic.kernel import GenotypeCoding
-from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE
+from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, KING
 from kinmul.data.chunks import MAX_MARKERS
 from kinmul.errors import Refused
 from kinmul.planning import costs
@@ -149,6 +149,9 @@ def products_of(request: Request) -> tuple[Product, ...]:
     if codings and (rounding := request.rounding) and rounding.leaves_out_some(request.a.markers):
         return (*products, Product(CALLED, CALLED, 0, request.a.markers, len(bounds)))  # the pairs' markers
     for left, right in codings:
+        if left == KING:
+            products.append(Product(left, right, -2 * request.a.markers, request.a.markers))
+            continue
         bound = math.isqrt(_square_norm(request.a, left) * _square_norm(request.b, right))  # Cauchy-Schwarz
         products.append(Product(left, right, -bound if min(*left, *right) < 0 else 0, bound))
     return tuple(products)

@@ -10,7 +10,7 @@ from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding import grid
 from kinmul.arithmetic.coding.code import Code
 from kinmul.arithmetic.kernel import GenotypeCoding, Residues, Rows, Share, Stop, Terms
-from kinmul.arithmetic.kernel.operand import MOST_REACH, height, term_reach
+from kinmul.arithmetic.kernel.operand import KING, MOST_REACH, height, term_reach
 
 WIDE = 2**31 - 1  # a prime under which small products are simply integers
 _MOST_TERMS = 1 << 16  # markers times right blocks in one call of the kernel, which copies them: 14 MiB
@@ -69,8 +69,8 @@ def raw_product(
     """The reply at a point on the grid, which is a block of the table as it is."""
     shares = Share([left], [1], codings[0]), Share([right], [1], codings[1])
     entries = kernel.product(*shares, markers, WIDE, stop).view(np.int32)
-    if min(*codings[0], *codings[1]) < 0:
-        entries[entries > WIDE // 2] -= WIDE
+    if min(*codings[0], *codings[1]) < 0 or KING in codings:
+        entries -= (entries >> 30) * np.int32(WIDE)  # those above WIDE // 2
     return entries
 
 

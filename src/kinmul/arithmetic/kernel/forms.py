@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 from enum import IntEnum
 
-from kinmul.arithmetic.kernel.operand import GenotypeCoding, Share
+from kinmul.arithmetic.kernel.operand import KING, GenotypeCoding, Share
 
 REDUCTION = 6  # takes about as long as this many steps
 _ROOM = (1 << 31) - (1 << 17)  # in a 32-bit sum that starts from a loosely reduced 16-bit residue
@@ -17,26 +17,28 @@ _MOST_MARKERS = 1 << 27  # so that sums over the integers, and the terms that co
 class Form(IntEnum):
     """As `enum form` in c/kernel.h."""
 
-    LISTS = 0
-    DIFFERENCES = 1
-    QUADS = 2
-    SMALL = 3
-    BYTES = 4
-    WORDS = 5
-    SPLIT = 6
+    BITS = 0
+    LISTS = 1
+    DIFFERENCES = 2
+    QUADS = 3
+    SMALL = 4
+    BYTES = 5
+    WORDS = 6
+    SPLIT = 7
 
 
 @dataclass(frozen=True)
 class Arithmetic:
     form: Form
     prime: int
-    run: int = 0  # steps of four bytes or two words between reductions; the first three forms have no runs
+    run: int = 0  # steps of four bytes or two words between reductions; the first four forms have no runs
+    group: int = 1  # in BITS: the left rows that are listed together
 
 
 def suits_genotypes(codings: tuple[GenotypeCoding, GenotypeCoding], markers: int, prime: int) -> bool:
-    """Whether LISTS and QUADS can multiply raw blocks seen through these genotype codings."""
+    """Whether BITS can multiply raw blocks with these codings. So can LISTS and QUADS, but for KING."""
     return (
-        all(max(coding) - min(coding) <= 2 for coding in codings)
+        all(max(coding) - min(coding) <= 2 or coding == KING for coding in codings)
         and markers <= _MOST_MARKERS
         and prime < 1 << 31
     )

@@ -2,7 +2,9 @@
 
 import ctypes
 import importlib.util
-from collections.abc import Sequence
+import mmap
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from ctypes import c_int8, c_int32, c_int64, c_void_p
 from functools import cache
 from typing import TypeAlias
@@ -15,10 +17,12 @@ from kinmul.arithmetic.kernel.operand import GenotypeCoding, Packed, Residues, R
 _STOPPED, _NO_MEMORY, _SINGULAR = 1, 2, 3
 Argument: TypeAlias = "ctypes.Structure | ctypes.Array[CResidues] | NDArray[np.generic] | int"
 _OVERREAD = 128  # rows that the kernel may read past a share's last
+_SCRATCH_BYTES, _HUGE_PAGE = 22 << 20, 2 << 20  # the first as in c/kernel.h
+_idle_scratch: list[mmap.mmap] = []
 
 
 class CArithmetic(ctypes.Structure):
-    _fields_ = [("form", c_int32), ("prime", c_int32), ("run", c_int32)]
+    _fields_ = [*((name, c_int32) for name in ("form", "prime", "run", "group")), ("scratch", c_void_p)]
 
 
 class CShare(ctypes.Structure):
@@ -94,6 +98,25 @@ def several(arrays: Sequence[Residues]) -> "ctypes.Array[CResidues]":
     return (CResidues * len(arrays))(*map(residues_of, arrays))
 
 
+@contextmanager
+def scratch() -> Iterator[int]:
+    """Lends the address of scratch space for one call of BITS, which touches 2 to 22 MiB of it.
+
+    There is one for each call that has ever run at once. They are kept, and in huge pages, because fresh
+    memory from malloc made a product a fifth slower.
+    """
+    try:
+        space = _idle_scratch.pop()
+    except IndexError:
+        space = mmap.mmap(-1, _SCRATCH_BYTES + _HUGE_PAGE, flags=mmap.MAP_PRIVATE)
+        with suppress(AttributeError, OSError):  # this system has no huge pages
+            space.madvise(mmap.MADV_HUGEPAGE)
+    try:
+        yield -(-address(np.frombuffer(space, np.uint8)) // _HUGE_PAGE) * _HUGE_PAGE
+    finally:
+        _idle_scratch.append(space)
+
+
 def usable(path: str) -> bool:
     library = _library()
     return library is not None and bool(getattr(library, f"{path}_usable")())
@@ -120,4 +143,7 @@ def _argument(value: Argument) -> object:
 def _library() -> ctypes.CDLL | None:
     """None if the package was installed without a compiler."""
     spec = importlib.util.find_spec("kinmul.arithmetic.kernel._compiled")
-    return ctypes.CDLL(spec.origin) if spec else None
+    library = ctypes.CDLL(spec.origin) if spec else None
+    if library and not hasattr(library, "interface_2"):
+        raise ImportError("the compiled kernel is of another version of kinmul; run `make install`")
+    return library

@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.arithmetic.kernel import forms, library, portable
+from kinmul.arithmetic.kernel import bits, forms, library, portable
 from kinmul.arithmetic.kernel.forms import Arithmetic, Form
 from kinmul.arithmetic.kernel.library import AddressedRows, CArithmetic, CPieces, CShare
 from kinmul.arithmetic.kernel.operand import (
@@ -21,6 +21,7 @@ from kinmul.arithmetic.kernel.operand import (
     Stop,
     Terms,
     height,
+    is_king,
     residue_type,
     term_reach,
 )
@@ -57,6 +58,7 @@ class Native:
     path: str
     columns: int  # in a table of LISTS, which is four panels of QUADS
     prices: Mapping[Form | None, float]  # from benchmarks/kernel.py; None is the fallback
+    bit_cycles: bits.Cycles
 
     def name(self) -> str:
         return self.path
@@ -75,6 +77,8 @@ class Native:
         ways = [*self._block_by_block(left, right, markers, prime)]
         if not (ways and left.raw and right.raw):
             ways += self._in_one_go(left, right, markers, prime)
+        if is_king(left, right):
+            ways = [way for way in ways if way.how.form is Form.BITS]
         way = min(ways, key=lambda way: (way.how.form is not prefer, way.price), default=None)
         if not way or (way.expands and way.price > self.prices[None] and way.how.form is not prefer):
             return portable.product(left, right, markers, prime, stop)
@@ -170,6 +174,9 @@ class Native:
 
     def _for_genotypes(self, left: Share, right: Share, markers: int, prime: int) -> Iterator[_Way]:
         """The ways to multiply two raw shares."""
+        yield self._by_bits(left, right, markers, prime)
+        if is_king(left, right):
+            return
         # The C kernel keeps its left side whole in memory and pads it less, so the shorter one goes there.
         swapped, tall = left.height > right.height, max(left.height, right.height)
         padding = _round_up(tall, self.columns // 4) / tall
@@ -185,6 +192,8 @@ class Native:
         dense = [forms.for_residues(reaches, blocks, prime, exact_bytes=exact_bytes)]
         if forms.suits_integers(left, right, markers, prime):
             dense.append(forms.for_small(sizes, prime, exact_bytes=exact_bytes))
+            if blocks <= bits.LARGEST_GROUP:
+                yield self._by_bits(left, right, markers, prime)
             for swapped, shares in ((False, (left, right)), (True, (right, left))):
                 if forms.suits_differences(*shares, prime):
                     yield self._by_lists(
@@ -193,6 +202,19 @@ class Native:
         for how in filter(None, dense):
             price = self.prices[how.form] * (1 + forms.REDUCTION / how.run)
             yield _Way(how, left.height > right.height, price)
+
+    def _by_bits(self, left: Share, right: Share, markers: int, prime: int) -> _Way:
+        """Priced by a few rows' planes, unless a side is so short that looking would not pay."""
+
+        def factor(share: Share) -> bits.Factor:
+            densities = np.array(bits.COMMON_DENSITIES)
+            if min(left.height, right.height) >= bits.SHORT_SIDE:
+                side = _Side(share, markers, Arithmetic(Form.BITS, prime))
+                library.call(self.path, "bit_densities", side[0 : side.filled], densities)
+            return bits.Factor(share.height, tuple(share.centred_weights(prime)), *densities.tolist())
+
+        price, swapped, group = self.bit_cycles.cheapest(factor(left), factor(right))
+        return _Way(Arithmetic(Form.BITS, prime, group=group), swapped, self.prices[Form.BITS] * price)
 
     def _by_lists(self, how: Arithmetic, left: Share, right: Share, markers: int, *, swapped: bool) -> _Way:
         """Priced by a few rows' lists. A bad guess costs only time."""
@@ -207,12 +229,17 @@ class Native:
 
     def _multiply(self, way: _Way, left: Share, right: Share, markers: int, stop: Stop | None) -> Residues:
         how, swapped = way.how, way.swapped
-        out = np.empty((left.height, right.height), residue_type(how.prime))
         first, second = (_Side(side, markers, how) for side in ((right, left) if swapped else (left, right)))
-        arithmetic, flag = CArithmetic(how.form, how.prime, how.run), (stop or Stop()).flag
-        for rows, columns in _cut(first.height, second.height, how.form):
-            part = library.residues_of(out[columns, rows] if swapped else out[rows, columns])
-            library.call(self.path, "product", arithmetic, first[rows], second[columns], part, swapped, flag)
+        padded = (first.filled, second.filled) != (first.height, second.height)
+        out = (np.zeros if padded else np.empty)((left.height, right.height), residue_type(how.prime))
+        flag = (stop or Stop()).flag
+        with library.scratch() as scratch:
+            arithmetic = CArithmetic(how.form, how.prime, how.run, how.group, scratch)
+            for rows, columns in _cut(first.filled, second.filled, how.form):
+                part = library.residues_of(out[columns, rows] if swapped else out[rows, columns])
+                library.call(
+                    self.path, "product", arithmetic, first[rows], second[columns], part, swapped, flag
+                )
         return out
 
     def _expand(self, way: _Way, left: Share, right: Share, markers: int, stop: Stop | None) -> Residues:
@@ -229,6 +256,7 @@ PATHS = (
         "avx512vnni",
         256,
         {
+            Form.BITS: 1,
             Form.LISTS: 1,
             Form.DIFFERENCES: 1.05,
             Form.QUADS: 2.5,
@@ -238,11 +266,13 @@ PATHS = (
             Form.SPLIT: 17,
             None: 70,
         },
+        bits.Cycles(bits=512, entry=1.65, listing=0.07, reading=0.07, table=16, usual=0.0025),
     ),
     Native(
         "avx2",
         128,
         {
+            Form.BITS: 1,
             Form.LISTS: 1,
             Form.DIFFERENCES: 1.05,
             Form.QUADS: 2.5,
@@ -251,6 +281,7 @@ PATHS = (
             Form.SPLIT: 19,
             None: 50,
         },
+        bits.Cycles(bits=256, entry=1.6, listing=0.25, reading=0.08, table=14, usual=0.005),
     ),
 )
 
@@ -260,6 +291,7 @@ class _Side:
 
     def __init__(self, share: Share, markers: int, how: Arithmetic) -> None:
         self.height = share.height
+        self.filled = max(1, *(height(_unpadded(block)) for block in share.blocks))  # the rest are zeros
         self._share = share
         self._rows = AddressedRows(share.blocks, markers)
         if how.form > Form.SMALL:
@@ -282,7 +314,7 @@ def _terms(share: Share) -> list[tuple[Share, int]]:
 
 
 def _unpadded(rows: Rows) -> Rows:
-    """Without the rows of zeros at the end, whose sums of terms are known."""
+    """Without the rows of zeros at the end, whose sums are known."""
     while rows and isinstance(rows[-1], int):
         rows = rows[:-1]
     return rows
@@ -308,6 +340,9 @@ def _add_multiple(out: Residues, weight: int, term: Residues, prime: int) -> Non
 
 def _cut(short: int, tall: int, form: Form) -> Iterator[tuple[slice, slice]]:
     """Parts of a product that each fit in the scratch space."""
+    if form is Form.BITS:
+        rows, columns = (_even(side, bits.MOST_ROWS, bits.MOST_ROWS) for side in (short, tall))
+        return itertools.product(rows, columns)
     # SPLIT has two lines for a row. Lists are made anew for each part, so their parts had better be wide.
     # DIFFERENCES has half as many sums again, for pairs of tables.
     bands = _even(short, _MOST_LINES // (2 if form in (Form.SPLIT, Form.LISTS, Form.DIFFERENCES) else 1))

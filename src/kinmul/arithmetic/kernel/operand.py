@@ -22,6 +22,14 @@ DOSAGE: GenotypeCoding = (0, 1, 2, 0)
 CALLED: GenotypeCoding = (1, 1, 1, 0)
 HETEROZYGOUS: GenotypeCoding = (0, 1, 0, 0)
 CENTRED: GenotypeCoding = (-1, 0, 1, 0)
+# Not numbers, but a name for KING's HETHET − 2·IBS0 over the markers called in both samples. Both shares
+# must have it. It is the sum of KING_PARTS: each a factor, a left coding and a right coding.
+KING: GenotypeCoding = (0, 1, 2, 3)
+KING_PARTS = (
+    (1, HETEROZYGOUS, HETEROZYGOUS),
+    (-2, (1, 0, 0, 0), (0, 0, 1, 0)),
+    (-2, (0, 0, 1, 0), (1, 0, 0, 0)),
+)
 
 # A number for each marker and each pair of genotypes: (markers, 3, 3). With a missing call it is always 0.
 Terms = NDArray[np.signedinteger]
@@ -78,6 +86,13 @@ class Share:
     def reach(self, prime: int) -> int:
         """How far from zero its entries can be, once they are centred on it."""
         return 2 if self.raw else min(prime // 2, 2 * self.size(prime))
+
+
+def is_king(left: Share, right: Share) -> bool:
+    """Whether the product of these shares is KING's."""
+    if (left.coding == KING) != (right.coding == KING):
+        raise ValueError("the coding KING must be on both sides")
+    return left.coding == KING
 
 
 class Stopped(Exception):

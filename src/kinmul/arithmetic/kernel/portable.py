@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel.forms import Form
 from kinmul.arithmetic.kernel.operand import (
+    KING_PARTS,
     Entries,
     Packed,
     Residues,
@@ -17,6 +19,7 @@ from kinmul.arithmetic.kernel.operand import (
     Stop,
     Terms,
     height,
+    is_king,
     residue_type,
     term_reach,
 )
@@ -37,8 +40,14 @@ def product(
 
     A C kernel takes its cheapest form, or `prefer` if that can multiply these shares. That is for tests.
     """
-    dtype = _float_type(left.reach(prime) * right.reach(prime), prime)
     total = np.zeros((left.height, right.height), np.int64)
+    if is_king(left, right):
+        for factor, a, b in KING_PARTS:
+            total += np.int64(factor) * product(
+                replace(left, coding=a), replace(right, coding=b), markers, prime, stop
+            )
+        return (total % prime).astype(residue_type(prime))
+    dtype = _float_type(left.reach(prime) * right.reach(prime), prime)
     for count, start in enumerate(range(0, markers, SLAB), start=1):
         if stop:
             stop.check()

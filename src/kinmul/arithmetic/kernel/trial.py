@@ -1,5 +1,6 @@
 """What a worker learns about its kernel before it joins: that it is right, and how fast."""
 
+import itertools
 import time
 from dataclasses import dataclass
 
@@ -22,6 +23,7 @@ from kinmul.arithmetic.kernel.operand import (
     CENTRED,
     DOSAGE,
     HETEROZYGOUS,
+    KING,
     GenotypeCoding,
     Packed,
     Share,
@@ -77,6 +79,7 @@ def prove() -> None:
     _prove_raw(short, HETEROZYGOUS, CALLED)
     _prove_spares(short, CENTRED)
     _prove_many_rows(short)
+    _prove_king(short)
     _prove_few_blocks(_draw_rows(_MARKERS[0]))
     _prove_terms(_draw_rows(_MARKERS[0]), 8)
     _prove_terms(short, 150)
@@ -85,8 +88,9 @@ def prove() -> None:
 
 
 def _prove_raw(rows: _Rows, left: GenotypeCoding, right: GenotypeCoding) -> None:
-    # LISTS leaves most markers alone for all eight rows, and turns or centres many for the last four.
-    for form, chosen in ((Form.LISTS, slice(8)), (Form.LISTS, slice(4, 8)), (Form.QUADS, slice(8))):
+    # The lists leave most markers alone for all eight rows, and turn or centre many for the last four.
+    lists = itertools.product((Form.BITS, Form.LISTS), (slice(8), slice(4, 8)))
+    for form, chosen in (*lists, (Form.QUADS, slice(8))):
         shares = [Share([[rows.packed[chosen]]], [1], coding) for coding in (left, right)]
         wanted = rows.times(rows.values(left)[chosen], rows.values(right)[chosen]) % _LARGEST_PRIME
         got = product(shares[0], shares[1], rows.markers, _LARGEST_PRIME, None, form)
@@ -96,6 +100,7 @@ def _prove_raw(rows: _Rows, left: GenotypeCoding, right: GenotypeCoding) -> None
 def _prove_spares(rows: _Rows, coding: GenotypeCoding) -> None:
     """A difference of two blocks, and shares that fill an unsigned and a signed byte."""
     for form, *weights in (
+        (Form.BITS, (1, -1), (1, 2)),
         (Form.DIFFERENCES, (1, -1), (1, 2)),
         (Form.SMALL, (120, -7), (1, -2)),
         (Form.SMALL, (2, 1), (-7, 120)),
@@ -138,11 +143,21 @@ def _prove_many_rows(rows: _Rows) -> None:
     """More than one table or panel of any kernel, in a random order that shows a misplaced row."""
     rng = np.random.default_rng(0)
     tall, short = rng.integers(0, 8, 601), rng.integers(3, 8, 41)
-    for form in (Form.LISTS, Form.QUADS, Form.DIFFERENCES, Form.SMALL):
+    for form in (Form.BITS, Form.LISTS, Form.QUADS, Form.DIFFERENCES, Form.SMALL):
         weights = ((1,), (1,)) if form in (Form.LISTS, Form.QUADS) else ((1, -2), (1, -1))
         (left, a), (right, b) = _mix(rows, tall, weights[0]), _mix(rows, short, weights[1])
         got = product(left, right, rows.markers, _LARGEST_PRIME, None, form)
         _expect("many rows", got, rows.times(a, b)[tall][:, short] % _LARGEST_PRIME)
+
+
+def _prove_king(rows: _Rows) -> None:
+    """HETHET − 2·IBS0. Between them the heights take tables of every width."""
+    scores = np.array([[0, 0, -2, 0], [0, 1, 0, 0], [-2, 0, 0, 0], [0, 0, 0, 0]])
+    wanted = scores[rows.codes[:, None], rows.codes] @ rows.repeats % _LARGEST_PRIME
+    for heights in (801, 301), (41, 601):
+        left, right = (np.random.default_rng(height).integers(0, 8, height) for height in heights)
+        a, b = (Share([[rows.packed[chosen]]], [1], KING) for chosen in (left, right))
+        _expect("KING's product", product(a, b, rows.markers, _LARGEST_PRIME), wanted[left][:, right])
 
 
 def _prove_terms(rows: _Rows, height: int) -> None:
@@ -183,6 +198,7 @@ def rate() -> float:
 
     It is for minor allele frequencies that are log-uniform from 0.01 to 0.5, whichever allele is counted.
     The C kernel takes twice as long on common variants, and up to 2.5 times on any data.
+    It is that of the form LISTS, in which all prices are stated. Large tiles are up to twice as fast.
     """
     rng, markers = np.random.default_rng(0), 16_384
     alleles = rng.random((2, 16, markers), np.float32) < 0.01 * 50 ** rng.random(markers, np.float32)
@@ -198,7 +214,7 @@ def _time(packed: Packed) -> float:
     share, markers = Share([[packed]], [1]), 4 * packed.shape[1]
     start, runs = time.thread_time(), 0
     while (seconds := time.thread_time() - start) < 0.003:
-        product(share, share, markers, _LARGEST_PRIME)
+        product(share, share, markers, _LARGEST_PRIME, None, Form.LISTS)
         runs += 1
     return runs * len(packed) ** 2 * int(markers) / seconds
 

@@ -3,7 +3,7 @@
 #if defined(__x86_64__)
 #include <immintrin.h>
 
-#define TARGET __attribute__((target("avx2")))
+#define TARGET __attribute__((target("avx2,popcnt")))
 #define ENTRY(name) TARGET avx2_##name
 #define OP(name) _mm256_##name
 #define HAS_BYTES 0

@@ -29,10 +29,11 @@ INLINE vec dot_words(vec sum, vec a, vec b) {
 INLINE vec dot_small(vec sum, vec a, vec b) { return dot_bytes(sum, a, b); }
 INLINE vec widen_small(vec sum) { return sum; }
 
-/* Adds a and b to `sum` bit by bit, and returns the carries. */
+/* Adds a and b to `sum` bit by bit, and returns the carries. Those come from the new sum, and this is in
+ * assembly, so that no register is copied. */
 INLINE vec carry_save(vec *sum, vec a, vec b) {
-    *sum = OP(ternarylogic_epi32)(*sum, a, b, 0x96);
-    return OP(ternarylogic_epi32)(a, b, *sum, 0xD4); /* from the new sum, so that no register is copied */
+    __asm__("vpternlogd $0x96, %2, %1, %0; vpternlogd $0xD4, %0, %2, %1" : "+&v"(*sum), "+&v"(a) : "v"(b));
+    return a;
 }
 
 /* Transposes the square of 16-byte lanes in x[0], x[4], x[8] and x[12]. */

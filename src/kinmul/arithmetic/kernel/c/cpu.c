@@ -1,3 +1,6 @@
+/* It changes with kernel.h, so that a library from before a `git pull` is not used. */
+const int interface_2 = 1;
+
 /* Which paths this CPU, and its operating system, can run. */
 #if defined(__x86_64__)
 int avx2_usable(void) { return __builtin_cpu_supports("avx2"); }

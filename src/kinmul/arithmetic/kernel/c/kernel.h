@@ -12,11 +12,13 @@
 #include <unistd.h>
 
 enum status { DONE, STOPPED, NO_MEMORY, SINGULAR };
+enum { SCRATCH_BYTES = 22 << 20 };
 enum flag { GO, STOP, PAUSE }; /* what another thread asks of a product */
 
 /* How factors lie in the vectors. forms.py chooses, and proves the bound on `run`. */
 enum form {
     /* These sum over the integers, and reduce once at the end. */
+    BITS,  /* three products of single bits, each listed from its sparser side */
     LISTS, /* each left row lists its non-zero genotypes, and the right's rows at those markers are counted */
     DIFFERENCES, /* as LISTS, with one block less another on the left and a share of three bits on the right
                   */
@@ -32,6 +34,8 @@ struct arithmetic {
     int32_t form;
     int32_t prime;
     int32_t run; /* steps, of four bytes a factor, that a sum can take before it is reduced or widened */
+    int32_t group; /* in BITS: the left rows whose ONES are listed together */
+    void *scratch; /* for BITS: SCRATCH_BYTES that no other call uses, aligned to a page */
 };
 
 struct share {

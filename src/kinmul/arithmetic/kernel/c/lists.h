@@ -1,4 +1,4 @@
-/* Raw x raw with no multiplication, for when most genotypes are 0.
+/* Raw x raw with no multiplication, for when most genotypes are 0 and a side is too short for BITS.
  *
  * The right side is turned into *tables* with one vector for each marker: its two bits of many rows. A left
  * row becomes a *list* that names each marker u times. The row's products are then the sum of the listed
@@ -16,7 +16,6 @@ enum {
     COLUMNS = 16 * LANES,  /* right rows in a table: bits 2c and 2c + 1 of lane d are row c · LANES + d */
     LIST_SPAN = 8 * WIDTH, /* packed bytes in a slab, so few that a table's busiest vectors stay in L1 */
     ZEROS = 4 * LIST_SPAN, /* a last vector in the table, with which lists are padded to a multiple of 16 */
-    UNIT = WIDTH / 8,      /* lists hold offsets in eights of bytes, which an address can scale */
     LONGEST_LIST = 2 * ZEROS + 32, /* of a row's two lists together, with their padding */
     VOTERS = 32,                   /* rows that decide which markers are turned */
 };

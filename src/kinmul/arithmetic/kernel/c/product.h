@@ -1,6 +1,7 @@
 /* left · rightᵀ modulo a prime. For each slab the whole left side is prepared once, and passes by one part
  * of the right side after another, each made into the L2 cache. The caller bounds the heights. */
 #pragma once
+#include "bits/bits.h"
 #include "lines.h"
 #include "lists.h"
 
@@ -15,13 +16,6 @@ struct product {
     vec *sums;             /* [panels][lines][cell] */
     vec *left_room, *right_room, *spare;
 };
-
-/* Returns only once the product is not paused. */
-INLINE int told_to_stop(const int32_t *stop) {
-    int flag;
-    while (__builtin_expect((flag = __atomic_load_n(stop, __ATOMIC_RELAXED)) == PAUSE, 0)) usleep(2000);
-    return flag;
-}
 
 INLINE int stopped(const struct product *p) { return told_to_stop(p->stop); }
 
@@ -162,6 +156,7 @@ INLINE struct room plan_lists(struct product *p, const struct share *left, const
 
 int ENTRY(product)(const struct arithmetic *how, const struct share *left, const struct share *right,
                    const struct residues *out, int64_t transposed, const int32_t *stop) {
+    if (how->form == BITS) return multiply_by_bits(how, left, right, out, transposed, stop);
     struct product p = {.how = how, .stop = stop};
     struct room room = by_lists(how->form) ? plan_lists(&p, left, right) : plan_tiles(&p, left, right);
     int64_t sums = p.panels * p.lines * p.cell;

@@ -38,6 +38,15 @@ INLINE int weight_of(const struct share *share, int64_t block) {
     return share->limbs ? (int8_t)share->weights[block] : 1;
 }
 
+INLINE int sum_of_weights(const struct share *share) {
+    int sum = 0;
+    for (int64_t block = 0; block < share->blocks; block++) sum += weight_of(share, block);
+    return sum;
+}
+
+/* operand.py's KING, which only BITS takes. Its u are its codes, so a missing call has a u of 3. */
+INLINE int is_king(const struct share *share) { return share->coding[3] == 3; }
+
 /* Still two bits a marker, but with the u in place of the codes. */
 INLINE vec recode(const struct side *side, vec packed) {
     return look_up(side->recode, packed, 0) | OP(slli_epi16)(look_up(side->recode, packed, 1), 4);

@@ -11,6 +11,7 @@
 #define EACH(i, count) _Pragma("GCC unroll 32") for (int i = 0; i < (count); i++)
 
 enum { LANES = WIDTH / 4 }; /* 32-bit numbers in a vector */
+enum { UNIT = WIDTH / 8 };  /* lists hold offsets in eights of bytes, which an address can scale */
 
 typedef uint8_t unsigned_bytes __attribute__((vector_size(WIDTH)));
 typedef int8_t signed_bytes __attribute__((vector_size(WIDTH)));
@@ -27,6 +28,20 @@ INLINE vec spread(const void *four_bytes) {
     int32_t x;
     memcpy(&x, four_bytes, 4);
     return all(x);
+}
+
+/* Adds `carry` to `sum` bit by bit, and returns the next carries. */
+INLINE vec half_add(vec *sum, vec carry) {
+    vec next = *sum & carry;
+    *sum ^= carry;
+    return next;
+}
+
+/* Returns only once the product is not paused. */
+INLINE int told_to_stop(const int32_t *stop) {
+    int flag;
+    while (__builtin_expect((flag = __atomic_load_n(stop, __ATOMIC_RELAXED)) == PAUSE, 0)) usleep(2000);
+    return flag;
 }
 
 /* The sum of a vector's 64-bit numbers. */

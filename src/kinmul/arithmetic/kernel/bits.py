@@ -1,0 +1,54 @@
+"""Prices the ways in which the form BITS can multiply two shares. c/bits/bits.h explains the form."""
+
+from dataclasses import dataclass
+
+MOST_ROWS = 1024  # on either side of one call
+LARGEST_GROUP = 4  # rows times blocks
+SHORT_SIDE = 96  # under this, other forms win on any genotypes
+COMMON_DENSITIES = 0.37, 0.09  # of ONES and TWOS, if allele frequencies are uniform from 0.05 to 0.95
+_COUNTER = 0.012  # a list's counter takes as long as if the list had this share of the markers more
+
+
+@dataclass(frozen=True)
+class Factor:
+    """All that the price depends on, of one share."""
+
+    height: int
+    weights: tuple[int, ...]
+    ones: float  # the share of a row's markers that are in this plane
+    twos: float
+
+
+@dataclass(frozen=True)
+class Cycles:
+    """What each step takes for one marker, on one of the library's paths. See journal/one-bit-lists.md."""
+
+    bits: int  # in a vector
+    entry: float  # to count one vector
+    listing: float  # to make one list
+    reading: float  # to make one row's planes
+    table: float  # to make one vector of a table
+    usual: float  # for one entry at the price 1
+
+    def cheapest(self, left: Factor, right: Factor) -> tuple[float, bool, int]:
+        """The least price of an entry, whether the shares change places for it, and the rows in a group."""
+        ones, swapped, group = min(
+            (self._term(first, second, first.ones, group), swapped, group)
+            for swapped, first, second in ((False, left, right), (True, right, left))
+            for group in range(1, LARGEST_GROUP // len(first.weights) + 1)
+        )
+        rest = sum(
+            own.height * len(own.weights) * self.reading + (own.twos and self._term(own, other, own.twos, 1))
+            for own, other in ((left, right), (right, left))
+        )
+        return (ones + rest) / (self.usual * left.height * right.height), swapped, group
+
+    def _term(self, listed: Factor, tabled: Factor, density: float, rows: int) -> float:
+        blocks = len(listed.weights)
+        absent, lists = (1 - density) ** blocks, 2 ** (rows * blocks) - 1
+        if not sum(listed.weights):  # a marker that all blocks have is left out too
+            absent, lists = absent + density**blocks, lists + 1 - 2**rows
+        vectors, calls = -(-tabled.height // self.bits), -(-tabled.height // MOST_ROWS)
+        group = (1 - absent**rows + lists * _COUNTER) * vectors * self.entry + calls * lists * self.listing
+        tables = -(-listed.height // MOST_ROWS) * vectors * self.table
+        return float(len(tabled.weights) * (-(-listed.height // rows) * group + tables))
