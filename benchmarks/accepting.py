@@ -1,4 +1,4 @@
-"""Milliseconds until a tiny job on a warm cohort is accepted and done, with a healthy and a frozen store."""
+"""Milliseconds until a tiny job on a warm cohort is accepted, done and read, also with a frozen store."""
 
 import argparse
 import signal
@@ -8,13 +8,11 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import httpx
-
 from benchmarks import nodes, options
 from benchmarks.cohorts import Cohort, Population
 from benchmarks.on_kinmul import Kinmul, blocks, open_kinmul
 
-STEPS = "accepted", "done", "manifest"
+STEPS = "accepted", "done", "read"
 
 
 def play(service: Kinmul, stored: Any, asked: argparse.Namespace, name: str) -> list[Any]:
@@ -26,14 +24,10 @@ def play(service: Kinmul, stored: Any, asked: argparse.Namespace, name: str) -> 
         times = [time.perf_counter()]
         job.wait(120)
         times.append(time.perf_counter())
-        http.get(f"/v1/jobs/{job.id}/manifest").raise_for_status()
+        job.result()[:]
         return job, [1000 * (each - began) for each in (*times, time.perf_counter())]
 
-    headers = {"Authorization": f"Bearer {service.token}"}
-    with (
-        httpx.Client(base_url=service.url.split(",")[0], headers=headers, timeout=120) as http,
-        ThreadPoolExecutor(asked.clients) as clients,
-    ):
+    with ThreadPoolExecutor(asked.clients) as clients:
         jobs, times = zip(*clients.map(one, range(asked.jobs)), strict=True)
     steps = zip(STEPS, zip(*times, strict=True), strict=True)
     said = (f"{step} {statistics.median(each):.1f} (at most {max(each):.0f})" for step, each in steps)

@@ -9,6 +9,7 @@ import httpx
 import pytest
 from starlette.responses import Response
 
+from kinmul.coordinator.api import sparse, tables
 from kinmul.coordinator.api.gate import RequestGate
 from kinmul.integrity import memory
 from kinmul.integrity.witness import Witness
@@ -69,14 +70,25 @@ async def test_a_coordinator_that_cannot_write_one_file_has_not_saved(desk, tmp_
     assert not await kept.saved()
 
 
-@pytest.mark.parametrize(
-    "line", ["POST /v1/jobs", "POST /v1/jobs/j/cancel", "DELETE /v1/jobs/j", "POST /v1/uploads/c/complete"]
-)
-async def test_only_a_submission_counts_as_a_job(line: str):
+async def witness_of(line: str) -> AsyncMock:
     service = MagicMock(witness=AsyncMock(), ledger=AsyncMock())
     service.config.secrets.admin_token = "token"
     gate = RequestGate(Response(), service)
     transport = httpx.ASGITransport(lambda scope, *rest: gate(scope | {"state": {}}, *rest))
     async with httpx.AsyncClient(transport=transport, base_url="http://127.0.0.1") as client:
         await client.request(*line.split(), headers={"Authorization": "Bearer token"})
-    service.witness.witnessed.assert_awaited_once_with(is_job=line == "POST /v1/jobs")
+    return service.witness
+
+
+@pytest.mark.parametrize(
+    "line", ["POST /v1/jobs", "POST /v1/jobs/j/cancel", "DELETE /v1/jobs/j", "POST /v1/uploads/c/complete"]
+)
+async def test_only_a_submission_counts_as_a_job(line: str):
+    (await witness_of(line)).witnessed.assert_awaited_once_with(is_job=line == "POST /v1/jobs")
+
+
+@pytest.mark.parametrize(
+    "route", [*tables.router.routes, *sparse.router.routes], ids=lambda route: route.name
+)
+async def test_no_way_of_reading_a_table_waits_for_a_mark(route):
+    (await witness_of(f"{min(route.methods)} {route.path}")).witnessed.assert_not_awaited()

@@ -168,11 +168,13 @@ class Coordinator:
     def start(self) -> None:
         self.crash()
         self.marks = Marks(self.world.ledger)
-        memory = Memory(self.marks, Path(self.name), self.files[1])
-        self.witness = Witness(self.marks, self.world.store, memory, self.name, self.world.names)
+        self.memory = Memory(self.marks, Path(self.name), self.files[1])
+        self.witness = Witness(self.marks, self.world.store, self.memory, self.name, self.world.names)
         self.tasks = [asyncio.create_task(self._repeat(task)) for task in DUTIES]
 
     def crash(self) -> None:
+        if self.tasks:
+            self.tasks += filter(None, [self.memory._saving, self.witness._noting])
         while self.tasks:
             self.tasks.pop().cancel()
 

@@ -24,7 +24,7 @@ class Ledger:
     def __init__(self, config: Config) -> None:
         # Running jobs have connections of their own, so that a flood of requests cannot cost a lease.
         self._requests, self._running = Database(config, size=8), Database(config, size=6)
-        self._unguarded = Database(config, size=2)
+        self._unguarded = Database(config, size=4)
         self.marks = Marks(self._unguarded)
         self.users = Users(self._requests, config.policy)
         self.sharing = Sharing(self._requests)

@@ -54,7 +54,7 @@ _LARGE_ANSWER = re.compile(
 # The requests that confirm nothing. The answer to any other waits until its loss would be noticed.
 _UNMARKED = re.compile(
     "(GET|HEAD) .*|POST /v1/(plans|uploads)"
-    "|POST /v1/[^/]+/[^/]+/(above|arrived|corrupt|counts|derive|tiles|urls)"
+    "|POST /v1/[^/]+/[^/]+/(above|arrived|bundle-urls|corrupt|counts|derive|tiles|urls)"
 )
 _SUBMISSION = "POST /v1/jobs"  # it stores nothing that cannot be computed again, except in the ledger
 
