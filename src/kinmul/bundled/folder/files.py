@@ -11,6 +11,8 @@ from collections.abc import Iterator
 
 from xxhash import xxh3_64_digest, xxh3_128
 
+from kinmul.bundled.folder import cached
+
 BLOCK = 1 << 18
 PIECE = 4 * BLOCK  # is read or written at once, and still fits a core's cache
 _MAGIC = b"kinmulo1"
@@ -37,6 +39,7 @@ class Writer:
 
     def __init__(self, key: str, descriptor: int) -> None:
         self.key, self._descriptor = key, descriptor
+        self.file_size = 0
         self._sums: list[bytes] = []
         self._whole = xxh3_128()
 
@@ -54,19 +57,23 @@ class Writer:
         return self._whole.hexdigest()
 
     def _append(self, view: memoryview) -> None:
+        self.file_size += len(view)
         while view:
             view = view[os.write(self._descriptor, view) :]
 
 
 class Reader:
-    """An open object. It gives no byte that has not passed its checksum, and raises `Damaged` instead."""
+    """An open object. It gives no byte that has not passed its checksum, and raises `Damaged` instead.
 
-    def __init__(self, key: str, path: str) -> None:
-        self._key, self._descriptor = key, os.open(path, os.O_RDONLY)
+    Without `wait`, whatever would have to wait for the disk raises `BlockingIOError`.
+    """
+
+    def __init__(self, key: str, path: str, wait: bool) -> None:
+        self._key, self._descriptor = key, os.open(path, os.O_RDONLY) if wait else cached.open_file(path)
         try:
             self.status = os.fstat(self._descriptor)
             self.size = object_size(self.status.st_size)
-            tail = os.pread(self._descriptor, self.status.st_size - self.size, self.size)
+            tail = bytes(self._read(self.status.st_size - self.size, self.size, wait))
             self._sums = tail[:-_SEAL]
             if tail[-_SEAL:] != _seal(key, self._sums):
                 raise Damaged(key)
@@ -75,11 +82,11 @@ class Reader:
             raise
         self.tag = self._sums[-_TAG:].hex()
 
-    def piece(self, start: int, end: int) -> memoryview:
+    def piece(self, start: int, end: int, wait: bool = True) -> memoryview:
         """The bytes from `start` towards `end`, but at most one piece."""
         first, last = start - start % BLOCK, min(self.size, end + -end % BLOCK)
         wanted = min(last - first, PIECE)
-        view = memoryview(os.pread(self._descriptor, wanted, first))
+        view = self._read(wanted, first, wait)
         sums = b"".join(xxh3_64_digest(view[at : at + BLOCK]) for at in range(0, wanted, BLOCK))
         if not self._sums.startswith(sums, first // BLOCK * _SUM):
             raise Damaged(self._key)
@@ -87,6 +94,9 @@ class Reader:
 
     def pieces(self) -> Iterator[memoryview]:
         return (self.piece(at, self.size) for at in range(0, self.size, PIECE))
+
+    def _read(self, size: int, offset: int, wait: bool) -> memoryview:
+        return memoryview((os.pread if wait else cached.read)(self._descriptor, size, offset))
 
     def evict(self) -> None:
         """Drops the file from memory, so that it is next read from the disk."""

@@ -9,6 +9,7 @@ import logging
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from email.utils import formatdate
+from functools import partial
 from typing import TypeVar
 from urllib.parse import unquote
 
@@ -157,12 +158,12 @@ class Gateway:
     async def _get(self, exchange: _Exchange, key: str) -> web.StreamResponse:
         with contextlib.ExitStack() as stack:
 
-            def begin() -> tuple[Reader, tuple[int, int] | None, memoryview]:
-                reader = stack.enter_context(contextlib.closing(self._objects.open(key)))
+            def begin(wait: bool) -> tuple[Reader, tuple[int, int] | None, memoryview]:
+                reader = stack.enter_context(contextlib.closing(self._objects.open(key, wait)))
                 part = messages.byte_range(exchange.headers.get("range", ""), reader.size)
-                return reader, part, reader.piece(*part or (0, reader.size))
+                return reader, part, reader.piece(*part or (0, reader.size), wait)
 
-            reader, part, piece = await _on(self._readers, begin)
+            reader, part, piece = await self._read(begin)
             start, end = part or (0, reader.size)
             headers = _CORS | {
                 "Accept-Ranges": "bytes",
@@ -184,10 +185,18 @@ class Gateway:
                     exchange.silent_ticks = None
                     if (start := start + len(piece)) == end:
                         return response
-                    piece = await _on(self._readers, reader.piece, start, end)
+                    await asyncio.sleep(0)  # or a fast reader would keep the others waiting
+                    piece = await self._read(partial(reader.piece, start, end))
             except OSError as error:  # the status has been sent, so the body is cut short
                 _refusal(error)
                 return _last(response)
+
+    async def _read(self, work: Callable[[bool], T]) -> T:
+        """Reads here if all is in memory. Handing that to a thread would cost more than doing it."""
+        try:
+            return work(False)
+        except BlockingIOError:
+            return await _on(self._readers, work, True)
 
     async def _put(self, exchange: _Exchange, key: str) -> web.Response:
         replace = exchange.headers.get("if-none-match") != "*"

@@ -37,6 +37,12 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 MOST_SERVERS = 4  # each moves over 1 GB/s
+# Otherwise the memory of each piece goes back to the system, and is faulted in again for the next.
+_MALLOC = {
+    "MALLOC_MMAP_THRESHOLD_": str(4 * MIB),
+    "MALLOC_TRIM_THRESHOLD_": str(32 * MIB),
+    "MALLOC_ARENA_MAX": "1",
+}
 RECOUNT_S, RECOUNT_SHARE = 60, 0.01  # the least time between two counts, and the most time that they may take
 
 
@@ -120,7 +126,9 @@ class _Node:
                 inherited = [private, each.fileno(), self._tally.descriptor]
                 argv = [sys.executable, "-Pm", server.__name__, *map(str, inherited)]
                 started.append(
-                    self._children.start("server", argv, stop_signal=signal.SIGKILL, pass_fds=inherited)
+                    self._children.start(
+                        "server", argv, env=_MALLOC, stop_signal=signal.SIGKILL, pass_fds=inherited
+                    )
                 )
         return started
 

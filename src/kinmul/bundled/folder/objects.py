@@ -18,6 +18,7 @@ from pathlib import Path
 from urllib.parse import quote, unquote
 
 from kinmul import disks
+from kinmul.bundled.folder import cached
 from kinmul.bundled.folder.files import Reader, Writer
 from kinmul.bundled.folder.room import Tally
 
@@ -41,6 +42,10 @@ class Draft(Writer):
         self.path: str | None = f"{folder}/{secrets.token_hex(12)}"
         super().__init__(key, os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 | _UNSYNCED))
 
+    def mark_synced(self) -> None:
+        with contextlib.suppress(OSError):  # some filesystems have no modes, or none for a deleted file
+            os.fchmod(self._descriptor, 0o600)
+
     def close(self) -> None:
         try:
             os.close(self._descriptor)
@@ -50,18 +55,23 @@ class Draft(Writer):
 
 
 class Objects:
-    """Every method waits for the disk. `root` and `drafts` are folders of one filesystem."""
+    """Its methods wait for the disk. `root` and `drafts` are folders of one filesystem."""
 
     def __init__(self, root: Path, drafts: Path, tally: Tally) -> None:
         self._root, self._drafts, self._tally = str(root), str(drafts), tally
+        self._is_local = disks.filesystem(root).kind in cached.LOCAL
 
-    def open(self, key: str) -> Reader:
+    def open(self, key: str, wait: bool = True) -> Reader:
+        if not (wait or self._is_local):
+            raise BlockingIOError
         try:
-            reader = Reader(key, path := self._path(key))
+            reader = Reader(key, path := self._path(key), wait)
         except _ABSENT:
             self._require_root()
             raise NoSuchKey(key) from None
         try:
+            if reader.status.st_mode & _UNSYNCED and not wait:
+                raise BlockingIOError
             self._settle(path, reader.status)
         except OSError:
             reader.close()
@@ -75,18 +85,17 @@ class Objects:
         """Returns the object's hash once a power cut would keep it. May raise `FileExistsError`."""
         assert draft.path
         path, tag = self._path(draft.key), draft.finish()
-        status = os.stat(draft.path)
         with self._tally.locked():
             if (before := _file_size(path)) is not None and not replace:
                 raise FileExistsError(draft.key)
             try:
-                self._make_folder(dirname(path))
-                os.rename(draft.path, path)
+                self._rename(draft.path, path)
             except (NotADirectoryError, IsADirectoryError):
                 raise BadKey(draft.key) from None
             draft.path = None
-            self._tally.add(status.st_size - (before or 0))
-        self._sync_name(path, status)
+            self._tally.add(draft.file_size - (before or 0))
+        self._sync_name(path)
+        draft.mark_synced()
         return tag
 
     def put(self, key: str, pieces: Iterable[bytes | memoryview], *, replace: bool = True) -> str:
@@ -146,6 +155,13 @@ class Objects:
         if not os.path.isdir(self._root):
             raise OSError(errno.ENODEV, f"{self._root} has gone")
 
+    def _rename(self, draft: str, path: str) -> None:
+        try:
+            os.rename(draft, path)
+        except FileNotFoundError:
+            self._make_folder(dirname(path))
+            os.rename(draft, path)
+
     def _make_folder(self, folder: str) -> None:
         if folder != self._root and not os.path.exists(folder):
             self._make_folder(dirname(folder))
@@ -162,15 +178,15 @@ class Objects:
 
     def _settle(self, path: str, status: os.stat_result) -> None:
         if status.st_mode & _UNSYNCED and path != self._root:
-            self._sync_name(path, status)
+            self._sync_name(path)
+            with contextlib.suppress(OSError), self._tally.locked():
+                if os.path.samestat(os.stat(path), status):  # another may have taken the name meanwhile
+                    os.chmod(path, stat.S_IMODE(status.st_mode) & ~_UNSYNCED)
 
-    def _sync_name(self, path: str, status: os.stat_result) -> None:
+    def _sync_name(self, path: str) -> None:
         try:
             disks.sync(Path(folder := dirname(path)))
             self._settle(folder, os.stat(folder))
-            with self._tally.locked():  # another may have taken the name meanwhile
-                if os.path.samestat(os.stat(path), status):
-                    os.chmod(path, stat.S_IMODE(status.st_mode) & ~_UNSYNCED)
         except FileNotFoundError:  # it has been deleted already
             self._require_root()
 
