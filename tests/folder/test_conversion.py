@@ -189,6 +189,26 @@ def test_the_wrong_database_of_names_is_refused_until_the_right_one_is_back(tmp_
     assert convert(layout) == expected
 
 
+def test_a_new_store_of_the_earlier_version_beside_a_converted_one_changes_nothing(tmp_path):
+    layout, expected = unpack(tmp_path)
+    convert(layout)
+    for name in "objects", "converting":
+        layout.objects.rename(layout.data / name)
+        (layout.data / "volumes").mkdir()
+        with pytest.raises(NodeFailed, match="move it away"):
+            convert(layout)
+        (layout.data / "volumes").rmdir()
+        assert convert(layout) == expected
+
+
+def test_volumes_that_lie_behind_a_link_are_erased_too(tmp_path):
+    layout, expected = unpack(tmp_path)
+    (layout.data / "volumes").symlink_to((layout.data / "volumes").rename(tmp_path / "elsewhere"))
+    assert convert(layout) == expected
+    old_copy.remove(layout)
+    assert not list(tmp_path.rglob("*.dat"))
+
+
 def test_old_files_in_doubt_go_only_when_a_current_ledger_misses_nothing(tmp_path):
     def why_wanted():
         return old_copy.why_wanted(cluster.config, layout, objects_of(layout))

@@ -119,6 +119,13 @@ def test_a_name_whose_writer_died_before_syncing_it_is_synced_before_it_is_shown
     assert not any(path.stat().st_mode & stat.S_ISVTX for path in layout.objects.rglob("*"))
 
 
+def test_a_read_that_must_not_wait_shows_no_name_that_is_not_synced(layout, objects):
+    objects.put("a", [b"?"])
+    (layout.objects / "a").chmod(0o600 | stat.S_ISVTX)
+    with pytest.raises(BlockingIOError):
+        objects.open("a", wait=False)
+
+
 def test_nothing_is_missing_or_deleted_while_the_filesystem_is_away(layout, objects):
     objects.put("a/b", [b"?"])
     with pytest.raises(NoSuchKey):

@@ -3,12 +3,12 @@
 It also checks signatures, for the single store's public port.
 """
 
-import calendar
 import hmac
 import logging
 import re
 import time
 from collections.abc import Iterable, Mapping
+from datetime import datetime
 from functools import lru_cache
 from hashlib import sha256
 from urllib.parse import parse_qsl, quote, urlencode
@@ -85,7 +85,7 @@ def signed_until(secret_key: str, method: str, target: str, headers: Mapping[str
                 for name in ("Credential", "SignedHeaders", "Signature", "Date", "Expires")
             )
             fields = [field for field in fields if field[0] != "X-Amz-Signature"]
-        until = calendar.timegm(time.strptime(date, "%Y%m%dT%H%M%SZ")) + int(seconds)
+        until = int(datetime.fromisoformat(date).timestamp()) + int(seconds)
         signed = [f"{name}:{' '.join(headers[name].split())}\n" for name in names.split(";", _MOST_FIELDS)]
     except (KeyError, ValueError):
         return 0
@@ -97,6 +97,7 @@ def signed_until(secret_key: str, method: str, target: str, headers: Mapping[str
     return until if hmac.compare_digest(given.encode(), expected.encode()) else 0
 
 
+@lru_cache(maxsize=4)  # it changes once a day
 def _signing_key(secret_key: str, scope: str) -> bytes:
     secret = f"AWS4{secret_key}".encode()
     for part in scope.split("/"):

@@ -41,8 +41,10 @@ def convert(layout: Layout, bucket: str) -> None:
     """Does nothing to a folder that is new, or converted already."""
     data, old = layout.data, old_copy.folder(layout)
     if (data / _VOLUMES).exists():
-        if layout.objects.exists():
-            raise NodeFailed(f"{data} holds two stores; move either `objects` or `volumes` out of it")
+        if layout.objects.exists() or _is_committed(layout):
+            raise NodeFailed(
+                f"an earlier version has made {data / _VOLUMES} beside this store's objects; move it away"
+            )
         (layout.directory / "ballast").unlink(missing_ok=True)  # it only held room
         old_copy.prepare(layout, _Copier(layout, bucket).copy_all())
         (data / _VOLUMES).rename(old / _VOLUMES)
@@ -72,7 +74,7 @@ class _Copier:
             for number, volume in self._volumes.items()
             if any((number, key) not in named for key in volume.live_keys())
         }
-        if self._in_doubt:
+        if self._in_doubt or any(data.glob(f"{_CONVERTING}/*")):
             _require_the_right_names(data, self._names)
         (data / _CONVERTING).mkdir(exist_ok=True)
         disks.sync(data)

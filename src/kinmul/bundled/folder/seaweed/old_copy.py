@@ -41,6 +41,8 @@ def is_in_doubt(layout: Layout) -> bool:
 
 def remove(layout: Layout) -> None:
     if folder(layout).exists():
+        for volume in folder(layout).glob("volumes/*.dat"):  # their folder may be a link to another disk
+            volume.unlink()
         shutil.rmtree(folder(layout))
         disks.sync(layout.data)
 
