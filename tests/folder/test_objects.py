@@ -116,12 +116,12 @@ def test_a_name_whose_writer_died_before_syncing_it_is_synced_before_it_is_shown
     for _ in range(2):
         assert look(objects)
         assert synced == [layout.objects / "a/b", layout.objects / "a", layout.objects]
-    assert not any(path.stat().st_mode & stat.S_ISVTX for path in layout.objects.rglob("*"))
+    assert all(path.stat().st_mode & stat.S_ISVTX for path in layout.objects.rglob("*"))
 
 
 def test_a_read_that_must_not_wait_shows_no_name_that_is_not_synced(layout, objects):
     objects.put("a", [b"?"])
-    (layout.objects / "a").chmod(0o600 | stat.S_ISVTX)
+    (layout.objects / "a").chmod(0o600)
     with pytest.raises(BlockingIOError):
         objects.open("a", wait=False)
 

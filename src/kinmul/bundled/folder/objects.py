@@ -4,7 +4,8 @@ An object is written as a draft, synced, and renamed to its key. Then its folder
 hard links nor the filesystem's locks, so it works on shared filesystems too.
 
 A name is visible before it is durable, and a writer that finds its object there does not send it again. So
-new files and folders have the sticky bit until their name is synced. Whoever meets the bit syncs it first.
+files and folders get the sticky bit once their name is synced, and whoever meets one without it syncs the
+name first. A filesystem or a copy that drops the bit costs only time.
 """
 
 import contextlib
@@ -22,7 +23,7 @@ from kinmul.bundled.folder import cached
 from kinmul.bundled.folder.files import Reader, Writer
 from kinmul.bundled.folder.room import Tally
 
-_UNSYNCED = stat.S_ISVTX
+_SYNCED = stat.S_ISVTX
 _ABSENT = (FileNotFoundError, NotADirectoryError, IsADirectoryError)
 _LONGEST_NAME = 255
 
@@ -40,11 +41,11 @@ class Draft(Writer):
 
     def __init__(self, key: str, folder: str) -> None:
         self.path: str | None = f"{folder}/{secrets.token_hex(12)}"
-        super().__init__(key, os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 | _UNSYNCED))
+        super().__init__(key, os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
 
     def mark_synced(self) -> None:
         with contextlib.suppress(OSError):  # some filesystems have no modes, or none for a deleted file
-            os.fchmod(self._descriptor, 0o600)
+            os.fchmod(self._descriptor, 0o600 | _SYNCED)
 
     def close(self) -> None:
         try:
@@ -70,7 +71,7 @@ class Objects:
             self._require_root()
             raise NoSuchKey(key) from None
         try:
-            if reader.status.st_mode & _UNSYNCED and not wait:
+            if not (wait or reader.status.st_mode & _SYNCED):
                 raise BlockingIOError
             self._settle(path, reader.status)
         except OSError:
@@ -165,7 +166,7 @@ class Objects:
     def _make_folder(self, folder: str) -> None:
         if folder != self._root and not os.path.exists(folder):
             self._make_folder(dirname(folder))
-            os.mkdir(folder, 0o700 | _UNSYNCED)
+            os.mkdir(folder, 0o700)
 
     def _prune(self, folder: str) -> str:
         """Removes the folder and those above it while they are empty. Returns the first that stays."""
@@ -177,11 +178,11 @@ class Objects:
         return folder
 
     def _settle(self, path: str, status: os.stat_result) -> None:
-        if status.st_mode & _UNSYNCED and path != self._root:
+        if not status.st_mode & _SYNCED and path != self._root:
             self._sync_name(path)
             with contextlib.suppress(OSError), self._tally.locked():
                 if os.path.samestat(os.stat(path), status):  # another may have taken the name meanwhile
-                    os.chmod(path, stat.S_IMODE(status.st_mode) & ~_UNSYNCED)
+                    os.chmod(path, stat.S_IMODE(status.st_mode) | _SYNCED)
 
     def _sync_name(self, path: str) -> None:
         try:
