@@ -22,7 +22,7 @@ Connection = psycopg.Connection[Any]
 Rows = Mapping[Path, str]  # the files of a snapshot, each with the digest that it had when it was dumped
 
 _DEADLINE_S = 1800
-_STORED_DEADLINE_S = 120  # a store node does not compact while it waits
+_STORED_DEADLINE_S = 120
 _SCRATCH = "kinmul_restore"  # a schema that exists only inside a restore's transaction
 
 # These tables describe the running cluster, or are derived.
