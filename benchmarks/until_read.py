@@ -95,8 +95,8 @@ def report(
         job.delete()
     done, whole, cpu = zip(*rows[1:], strict=True)
     print(
-        f"{name}: done {statistics.median(done):.3g}, read {statistics.median(whole):.3g} ({max(whole):.3g}), "
-        f"CPU {statistics.median(cpu):.3g}",
+        f"{name}: done {statistics.median(done):.3g}, read {statistics.median(whole):.3g} "
+        f"({max(whole):.3g}), CPU {statistics.median(cpu):.3g}",
         flush=True,
     )
 

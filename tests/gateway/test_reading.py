@@ -1,6 +1,8 @@
 """Done tables are read through gateways, from the workers or from the store."""
 
 import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import httpx
@@ -9,8 +11,12 @@ import numpy as np
 import pytest
 
 import kinmul
+from kinmul.client.transport import transfer
 from kinmul.data.chunks import digest
 from kinmul.gateway import signing
+from kinmul.gateway.server import AT_ONCE_PER_USER
+from kinmul.ledger import Ledger
+from kinmul.ledger.connect import short_connection
 from kinmul.protocol.segments import BUNDLE_TILES, EMPTY_TILE_DIGEST
 from kinmul.store.client import Store
 from tests import matrices
@@ -179,3 +185,68 @@ def test_a_read_that_nothing_answers_ends(cluster, cohorts, role):
     finally:
         for node in cluster.role(role):
             node.thaw()
+
+
+@pytest.mark.parametrize("threshold", [None, np.quantile(TABLE, 0.999)])
+def test_a_reader_takes_no_bytes_on_a_gateways_word(cluster, cohorts, monkeypatch, threshold):
+    client, exchange = cluster.connect(), transfer._exchange
+    result = (client.above(*cohorts, threshold=threshold) if threshold else client.submit(*cohorts)).result(
+        120
+    )
+
+    def spoiling(*asked):
+        status, body = exchange(*asked)
+        return status, body[:-1] + bytes([body[-1] ^ 1])
+
+    monkeypatch.setattr(transfer, "_exchange", spoiling)
+    with pytest.raises(kinmul.Corrupt, match="fails its hash"):
+        result.read() if threshold else result[:]
+
+
+def test_a_segment_that_the_ledger_lacks_is_not_taken_for_empty(cluster, cohorts):
+    job = cluster.connect().above(*cohorts, threshold=np.quantile(TABLE, 0.9999), reuse=False)
+    job.wait(120, archived=True)
+    with short_connection(cluster.config) as ledger:
+        ledger.execute("DELETE FROM segments WHERE job_id = %s AND tile = 1", [job.id])
+    with pytest.raises(kinmul.Corrupt, match="does not list the tiles"):
+        job.result()
+
+
+def test_a_reader_waits_past_its_timeout_while_lost_tiles_are_computed_again(cluster, cohorts):
+    with ThreadPoolExecutor(1) as thread, store_down(cluster):
+        job = done_but_unarchived(cluster, *cohorts)
+        table = kinmul.connect(cluster.url, token=cluster.token, timeout=3).job(job.id).result()
+        for path in tile_files(*cluster.workers, job=job):
+            path.unlink()
+        with cluster.holding():
+            reopen(cluster, job)
+            wait_until(lambda: job.report()["repairing"] and not job.info.waiting_for, "the repair")
+            reading = thread.submit(lambda: table[:])
+            time.sleep(12)  # the length of the fault
+            assert not reading.done()
+        assert np.array_equal(reading.result(), TABLE)
+
+
+def reopen(cluster, job):
+    """As its archiver would, once the store had said that it lacks the segments too."""
+
+    async def reopening():
+        ledger = Ledger(cluster.config)
+        for segment in await ledger.tables.segments(job.id):
+            await ledger.tables.reopen(segment)
+        ledger.close()
+
+    asyncio.run(reopening())
+
+
+def test_readers_that_wait_for_lost_tiles_hold_up_no_other_table_of_their_user(cluster, cohorts):
+    with store_down(cluster), ThreadPoolExecutor(2 * AT_ONCE_PER_USER) as threads:
+        lost, sound = (done_but_unarchived(cluster, *cohorts) for _ in range(2))
+        for path in tile_files(*cluster.workers, job=lost):
+            path.unlink()
+        waiting, wanted = (min(urls_of(cluster, job)) for job in (lost, sound))  # at the same gateway
+        readers = [threads.submit(get, waiting) for _ in range(2 * AT_ONCE_PER_USER)]
+        assert all(get(wanted).status_code == 200 for _ in range(20))
+        assert not any(reader.done() for reader in readers)
+        reopen(cluster, lost)
+        assert {reader.result().status_code for reader in readers} == {200}

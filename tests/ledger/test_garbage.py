@@ -28,7 +28,7 @@ async def test_a_reused_table_lives_until_its_last_job_is_deleted(desk: Desk, le
     third = await ledger.jobs.reuse(job_request(cohort), second.id)
     await ledger.jobs.delete("ann", second.id)
     assert f"tables/{first}" not in await desk.tombstones()
-    assert len((await ledger.tables.get("ann", third.id)).stored_tiles(with_empty=True)) == 4
+    assert len((await ledger.tables.get("ann", third.id)).tiles()) == 4
     assert (await ledger.users.accounts("ann"))[0].stored_bytes == 80 + 400
     await ledger.jobs.delete("ann", third.id)
     assert f"tables/{first}" in await desk.tombstones()

@@ -132,7 +132,7 @@ async def test_a_table_stays_done_while_its_lost_tiles_are_recomputed(desk: Desk
         await ledger.ownership.commit(job_id, first.epoch, TILES[1:2], JobProgress(), finished=True)
     job = await ledger.jobs.get("ann", job_id)
     assert (job.state, job.repairing) == ("done", True)
-    assert len((await ledger.tables.get("ann", job_id)).stored_tiles(with_empty=True)) == 4
+    assert len((await ledger.tables.get("ann", job_id)).tiles()) == 4
 
     await ledger.ownership.commit(job_id, second.epoch, TILES, JobProgress(), finished=True)
     mended = await ledger.jobs.get("ann", job_id)

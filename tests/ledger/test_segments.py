@@ -36,16 +36,14 @@ async def test_each_tile_is_found_in_its_segment(desk, ledger):
         3: (1, Part(0, 50, f"{19:064x}")),
     }
     table = await ledger.tables.get("ann", job.id)
-    assert table.stored_tiles(with_empty=True) == {
-        tile: each.parts[tile].digest for tile, each in placed.items()
-    }
-    assert list(table.stored_tiles(with_empty=False)) == [0, 2, 3]
+    assert table.tiles() == {tile: each.parts[tile].digest for tile, each in placed.items()}
 
 
-async def test_a_job_cannot_finish_without_one_of_its_segments(desk):
+@pytest.mark.parametrize("others", [[], [segment({1: 9, 0: 9})], [segment({1: 9, 4: 9})]])
+async def test_a_job_cannot_finish_without_one_of_its_tiles(desk, others):
     await desk.job(minimum=7)
     with pytest.raises(ValueError, match="never committed"):
-        await commit(desk, ONE)
+        await commit(desk, ONE, *others)
 
 
 async def test_an_empty_segment_counts_as_archived(desk, ledger):

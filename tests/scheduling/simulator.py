@@ -59,14 +59,15 @@ def promise(number, kept, what):
 
 def promise_bounded(plan, view, tasks):
     """Whatever the size of the job and of the pool. scheduling/state.py derives these figures."""
-    products = sum(isinstance(task, Multiply) for task in tasks)
-    most_others = 16 * (max(2, plan.needed) if plan.systematic else 2)
-    promise(
-        6,
-        all(len(getattr(task, "following", ())) < 8 * max(2, view.threads) for task in tasks),
-        "a task is too large",
+    products = sorted(1 + len(task.following) for task in tasks if isinstance(task, Multiply))
+    others = sorted(
+        1 + len(getattr(task, "following", ())) for task in tasks if not isinstance(task, Multiply)
     )
-    bounded = products <= 24 * view.threads and len(tasks) - products <= most_others * view.threads
+    most_others = 16 * (max(2, plan.needed) if plan.systematic else 2)
+    promise(6, max([0, *products, *others]) <= 8 * max(2, view.threads), "a task is too large")
+    # In stripes. One batch may reach over a limit, and the one under way counts for at most one round.
+    bounded = sum(products[:-2]) + len(products[-2:]) <= 24 * view.threads
+    bounded &= sum(others[:-1]) + len(others[-1:]) <= most_others * view.threads
     promise(6, bounded, f"{view.name} has {len(tasks)} tasks, and queues are to be bounded")
 
 

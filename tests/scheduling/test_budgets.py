@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from kinmul.analyses.above import AboveReducer
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from tests.scheduling.examples import cohort, pool
@@ -26,3 +27,13 @@ def test_a_tiles_stripe_is_found_without_listing_the_stripes():
         plan = replace(planner.plan(Request(a=a, b=b), pool(6)), block_shape=(256, 256))
         assert all(plan.stripe_of(tile) == at for at, each in enumerate(plan.stripes) for tile in each.tiles)
         assert plan.stripe_count == len(plan.stripes)
+
+
+def test_the_batches_of_a_sparse_answer_shrink_if_it_turns_out_full():
+    request = Request(a=cohort(40_000), b=cohort(40_000, name="b"), reducer=AboveReducer(0))
+    plan = replace(planner.plan(request, pool(6)), block_shape=(512, 512))
+    world = Timed(plan, pool(6), segment_bytes=4 << 20)
+    world.tile_bytes = 2 << 20
+    world.run()
+    oversized = [at for at, each in enumerate(world.committed) if each.size > 4 << 20]
+    assert oversized and max(oversized) < len(plan.tiles) / 20

@@ -57,7 +57,7 @@ class Timed:
         self.groups = [
             [self.workers[slot.name] for slot in group.members if slot] for group in self.job.state.groups
         ]
-        self.segments = 0
+        self.segments = self.tile_bytes = 0
         self.now, self.events, self.count = 0.0, [], itertools.count(1)
         self.made, self.waiting = set(), defaultdict(list)  # by the task and stripe of a result
         self.calls, self.committed, self.inbox, self.answered = Counter(), [], [], set()
@@ -113,7 +113,9 @@ class Timed:
         for name in () if job.finished else sorted(instructions.send | answered):
             worker, tasks = self.workers[name], job.tasks_of(name)
             promise_bounded(self.plan, worker.view, tasks)
-            worker.most_held = max(worker.most_held, len(job.state.by_name[name].held))
+            worker.most_held = max(
+                worker.most_held, sum(run.stripe.size for run in job.state.by_name[name].held.values())
+            )
             self.calls[name] += 1
             self.at(LATENCY_S, self.apply, worker, tasks, job.report_delay_s(name))
 
@@ -210,7 +212,10 @@ class Timed:
         worker.parts[task.id].remove(task)
         worker.walls_s[task.id] += fields.get("wall_s", 0)
         if task.id not in worker.ended and (status != "done" or not worker.parts[task.id]):
-            fields = fields | {"wall_s": worker.walls_s[task.id]}
+            fields = fields | {
+                "wall_s": worker.walls_s[task.id],
+                "size": self.tile_bytes * (1 + len(worker.tasks[task.id].following)),
+            }
             worker.ended[task.id] = Outcome("job", 1, task.id, status, **fields), self.now
             self.plan_report(worker, *worker.ended[task.id])
         if status == "done":

@@ -8,6 +8,7 @@ import contextlib
 import logging
 
 from kinmul.config import MIB
+from kinmul.coordinator.results.backlog import BATCH_BYTES
 from kinmul.coordinator.service import Service
 from kinmul.data.chunks import read_index
 from kinmul.errors import Corrupt, KinmulError, Unavailable
@@ -155,7 +156,7 @@ async def scrub(service: Service) -> float:
     if placed is None:
         return SCRUB_IDLE_S
     await examine(service, placed, placed.tile)
-    return max(0.05, placed.size_bytes / SCRUB_BYTES_PER_S)
+    return max(0.05, (BATCH_BYTES if placed.pack else placed.size_bytes) / SCRUB_BYTES_PER_S)
 
 
 async def scrub_cohorts(service: Service) -> float:

@@ -8,6 +8,7 @@ POST /tables/TABLE/bundle
 
 import asyncio
 import itertools
+import time
 from collections import defaultdict
 from http import HTTPStatus
 from pathlib import Path
@@ -75,9 +76,7 @@ class Gateway:
             return await _forbid(request)
         try:
             with self._listener.serving(request.get_extra_info("peername"), user):
-                async with self._turns[user]:
-                    body = await (self._tile if request.method == "GET" else self._bundle)(request)
-                    return await http.send(request, http.Reply(HTTPStatus.OK, body, _HEADERS))
+                return await (self._tile if request.method == "GET" else self._bundle)(request, user)
         except msgspec.DecodeError as error:
             return _refusal(HTTPStatus.BAD_REQUEST, str(error))
         except Missing as error:
@@ -87,16 +86,25 @@ class Gateway:
         except Unavailable as error:
             return _refusal(HTTPStatus.SERVICE_UNAVAILABLE, str(error))
 
-    async def _tile(self, request: web.Request) -> bytes:
-        path = request.match_info
-        for segment in await self._segments.named(path["table"], [int(path["segment"])]):
-            [outcome] = await self._reader.read([Wanted(segment, int(path["tile"]))], WAIT_S)
-            if isinstance(outcome, Exception):
+    async def _tile(self, request: web.Request, user: str) -> web.StreamResponse:
+        """A request that waits for silent holders gives up its turn meanwhile."""
+        path, deadline = request.match_info, time.monotonic() + WAIT_S
+        while found := await self._segments.named(path["table"], [int(path["segment"])]):
+            wanted = [Wanted(found[0], int(path["tile"]))]
+            async with self._turns[user]:
+                [outcome] = await self._reader.read_once(wanted)
+                if isinstance(outcome, bytes):
+                    return await http.send(request, http.Reply(HTTPStatus.OK, outcome, _HEADERS))
+            if isinstance(outcome, Corrupt) or time.monotonic() >= deadline:
                 raise outcome
-            return outcome
+            await self._reader.read(wanted, deadline - time.monotonic())
         raise Missing("the table was deleted")
 
-    async def _bundle(self, request: web.Request) -> bytes:
+    async def _bundle(self, request: web.Request, user: str) -> web.StreamResponse:
+        async with self._turns[user]:
+            return await http.send(request, http.Reply(HTTPStatus.OK, await self._bundled(request), _HEADERS))
+
+    async def _bundled(self, request: web.Request) -> bytes:
         """Leaves out what cannot be read at once. The reader learns the cause when it asks for the tile."""
         tiles = _decode_tiles(await request.read())
         found = await self._segments.with_tiles(request.match_info["table"], tiles)

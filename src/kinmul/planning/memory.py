@@ -101,8 +101,9 @@ def replies_held(plan: Plan, worker: WorkerView) -> int:
 
 def largest_batch(plan: Plan, worker: WorkerView, segment_bytes: int) -> int:
     """The most stripes of one task. Its replies are held until all are checked, while the next task runs."""
-    stored = 2 * math.prod(plan.tile_shape) * (1 if plan.reducer.stores_product else 4)
-    by_size = segment_bytes // stored if plan.reducer.minimum is None else segment_bytes
+    stored = math.prod(plan.tile_shape) * (2 if plan.reducer.stores_product else 8)
+    # A sparse answer is seldom so full. If it is, the scheduler shrinks the batches once it has seen one.
+    by_size = segment_bytes * (1 if plan.reducer.minimum is None else 4) // stored
     return max(
         1, min(by_size, max(worker.threads, replies_held(plan, worker) // 2), replies_held(plan, worker))
     )

@@ -91,7 +91,8 @@ class JobScheduler:
             largest_batch(plan, live[0], segment_bytes),
             live[0].threads * max(1, int(LONGEST_BATCH_S / timing.product_s)),
         )
-        self._products = Products(state, max(replies_held(plan, live[0]), 2 * most))
+        self._products = Products(state, max(replies_held(plan, live[0]), 2 * most), most)
+        self._segment_bytes = segment_bytes
         stripe_s = timing.product_s / live[0].threads
         self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s, most)
         self._tiles = Tiles(state)
@@ -342,6 +343,10 @@ class JobScheduler:
             self._errors.clear()
             self._trouble = state.obstacle = None
             self._lateness.hung.clear()
+            for each in state.instructions.commit:
+                if each.size > self._segment_bytes:
+                    fitting = (1 + len(each.following)) * self._segment_bytes // each.size
+                    self._products.most = max(1, min(self._products.most, fitting))
             for name in (name for tile in state.instructions.commit for name in tile.holders):
                 self._rests.pop(name, None)
         ahead_s = self.report_delay_s() + ROUND_TRIP_S

@@ -1,6 +1,7 @@
 """Reads a finished job's tiles through the gateways, and checks each against its hash in the manifest."""
 
 import base64
+import contextlib
 import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar, cast
@@ -12,13 +13,14 @@ from kinmul.client.records import Provenance
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection
 from kinmul.client.transport.transfer import Progress, Transfer, Unreadable, in_parallel, intact
 from kinmul.data.labels import refuse_control_characters
-from kinmul.errors import Corrupt
+from kinmul.errors import Corrupt, Unavailable
 from kinmul.protocol import label_digests, models
 from kinmul.protocol.segments import BUNDLE_TILES, EMPTY_TILE, EMPTY_TILE_DIGEST, Bundled
 
 R = TypeVar("R")
 
 BUNDLE_S = 4  # that a healthy service may take over a bundle of tiles
+LOOK_S = 2.0
 READS = 3  # tries at a tile that arrives damaged although the service finds it intact
 
 
@@ -149,11 +151,29 @@ class StoredResult(Described):
     def _transfer(self, numbers: Sequence[int]) -> Transfer:
         return Transfer(self._service, f"/jobs/{self.manifest.job}/urls", numbers)
 
+    def _get(self, transfer: Transfer, number: int) -> bytes:
+        """Goes on past the timeout only while the service says that it is computing lost tiles again."""
+        was_repairing = False
+        while True:
+            try:
+                return transfer.get(number, self._digest(number))
+            except Unavailable:
+                is_repairing = self._is_being_repaired()
+                if not (is_repairing or was_repairing):
+                    raise
+                was_repairing = is_repairing
+
+    def _is_being_repaired(self) -> bool:
+        with contextlib.suppress(Unavailable):
+            job = self._service.call(models.JobInfo, "GET", f"/jobs/{self.manifest.job}", timeout_s=LOOK_S)
+            return job.repairing and not job.waiting_for
+        return False
+
     def _read(self, transfer: Transfer, number: int) -> bytes:
         job = self.manifest.job
         for _ in range(READS):
             try:
-                return transfer.get(number, self._digest(number))
+                return self._get(transfer, number)
             except Unreadable as fault:
                 trouble = f"tile {number} of job {job}'s table {fault}"
             report = models.CorruptChunk(chunk=number)
@@ -204,6 +224,8 @@ def _fault_of(manifest: models.Manifest) -> str | None:
     count = down * (down + 1) // 2 if manifest.symmetric else down * across
     rows, columns = np.divmod(np.fromiter(manifest.chunks, np.int64), across)
     placed = ((rows >= 0) & (rows < down) & (columns >= rows * manifest.symmetric)).all()
+    if manifest.empty_chunks and manifest.minimum is None and manifest.reducer != "kinship":
+        return "calls tiles of a dense table empty"
     if manifest.grid != (down, across) or not placed or len(rows) + manifest.empty_chunks != count:
         return "does not list the tiles of its table"
     return None

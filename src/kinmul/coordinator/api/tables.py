@@ -15,7 +15,7 @@ from kinmul.ledger.records.segments import StoredSegment
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.planning import costs
 from kinmul.protocol import models
-from kinmul.protocol.segments import EMPTY_TILE
+from kinmul.protocol.segments import EMPTY_TILE, EMPTY_TILE_DIGEST
 
 TILE_ENTRY_BYTES = 75  # a tile's number and digest in the manifest
 
@@ -119,7 +119,10 @@ def _manifest_json(job_id: str, table: TableRecord, compact: bool, omit_empty: b
 
 
 def manifest_of(job_id: str, table: TableRecord, *, omit_empty: bool = True) -> models.Manifest:
-    plan, chunks = table.plan, table.stored_tiles(with_empty=not omit_empty)
+    plan, named = table.plan, table.tiles()
+    chunks = (
+        {tile: each for tile, each in named.items() if each != EMPTY_TILE_DIGEST} if omit_empty else named
+    )
     rows, columns = labels.without_markers(table.row_labels), labels.without_markers(table.column_labels)
     return models.Manifest(
         job=job_id,
@@ -133,7 +136,7 @@ def manifest_of(job_id: str, table: TableRecord, *, omit_empty: bool = True) -> 
         symmetric=plan.symmetric,
         transposed=table.transposed,
         chunks=chunks,
-        empty_chunks=costs.tile_count(plan) - len(chunks),
+        empty_chunks=len(named) - len(chunks),
         row_samples=rows.samples,
         row_families=rows.families,
         column_samples=columns.samples,

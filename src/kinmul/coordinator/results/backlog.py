@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from kinmul.config import MIB
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.ledger.records.segments import WANTED_S
+from kinmul.protocol.segments import EMPTY_TILE_DIGEST
 from kinmul.protocol.tiles import Copied
 
 BATCH_TILES, BATCH_BYTES = 16, 8 * MIB  # about a second of one stream, since a batch cannot be called back
@@ -84,7 +85,9 @@ class Backlog:
         table = self.tables.setdefault(tile.table_id, {})
         known = table.get(tile.tile)
         if not known or known.tile.epoch < tile.epoch or known.tile.ledger != tile.ledger:
-            table[tile.tile] = Entry(tile, pack_at=pack_at if tile.size_bytes <= SMALL_BYTES else None)
+            # Earlier versions stored empty tiles, which share a file too.
+            suits = tile.size_bytes <= SMALL_BYTES and tile.digest != EMPTY_TILE_DIGEST
+            table[tile.tile] = Entry(tile, pack_at=pack_at if suits else None)
         elif known.pack_at is not None and pack_at is not None:
             known.pack_at = min(known.pack_at, pack_at)
         return table[tile.tile]

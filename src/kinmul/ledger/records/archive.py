@@ -85,7 +85,9 @@ SELECT behind.*, page.* FROM behind, share, LATERAL (
 
 _GIVEN = "array_position(%(tiles)s::int[], tile)"
 _PACK = f"(%(packs)s::text[])[{_GIVEN}]"
+_START = f"(%(starts)s::bigint[])[{_GIVEN}]"
 
+# The scrub reads a pack as a whole, so only its first segment comes due.
 # A tile that was given up for lost is good again if a holder has come back with it before it was recomputed.
 _ARCHIVED = f"""
 {LOCK_JOB}
@@ -94,7 +96,8 @@ WITH archived AS (
         AND epoch = (%(epochs)s::int[])[{_GIVEN}] AND {LEDGER_NAME} = (%(ledgers)s::text[])[{_GIVEN}]
     RETURNING tile, size_bytes, tiles
 ), found AS (
-    UPDATE segments SET good = true, pack = {_PACK}, start = (%(starts)s::bigint[])[{_GIVEN}]
+    UPDATE segments SET good = true, pack = {_PACK}, start = {_START},
+        checked_at = CASE WHEN {_START} = 0 THEN checked_at END
     WHERE job_id = %(id)s AND tile = ANY (ARRAY(SELECT tile FROM archived))
         AND (NOT good OR {_PACK} IS NOT NULL)
 )

@@ -308,8 +308,10 @@ UPDATE jobs SET progress = CASE WHEN repairing THEN progress ELSE %(progress)s::
 {_ADD_SEGMENTS};
 {_GROW};
 UPDATE jobs SET computed = true, lease_until = NULL
-WHERE {_HELD} AND %(finished)s
-    AND (SELECT {_TILE_COUNT} FROM segments WHERE job_id = id AND good) = {GRID_SIZE};
+WHERE {_HELD} AND %(finished)s AND {GRID_SIZE} = (
+    SELECT count(DISTINCT tile) FROM (
+        SELECT unnest(tile || following) AS tile FROM segments WHERE job_id = id AND good) AS named
+    WHERE {_IN_GRID});
 {FINISH};
 SELECT active AND NOT computed AS open, (active AND computed) OR (state = 'done' AND error IS NULL) AS whole,
     (SELECT min(tile) FROM segments WHERE job_id = id AND NOT good AND tile = ANY (%(numbers)s::int[]))

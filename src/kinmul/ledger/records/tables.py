@@ -21,7 +21,7 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     transposed: bool
     version: str
     computed_at: datetime
-    segments: str  # as JSON, which only `stored_tiles` reads: it may be too long for the event loop
+    segments: str  # as JSON, which only `tiles` reads: it may be too long for the event loop
     size_bytes: int
     a: str
     b: str
@@ -32,12 +32,11 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     row_digest: str | None = None
     column_digest: str | None = None
 
-    def stored_tiles(self, *, with_empty: bool) -> dict[int, str]:
+    def tiles(self) -> dict[int, str]:
         """The digest of each, in order."""
         found: dict[int, str] = {}
         for tile, following, size, digest, index in _decode_segments(self.segments):
-            if with_empty:
-                found.update(dict.fromkeys((tile, *following), EMPTY_TILE_DIGEST))
+            found.update(dict.fromkeys((tile, *following), EMPTY_TILE_DIGEST))
             found.update((at, part.digest) for at, part in stored_parts(tile, Part(0, size, digest), index))
         return dict(sorted(found.items()))
 

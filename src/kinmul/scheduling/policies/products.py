@@ -20,11 +20,12 @@ URGENT, PARITY, ORDINARY = -1, 0, 1
 
 
 class Products:
-    def __init__(self, state: JobState, window: int) -> None:
+    def __init__(self, state: JobState, window: int, most: int) -> None:
         """A worker may hold `window` unverified replies."""
         self._state = state
         self._plan = state.plan
         self._window = window
+        self.most = most  # stripes in a batch
         self.depth = 2  # products that each thread has in hand
 
     def give(self, group: Group, stripes: list[Stripe]) -> None:
@@ -133,7 +134,8 @@ class Products:
             return worker.is_prompt(self._state.now) and not worker.failing
 
         if is_sound(slot) or not any(map(is_sound, group.present())):
-            return queue[0]
+            too_large = queue[0].is_loose and queue[0].size > self.most
+            return split(self._state, group, queue[0], self.most)[0] if too_large else queue[0]
         for stripe in queue:
             if stripe.size <= slot.threads and point not in stripe.replies and stripe.tiles:
                 return stripe
