@@ -100,7 +100,7 @@ SAFEGUARDS = {
         "client/transport/transfer.py",
         "return chunks.digest(data) == digest",
         "return True",
-        "client/test_tables.py::test_a_spoilt_tile_is_an_error_and_is_recomputed[wrong]",
+        "gateway/test_reading.py::test_a_reader_takes_no_bytes_on_a_gateways_word[None]",
         "DID NOT RAISE .*Corrupt",
     ),
 }

@@ -210,13 +210,18 @@ def test_the_browser_hashes_as_the_service_does(page: Page):
         assert page.evaluate(HASH, length) == digest(bytes(at % 251 for at in range(length)))
 
 
-def test_a_tile_with_other_entries_is_never_downloaded(page: Page, cluster: Cluster, ann: Caller):
+@pytest.mark.parametrize("where", ["in the store", "after the gateway"])
+def test_a_tile_with_other_entries_is_never_downloaded(page: Page, cluster: Cluster, ann: Caller, where: str):
     cohort = ann.upload(genotypes(7), name="york")
     job = ann.finish(cohort)["id"]
     manifest = ann.ask("GET", f"/jobs/{job}/manifest")
     ann.ask("DELETE", f"/cohorts/{cohort}")  # or the tile would be computed again
     forged = compress_tile(np.ones(manifest["chunk_shape"], np.int32))
-    forge(cluster, job, 0, cluster.connect(ann.token).job(job).result().tile(0), forged)
+    if where == "in the store":
+        forge(cluster, job, 0, cluster.connect(ann.token).job(job).result().tile(0), forged)
+    else:
+        anywhere = {"Access-Control-Allow-Origin": "*"}
+        page.route(lambda url: "/tiles/0?" in url, lambda route: route.fulfill(body=forged, headers=anywhere))
     sign_in(page, ann.token)
     press(page, "↓ york.npy")
     expect(page.locator("#downloads .error")).to_contain_text("it fails its hash")

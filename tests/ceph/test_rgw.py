@@ -198,7 +198,10 @@ def test_expired_urls_are_signed_again_though_ceph_does_not_say_why_it_refuses_t
         if not path.endswith("/urls") or not (urls := stale.pop(path.split("/")[2], None)):
             return answer
         signed = json.loads(answer)
-        return json.dumps(signed | {"urls": [urls] * len(signed["urls"])}).encode()
+        return json.dumps(
+            signed
+            | {"urls": [urls] * len(signed["urls"]), "authority": cluster.config.external.store_authority}
+        ).encode()
 
     with relay(cluster.url, meddle) as url, kinmul.connect(url, cluster.token) as client:
         assert np.array_equal(kinmul.multiply(small, client=client), product(small, small))
