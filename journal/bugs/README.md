@@ -12,7 +12,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
-| R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |
 
 ## Settled
 
@@ -309,3 +308,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N369 | [A refusal leaves an unfinished filtered cohort in the quota](N369-a-refusal-leaves-a-half-filtered-cohort.md) | a tester |
 | N370 | [Beside a long job, a researcher's tiny jobs pay for another's batch](N370-tiny-jobs-pay-for-anothers-batch.md) | a tester |
 | N371 | [On MinIO uploads stay off, its quota is an outage, and a denial is a full store](N371-minios-answers-are-misread.md) | the review |
+| R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |

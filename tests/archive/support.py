@@ -11,7 +11,7 @@ import kinmul
 from kinmul.ledger.connect import short_connection
 from kinmul.protocol.models import Submission
 from tests import matrices
-from tests.cluster import Cluster, Node, wait_until
+from tests.cluster import Cluster, Node, command_line, wait_until
 
 A, B = matrices.cohort(2500, 300, 1), matrices.cohort(2100, 300, 2)
 
@@ -94,6 +94,12 @@ def segments(cluster: Cluster, job: kinmul.Job) -> set[str]:
         ).fetchall()
     assert sorted(tile for _, tiles in rows for tile in tiles) == sorted(job.result().manifest.chunks)
     return {digest for digest, _ in rows}
+
+
+def kill_gateways(cluster: Cluster) -> None:
+    for node in cluster.role("coordinator"):
+        [gateway] = [each for each in node.processes() if command_line(each)[-1] == "gateway"]
+        gateway.kill()
 
 
 def restart(cluster: Cluster, *workers: Node) -> None:

@@ -15,6 +15,7 @@ from tests.archive.support import (
     B,
     assert_exact,
     done_but_unarchived,
+    kill_gateways,
     one_of_each_kind,
     restart,
     segments,
@@ -41,6 +42,7 @@ def test_every_workers_disk_is_wiped_and_the_cohorts_are_deleted(cluster: Cluste
         manifests = [each.job.result().manifest for each in expected]
         for node in cluster.workers:
             node.wipe()
+        kill_gateways(cluster)  # one may have the sparse answer in its memory, on the way to the store
         for node in cluster.workers:
             node.restart()
         for cohort in cohorts:

@@ -3,6 +3,7 @@
 Expected (P33): both jobs end, one after the other.
 What happens: one fails for want of room. This plays just the ledger's part, which takes seconds.
 With `upload`, they grow evenly, and a cohort arrives beside which either would fit. Both wait for ever.
+With `yield`, one that fits its reservation gives that up for the other, and a cohort takes the room.
 """
 
 import asyncio
@@ -20,6 +21,13 @@ async def shows(desk):
     await desk.furnish()
     await desk.enrol_holders()
     growing = Growing(desk)
+    if "yield" in sys.argv:
+        first, second = await growing.start(*[500] * 4), await growing.start(3000, 10, 10, 10, reserved=3100)
+        assert await growing.commit(first)
+        if not await growing.commit(second):
+            await growing.ledger.cohorts.begin("bob", "it stays", 1, 1, 6500)
+        print("the jobs are", ends := await growing.run())
+        return ends != ["done", "done"]
     upload = "upload" in sys.argv
     for _ in range(2):
         job = await growing.start(*([1000] * 4 if upload else [800, 800, 800, 5000]))

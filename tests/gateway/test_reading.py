@@ -26,12 +26,13 @@ from tests.archive.support import (
     B,
     assert_exact,
     done_but_unarchived,
+    kill_gateways,
     one_of_each_kind,
     store_down,
     tile_files,
     upload,
 )
-from tests.cluster import command_line, running, wait_until
+from tests.cluster import running, wait_until
 
 TABLE = matrices.product(A, B)
 
@@ -166,9 +167,7 @@ def test_a_url_that_was_heard_at_a_stopped_gateways_port_opens_nothing(cluster, 
 
 def test_gateways_that_die_are_started_again(cluster, cohorts):
     table = cluster.connect().submit(*cohorts).result(120)
-    for node in cluster.role("coordinator"):
-        [gateway] = [each for each in node.processes() if command_line(each)[-1] == "gateway"]
-        gateway.kill()
+    kill_gateways(cluster)
     assert np.array_equal(table[:], TABLE)
 
 

@@ -53,7 +53,7 @@ async def test_a_takeover_resumes_from_what_was_committed_and_fences_the_old_own
     assert await ledger.jobs.get("ann", job.id) == before
 
     await ledger.ownership.commit(job.id, new.epoch, TILES[1:], JobProgress(), finished=True)
-    assert (await ledger.tables.get("ann", job.id)).tiles == {each.tile: each.digest for each in TILES}
+    assert (await ledger.tables.get("ann", job.id)).tiles() == {each.tile: each.digest for each in TILES}
     with pytest.raises(Fenced):
         await ledger.ownership.commit(job.id, old.epoch, forged, JobProgress(), finished=True)
 
