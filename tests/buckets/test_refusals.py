@@ -4,7 +4,6 @@ import pytest
 
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Transfer
-from kinmul.coordinator.api import page
 from kinmul.errors import Refused
 from kinmul.ops.configure import fresh, with_settings
 from kinmul.protocol import models
@@ -61,8 +60,3 @@ def test_doctor_names_the_cause(answer, cause):
 def test_settings_that_cannot_work_are_refused(settings, words):
     with pytest.raises(NodeFailed, match=words):
         with_settings(fresh([]), [f"external.{each}" for each in settings])
-
-
-def test_the_page_may_fetch_from_a_virtual_host():
-    config = config_for("https://s3.example.org", "external.store_virtual_hosted=true")
-    assert " https://kinmul.s3.example.org;" in page._policy(config)

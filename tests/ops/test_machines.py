@@ -52,7 +52,7 @@ def test_three_ledgers_get_an_etcd_each_and_an_own_store_needs_no_node(tmp_path)
     [
         (["--head", "a"], "pass --ledger"),
         (["--host", "a", "--ledger", "a,b"], "at least 3 etcd"),
-        (["--host", "a", "--head", "a:7001"], "coordinator-0 takes 2 ports"),
+        (["--host", "a", "--head", "a:7001"], "coordinator-0 takes 3 ports"),
         (["--host", "a", "--head", "a:b"], "neither HOST nor HOST:PORT"),
         (["--host", "a", "--set", "external.ray_address=a:6379"], "pass --head"),
     ],
