@@ -1,6 +1,7 @@
 """The loops in C against their twins in numpy, and each way of turning a file's markers into rows."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -60,6 +61,7 @@ def test_blocks_that_do_not_fit_in_memory_go_through_the_scratch_file(
 @pytest.fixture
 def large_beds(tmp_path, monkeypatch):
     """Two files that are read in three bands, and have a marker on X."""
+    monkeypatch.setattr(transposed, "HELD_BYTES", 0)
     monkeypatch.setattr(bed_bands, "BAND_BYTES", 1_500_000)
     monkeypatch.setattr(bed_bands, "SLOWEST_READ_S", np.inf)
     data = TALL.relabel(7, chromosome="X")
@@ -76,6 +78,17 @@ def test_large_beds_are_read_where_they_lie_unless_that_is_slow(large_beds, cach
     )
     assert np.array_equal(codes(source), expected)
     assert np.array_equal(source.packed(4001, 8999), packing.pack(expected[4001:8999]))
+
+
+def test_a_bands_memory_is_not_used_again_while_a_thread_still_reads_it(large_beds, monkeypatch):
+    monkeypatch.setattr(bed_bands, "chunk_rows", lambda markers: 64)
+    monkeypatch.setattr(bed_bands, "BAND_BYTES", 100_000)
+    monkeypatch.setattr(bed_bands, "LEAST_READ_BYTES", 1)
+    source, expected = open_source(large_beds, missing="pairwise"), packing.pack(TALL.calls)
+    starts = np.random.default_rng(0).integers(9001, size=200).tolist()
+    with ThreadPoolExecutor(8) as threads:
+        for lo, rows in zip(starts, threads.map(lambda lo: source.packed(lo, lo + 700), starts), strict=True):
+            assert np.array_equal(rows, expected[lo : lo + 700])
 
 
 @pytest.mark.parametrize(

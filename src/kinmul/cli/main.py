@@ -127,10 +127,10 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):  # on Windows a pipe has no ᵀ, nor the letters of every name
         sys.stdout.reconfigure(errors="backslashreplace")
     named = [word for word in sys.argv[1:2] if word in COMMANDS]
-    if named and COMMANDS[named[0]][1] != "Running the service":
+    if not named or COMMANDS[named[0]][1] != "Running the service":
         _tune_for_one_command()
     try:
-        _application(named or COMMANDS)()
+        _application(named if named or sys.argv[1:] == ["--version"] else COMMANDS)()
     except (KinmulError, OSError) as error:
         _explain(error)
         sys.exit(1)

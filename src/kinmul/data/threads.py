@@ -3,6 +3,7 @@
 import math
 import mmap
 import os
+import sys
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -27,8 +28,10 @@ def threads_for(bytes_each: int) -> int:
 def reserve(*shape: int) -> NDArray[np.uint8]:
     """A large array, of which only what is written takes memory.
 
-    numpy would ask for huge pages, and a virtual machine may take ten times as long to provide those.
+    On Linux numpy would ask for huge pages, which a virtual machine may take ten times as long to provide.
     """
+    if sys.platform != "linux":
+        return np.empty(shape, np.uint8)
     size = math.prod(shape)
     return np.frombuffer(mmap.mmap(-1, size or 1, access=mmap.ACCESS_COPY), np.uint8, size).reshape(shape)
 

@@ -1,7 +1,6 @@
 """Opens the one or two inputs of a product."""
 
 import os
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from kinmul.client.cohorts.cohort import Cohort
@@ -26,10 +25,7 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
             return read_source(stored, each)
         return read_source(side, each)
 
-    # Opening reads most formats to their end, so the two are opened side by side.
-    with ThreadPoolExecutor(1) as helper:
-        second = helper.map(open_side, sides[1:])
-        opened = [open_side(a), *second]
+    opened = [open_side(side) for side in sides]  # in turn, since each takes all the cores and much memory
     if len(opened) == 2:
         for one, other in (opened, opened[::-1]):
             refuse_borrowed_lines(each.keep, one.labels, other.labels, other.name)

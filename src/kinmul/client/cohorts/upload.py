@@ -11,8 +11,6 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
-import filelock
-
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress, Transfer, in_parallel
 from kinmul.data import chunks
@@ -218,6 +216,8 @@ def _key(source: Source, completion: models.Completion) -> Iterator[str]:
     if chunks.chunk_count(source.samples, source.markers) < WORTH_RESUMING:
         yield key
         return
+    import filelock  # only here, since it slows the start of every command
+
     described = f"{source.samples} {source.markers} {completion.model_dump_json()}"
     fingerprint = chunks.digest(described.encode() + source.packed(0, 64).tobytes())
     path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", fingerprint).expanduser()

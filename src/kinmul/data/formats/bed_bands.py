@@ -6,6 +6,7 @@ being sent. journal/reading-near-the-floor.md has the race against the scratch f
 
 import threading
 import time
+import weakref
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import groupby
@@ -20,6 +21,7 @@ from kinmul.data.formats import bed
 from kinmul.data.native import library
 from kinmul.data.packing import transpose
 from kinmul.data.panel import Slab, Versions, slab_markers
+from kinmul.data.rows import transposed
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.threads import in_order, reserve, threads_for
 
@@ -31,11 +33,11 @@ _STEP = 2048  # markers that one thread reads and turns at a time
 
 
 def suits(paths: Sequence[Path], samples: int) -> bool:
-    """Whether these are .bed files that are larger than the bands, and of few enough markers."""
+    """Whether these are .bed files that would need a scratch file, and of few enough markers."""
     if not (library.usable() and all(path.suffix == ".bed" for path in paths)):
         return False
     size = sum(path.stat().st_size for path in paths)
-    return _KEPT_BANDS * BAND_BYTES < size <= row_bytes(samples) * (BAND_BYTES // LEAST_READ_BYTES)
+    return transposed.HELD_BYTES < size <= row_bytes(samples) * (BAND_BYTES // LEAST_READ_BYTES)
 
 
 def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], samples: int) -> "Bands | Transposed":
@@ -58,6 +60,7 @@ class Bands:
         step = max(4, chunk_rows(self.markers))
         self._height = step * max(1, BAND_BYTES // (step * row_bytes(self.markers)))
         self._bands: dict[int, Future[Packed]] = {}
+        self._spare: list[memoryview] = []
         self._lock = threading.Lock()
 
     def is_quick(self) -> bool:
@@ -97,7 +100,7 @@ class Bands:
             return band
 
     def _load(self, top: int) -> Packed:
-        band = reserve(min(self._height, self.samples - top), row_bytes(self.markers))
+        band = self._memory()[: self.samples - top]
 
         def fill(markers: range) -> None:
             out = band[:, markers.start // 4 : row_bytes(markers.stop)]
@@ -106,6 +109,16 @@ class Bands:
         list(in_order(fill, self._groups(_STEP), threads_for(_STEP * row_bytes(len(band)))))
         self._versions.refuse_change()
         return band
+
+    def _memory(self) -> Packed:
+        """Room for a band. It is used again once nothing refers to the band, since fresh memory is slow."""
+        try:
+            memory = self._spare.pop()
+        except IndexError:
+            memory = reserve(self._height * row_bytes(self.markers)).data
+        band = np.frombuffer(memory, np.uint8)  # every view of it has it as its base
+        weakref.finalize(band, self._spare.append, memory)
+        return band.reshape(self._height, -1)
 
     def _groups(self, step: int) -> list[range]:
         return [range(first, min(first + step, self.markers)) for first in range(0, self.markers, step)]

@@ -19,7 +19,7 @@ from kinmul.data.panel import Panel, Slab, bad_file
 from kinmul.data.text import naming_damage, open_bytes
 from kinmul.data.threads import in_order, threads_for
 
-_STEP_BYTES = 3 << 20  # that a thread decompresses and decodes at a time
+_STEP_BYTES = 6 << 20  # that a thread decodes at a time. With less, threads mostly wait for each other
 
 Decoded = tuple[Slab, int]  # with the number of records, blank lines included
 
