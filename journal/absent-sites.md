@@ -22,7 +22,8 @@ So a trio's file, which has plenty of 0/0 calls, also turns a second degree into
 | --- | --- |
 | the header names a caller | no: `bcftools view -c1` leaves no such line, and a caller can be told to write all sites |
 | no 0/0 call at all | too narrow: splitting multi-allelic sites makes a few, and one such person may be merged into a whole panel |
-| under one 0/0 call for 20 others, in the cohort or in one sample | chosen. The real person with the fewest has 2.26 for each other call, 45 times the threshold |
+| under one 0/0 call for 20 others | the first choice, and wrong: it refuses sound sequence data that counts the common allele, where nearly all calls are 1/1 |
+| at most one 0/0 call for 20 of 0/1, in the cohort or in one sample | chosen. Every real person here has over 2.2 for each, 45 times the threshold |
 | under 1/(2n+1) of the sites without a carrier, as a flat spectrum predicts | no: it refuses a few samples of simulated, common variants |
 | under a quarter as many sites without a carrier as the other cohort's own counts predict | chosen, for up to 20 samples. It refused each variant-only file above up to n = 20, and passed each whole one |
 

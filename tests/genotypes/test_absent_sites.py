@@ -85,6 +85,14 @@ def test_ref_changes_nothing_in_files_that_have_their_zeros(tmp_path, panel):
     assert plain == told
 
 
+def test_sequences_that_count_the_common_allele_are_not_taken_for_a_merged_file(tmp_path):
+    rng = np.random.default_rng(0)
+    calls = rng.binomial(2, 1 - np.geomspace(0.001, 0.5, 3001), ALL.calls.shape).astype(np.uint8)
+    calls[rng.random(calls.shape) < 0.02] = 3
+    path = write(replace(ALL, calls=calls), tmp_path / "common.bed")
+    assert np.array_equal(codes(*read(path, missing="pairwise")), calls)
+
+
 def test_ref_is_refused_if_the_panel_does_not_say_which_allele_is_the_reference(tmp_path):
     turned = PANEL.take()
     turned.markers[::3] = [m._replace(counted=m.other, other=m.counted) for m in turned.markers[::3]]

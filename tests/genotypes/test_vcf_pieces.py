@@ -133,6 +133,14 @@ def test_a_last_record_that_is_cut_short_is_not_dropped(tmp_path):
             open_source(path)
 
 
+def test_a_block_that_understates_its_size_by_whole_records_does_not_hide_them(tmp_path):
+    text = write(study(500, 20), path := tmp_path / "a.vcf").read_bytes()
+    blocks, stated = bgzf(text, lambda: 60_000), len(b"".join(text.splitlines(keepends=True)[:-9]))
+    path.write_bytes(blocks[:-32] + struct.pack("<I", stated) + blocks[-28:])
+    with pytest.raises(Refused, match="is damaged"):
+        open_source(path)
+
+
 def test_a_damaged_line_is_named_by_its_number_in_the_whole_file(large):
     with pytest.raises(Refused, match="line 1,801 has 2 columns where 509 belong"):
         open_source(large(b"1\t5\n"), missing="pairwise")

@@ -24,7 +24,7 @@ from kinmul.errors import Refused
 FEW = 20  # samples. More than these carry nearly every variant that matters to kinship
 _EVIDENCE = 20  # calls or sites, below which a lack of 0/0 may be chance
 _EVIDENCE_OF_ONE = 100  # the same for one sample, which is among many that could be unlucky
-_STRAY = 0.05  # 0/0 calls for each other call. Splitting multi-allelic sites makes a few
+_STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
 _SOME = "samples_without_ref_calls"  # in a report, if other samples have them
 _FROM_CALLERS = tuple(ending for ending, reader in READERS.items() if reader in ("vcf", "vcz"))
 
@@ -171,9 +171,10 @@ def _refuse_unknown_reference(side: Source, other: Source, found: Alignment) -> 
 def _lacking(counts: Counts, evidence: int = _EVIDENCE) -> NDArray[np.bool_]:
     """Which samples have next to no 0/0 calls. `evidence` is how many other calls show that of them all."""
     zeros, others = counts[:, 0], counts[:, 1] + counts[:, 2]
-    if others.sum() >= evidence and zeros.sum() < _STRAY * others.sum():
+    stray = _STRAY * counts[:, 1]  # and not of 1/1, which most calls are if the common allele is counted
+    if others.sum() >= evidence and zeros.sum() <= stray.sum():
         return np.ones(len(counts), bool)
-    return np.asarray((others >= _EVIDENCE_OF_ONE) & (zeros < _STRAY * others))
+    return np.asarray((others >= _EVIDENCE_OF_ONE) & (zeros <= stray))
 
 
 def _ambiguous(finding: str, *, with_gaps: bool) -> Refused:

@@ -4,6 +4,7 @@ BGZF, which bgzip and bcftools write, is a series of small gzip members, called 
 sizes. A file that is not compressed can be cut anywhere. Any other is decompressed by one thread.
 """
 
+import gzip
 import io
 import re
 from collections.abc import Callable, Generator, Iterator
@@ -94,4 +95,5 @@ def _inflate(blocks: bytes) -> Iterator[Stream]:
     """The library checks each block's CRC and length, the last one's only when it is asked for more."""
     with gunzipped(io.BytesIO(blocks)) as stream:
         yield stream
-        stream.read(1)
+        if stream.read(1):
+            raise gzip.BadGzipFile("a block is longer than it states")
