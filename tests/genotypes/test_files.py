@@ -165,7 +165,7 @@ def test_haploid_calls_are_homozygous_half_calls_missing_and_polyploid_ones_refu
 
 
 def test_a_full_scratch_disk_is_reported_with_the_remedy(tmp_path):
-    path = write(study(400, 400), tmp_path / "a.bed")
+    path = write(study(400, 400), tmp_path / "a.vcf")  # a .bed would be read where it lies
     script = "from kinmul.data.rows import transposed; transposed.HELD_BYTES = 0; "
     script += f"from kinmul.data.cohorts.sources import open_source; open_source({str(path)!r})"
     child = subprocess.run(

@@ -1,9 +1,11 @@
 """Reading VCF and BCF in pieces and in bulk. KINMUL_FUZZ_ROUNDS sets how many random files are tried."""
 
 import gzip
+import multiprocessing
 import os
 import struct
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 import pytest
@@ -70,6 +72,27 @@ def test_damage_is_judged_alike_in_bulk_and_record_by_record(either, tmp_path):
         assert in_small_pieces(path, hard_calls) == expected, seed
         refused[expected is None] += 1
     assert refused[True] > ROUNDS / 3 and refused[False] > ROUNDS / 20
+
+
+def by_htslib_apart(path, hard_calls):
+    """In a process of its own, since it crashes on some damaged files. No rows if it fails."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as process:
+        reading = process.submit(by_htslib, path, hard_calls)
+        return [] if reading.exception() else reading.result()
+
+
+def test_a_damaged_file_that_passes_has_the_calls_of_the_sound_one_or_those_that_htslib_reads(tmp_path):
+    def calls(rows):
+        return [each for _, each in rows]
+
+    misread = []
+    for seed in range(ROUNDS):
+        hard_calls = seed % 5 == 0
+        sound = calls(by_htslib(random_file(seed, tmp_path, damaged=False), hard_calls))
+        rows = rows_of(path := random_file(seed, tmp_path, damaged=True), hard_calls)
+        if rows and calls(rows) != sound and calls(rows) != calls(by_htslib_apart(path, hard_calls)):
+            misread.append(seed)
+    assert misread == []
 
 
 @pytest.fixture

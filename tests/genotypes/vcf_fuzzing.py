@@ -80,7 +80,8 @@ def append(data, rng):
 def random_file(seed, folder, damaged):
     rng = random.Random(seed)
     binary = seed % 3 == 0
-    harm = rng.choice([misspell] * 5 + [cut, flip, overwrite, remove, append]) if damaged else None
+    harm = rng.choice([misspell] * 5 + [cut, flip, overwrite, remove, append])
+    harm = harm if damaged else None  # so that a seed gives the same records either way
     data, before = records(rng, folder, binary), rng.random() < 0.8
     data = harm(data, rng) if harm and before else data
     packing = rng.choice(["bgzf", "bgzf", "none", "bgzf" if binary else "gzip"])

@@ -67,27 +67,40 @@ INLINE u8 take_dosage(const u8 **text) {
     return *text = at, decimals ? FRACTION : whole;
 }
 
-/* The first tab from `at` on, or `end`. */
-INLINE const u8 *next_tab(const u8 *at, const u8 *end) {
+/* The top bit of each byte of the word that is this letter. */
+INLINE uint64_t marks(uint64_t word, u8 letter) {
+    const uint64_t low = 0x7F7F7F7F7F7F7F7F;
+    word ^= UINT64_C(0x0101010101010101) * letter;
+    return ~(((word & low) + low) | word | low);
+}
+
+/* The first tab from `at` on, or `end`. It counts the colons before that. */
+INLINE const u8 *next_tab(const u8 *at, const u8 *end, i64 *colons) {
+    *colons = 0;
     for (uint64_t word; end - at >= 8; at += 8) {
         memcpy(&word, at, 8);
-        word ^= 0x0909090909090909;
-        uint64_t found = (word - 0x0101010101010101) & ~word & 0x8080808080808080;
-        if (found) return at + __builtin_ctzll(found) / 8;
+        uint64_t tabs = marks(word, '\t');
+        *colons += __builtin_popcountll(marks(word, ':') & (tabs - 1) & ~tabs);
+        if (tabs) return at + __builtin_ctzll(tabs) / 8;
     }
-    while (at < end && *at != '\t') at++;
+    while (at < end && *at != '\t') *colons += *at++ == ':';
     return at;
 }
 
-/* Entries of any length. `gt`, `ds` and `hds` are the places of those fields in an entry, or -1. */
-INLINE u8 decode_uneven(const u8 *at, const u8 *end, i64 samples, i64 gt, i64 ds, i64 hds, u8 *out) {
+/* What FORMAT says: the places of these fields in an entry, or -1, and the most colons that it may have. */
+typedef struct { i64 gt, ds, hds, colons; } Format;
+
+/* Entries of any length. */
+INLINE u8 decode_uneven(const u8 *at, const u8 *end, i64 samples, Format format, u8 *out) {
+    i64 gt = format.gt, ds = format.ds, hds = format.hds, colons;
     u8 codes[RUN + 3], seen = 0, fractional = 0;
     i64 last = -least(-gt, least(-ds, -hds));
     for (i64 left = 0; left < samples; left += RUN) {
         i64 count = least(RUN, samples - left);
         for (i64 sample = 0; sample < count; sample++) {
             if (at > end) return UNUSUAL;
-            const u8 *stop = next_tab(at, end);
+            const u8 *stop = next_tab(at, end, &colons);
+            if (colons > format.colons) return UNUSUAL;
             codes[sample] = MISSING;
             for (i64 field = 0; field <= last && at <= stop; field++, at++) {
                 if (field == gt) codes[sample] = take_call(&at, &seen);
@@ -133,8 +146,8 @@ VECTORISED int decode_lines(const u8 *text, i64 bytes, i64 samples, i64 hard_cal
         const u8 *end = memchr(line, '\n', text + bytes - line), *columns[10] = {line};
         *++bounds = (next = end + 1) - text;
         while (end > line && (end[-1] == '\r' || end[-1] == ' ' || end[-1] == '\t')) end--;
-        int found = 0;
-        while (found < 9 && (columns[found + 1] = next_tab(columns[found], end) + 1) <= end) found++;
+        i64 found = 0, colons; /* of the last column found, which is FORMAT */
+        while (found < 9 && (columns[found + 1] = next_tab(columns[found], end, &colons) + 1) <= end) found++;
         i64 size = found == 9 ? columns[5] - line : 5;
         label = (u8 *)memcpy(label, found == 9 ? line : (const u8 *)"\t\t\t\t\t", size) + size;
         *kinds = UNUSUAL;
@@ -146,8 +159,10 @@ VECTORISED int decode_lines(const u8 *text, i64 bytes, i64 samples, i64 hard_cal
         if (gt >= 0 && !hard_calls) hds = place_of("HDS", keys, entries - 1);
         if (gt == 0 && ds < 0 && hds < 0) {
             if (end - entries == 4 * samples - 1) *kinds = decode_even(entries, samples, out);
-            if (*kinds == UNUSUAL) *kinds = decode_uneven(entries, end, samples, 0, -1, -1, out);
-        } else if (gt >= 0 || ds >= 0) *kinds = decode_uneven(entries, end, samples, gt, ds, hds, out);
+            if (*kinds == UNUSUAL)
+                *kinds = decode_uneven(entries, end, samples, (Format){0, -1, -1, colons}, out);
+        } else if (gt >= 0 || ds >= 0)
+            *kinds = decode_uneven(entries, end, samples, (Format){gt, ds, hds, colons}, out);
     }
     return label - labels;
 }

@@ -59,7 +59,8 @@ def _decode_even_lines(text: memoryview, samples: int, hard_calls: bool) -> Line
         columns = line.removesuffix(b"\r").split(b"\t", 9)
         labels += columns[:5] if len(columns) == 10 else [b""] * 5
         if columns[9:] and columns[8].startswith(b"GT:") and (hard_calls or b"DS" not in columns[8]):
-            columns[8:] = b"GT", re.sub(rb":[^\t]*", b"", columns[9])
+            others = rb"(?::[^\t:]*){1,%d}(?![^\t])" % columns[8].count(b":")  # a field too many remains
+            columns[8:] = b"GT", re.sub(others, b"", columns[9])
         if (
             columns[8:-1] == [b"GT"]
             and len(columns[9]) == 4 * samples - 1

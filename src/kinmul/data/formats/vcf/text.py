@@ -17,7 +17,9 @@ from kinmul.data.packing import pack
 from kinmul.data.panel import Flaw, Slab, bad_file, markers_from
 from kinmul.data.text import are_counts, position_of
 
-_CALL = re.compile(rb"[/|]?(\d{1,9}|\.)([/|](\d{1,9}|\.))*")  # since VCF 4.4, a phase may come first
+_CALL = re.compile(rb"(\d{1,9}|\.)([/|](\d{1,9}|\.))*")
+# Since VCF 4.4 a phase may come first. In an earlier file, /1 is a call that has lost an allele.
+_PHASE_FIRST = re.compile(rb"##fileformat=VCFv(4\.([4-9]|\d\d)|[5-9])")
 _ALLELE = re.compile(rb"\d+|\.")
 _NUMBER = re.compile(rb"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")
 _NO_NUMBER = (b".", b"na", b"nan")  # as VCF, R and numpy write it
@@ -28,12 +30,13 @@ class Text:
     def __init__(self, path: Path, stream: io.BufferedIOBase, hard_calls: bool) -> None:
         """Reads the header, of which only the last line matters here."""
         self._rules, self._header_lines, self.header_bytes = Rules(path, hard_calls), 0, 0
-        line = b"#"
+        line, self._phase_first = b"#", False
         while (line.startswith(b"#") and not line.startswith(b"#CHROM")) or line.isspace():
             line = stream.readline(MOST_RECORD_BYTES)
             self._header_lines += 1
             self.header_bytes += len(line)
             line = line.removeprefix(codecs.BOM_UTF8)
+            self._phase_first |= bool(_PHASE_FIRST.match(line))
         if line.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             raise bad_file(path, "is UTF-16 text; save it as UTF-8")
         if not line.startswith(b"#CHROM"):
@@ -116,10 +119,15 @@ class Text:
 
     def _calls(self, marker: Marker, names: bytes, entries: bytes) -> NDArray[np.uint8] | Flaw:
         keys, split = names.split(b":"), [entry.split(b":") for entry in entries.split(b"\t")]
+        if len(longest := max(split, key=len)) > len(keys):  # as if 0/1 had become 0:1
+            raise ValueError(f"is damaged: {_shown(b':'.join(longest))} has more fields than its FORMAT")
         fields = {}
         for key in self._rules.used(keys):
             at = keys.index(key)  # a sample's last fields may be left out
-            fields[key] = _parse(key, [each[at] if at < len(each) else b"." for each in split])
+            texts = [each[at] if at < len(each) else b"." for each in split]
+            if key == b"GT" and self._phase_first:
+                texts = [text[1:] if text.startswith((b"/", b"|")) else text for text in texts]
+            fields[key] = _parse(key, texts)
         return self._rules.calls(marker, fields)
 
 
