@@ -16,6 +16,7 @@ the store takes the object; and the ledger records it as stored, provided that o
 | a coordinator has seen a later number than the ledger now has, and may have kept it on its disk | the ledger went back. The coordinator notes this in that copy, for all others to see |
 
 **A mark is made** before the answer to every request that changes something, before a cohort is called ready or a tile archived, and at the end of a restore.
+Only a new job is answered before its mark, [on the coordinators' word](witnesses.md).
 If the store takes none, the ledger records the number as `confirmed` instead, so that a replica which holds it is not copied over (N260).
 Requests that wait together share one. A coordinator also makes one within a second if the audit log has grown.
 
@@ -60,6 +61,7 @@ One that finds the ledger behind the store notes that in the ledger, for those t
    when answering was right, so no rule can tell the two situations apart. Only clients know better.
 2. **Changes to the ledger while the store can take no mark**, if the ledger then goes back to within that time or just before it, and every coordinator that saw a later number has ended and lost its folder as well.
    The store has not changed, so again all that is left is as it was. The store takes no mark while it is full, or when a round of comparing and marking has taken 6 s. This ends with the first mark after its return, which the retries' pause can put off by 2 s.
+   The same holds for [a new job until its mark is made](witnesses.md#what-is-given-up).
 3. **An old or a new ledger while the store is away for longer than those 6 or 20 s**, if no coordinator that has started by then remembers a later number or reaches the store. Every witness is then lost or out of reach, and the choice is between answering and stopping a sound service.
    Nothing is deleted from the store, archived or backed up meanwhile, and the alarm comes when the store or such a coordinator returns (N112). What was confirmed on the old disk in between is lost if the right one is put back.
 4. **The time before the first mark.** A folder of fe26d86 must be on its right disks when this version first starts.
@@ -75,5 +77,5 @@ One that finds the ledger behind the store notes that in the ledger, for those t
 
 ## Cost
 
-A request that changes something waits for two listings, one PUT and four calls to the ledger, and completing an upload does so twice. When the store goes away, such requests wait for up to 6 s, once.
-An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store. The ledger gains the table `marks`, the bucket some twenty objects, and each coordinator a file that it syncs after every mark.
+Any other change than a new job waits for two listings, one PUT and four calls to the ledger, and completing an upload does so twice. When the store goes away, such requests wait for up to 6 s, once.
+An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store. The ledger gains the table `marks`, the bucket some twenty objects, and each coordinator two files that it syncs after every mark.

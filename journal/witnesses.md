@@ -13,6 +13,7 @@ Once a submission has been committed, two things start at once.
 - **The round**, unchanged: compare, issue a number, PUT its mark, record it.
 - **A note**, which the submissions that wait together share:
   1. The ledger issues a number *n*, if it has been compared in this run of its server, has no loss on record, and has this coordinator's last number. That is replicated.
+     A ledger that was only vouched for, while the store was away, issues none before C. If the note fails, the job is left to A and C.
   2. The coordinator syncs *n* to both its files. Meanwhile it records *n* as `confirmed` (N260), which succeeds only in the same run.
   3. Step 1 has notified the other witnesses, through the ledger. Each reads the ledger itself, holds it against what it remembers, syncs the number that it read to both its files,
      and reports that through the ledger. A report counts only if it is written in the run that issued *n*.
@@ -26,11 +27,12 @@ The job is confirmed at the first of these, unless a mismatch is known by then:
 | C | the store has been silent for 6 s, and step 2 has ended | as before; now the other witnesses are told at once too |
 
 So the quorum for writing is all witnesses, and for reading any one: the coordinator that is about to use the ledger. While a coordinator is down, jobs wait for the store as they did.
-B is only for `POST /v1/jobs`, and not for a relationship matrix whose submission stores its marker counts. Uploads, archived tiles, cancellations, deletions and withdrawals of access keep A and C.
+B is only for `POST /v1/jobs`. A relationship matrix's marker counts need no mark, since workers count again if they are lost. Uploads, archived tiles, cancellations, deletions and withdrawals of access keep A and C.
 
 ## The argument
 
-Assume what the marks already assume: a ledger goes back to a prefix of its history, and only between runs; a synced file is there until its disk is lost or goes back; coordinators crash but do not lie.
+Assume what the marks already assume: a ledger goes back to a prefix of its history, and only between runs; a synced file is there until its disk is lost or goes back; coordinators crash but do not lie;
+no request commits on one disk and gets its number from the next. Claim 2 also needs a ledger whose clock is past *n* when it next issues, and that restarts at most 16 times before a witness looks.
 
 **1. Every old disk that was noticed is still noticed, and no later.** A disk is noticed by evidence: a mark in the store, `stored` in the ledger, or a coordinator's number. The round starts when it did and does what it did,
 whether or not anybody still waits for it. So the same evidence is made. It remains to show that a note destroys none. There are three ways in which it could.
@@ -46,7 +48,7 @@ A note reads and writes neither the store nor `stored`, so old store disks are n
 **2. The loss of a confirmed job is noticed before anything is answered.** The job's commit precedes *n* in one history, so a ledger that lacks the job never issued *n*, nor any later number of that run.
 Such a number is beyond its count, or in the gap over which its next run leapt. Under B each witness had one in memory while that run still lived, and has it in two files. So *any* coordinator that has kept
 its process or either file refuses that ledger, on its first call, without the store and without the other coordinators. Once the round has ended the store refuses it too, and all is as it was before.
-If the coordinator dies first, any other makes the mark within a second, since the ledger shows a number without one.
+If the coordinator dies first, any other makes the mark within a second, since `confirmed` is beyond `stored`.
 
 **3. No new alarm, and no new wait.** A witness holds only numbers that were replicated. The store holds only numbers that a round issued, and the bar is never below those. A restarted ledger waits for no more than it did.
 
@@ -64,8 +66,20 @@ That lasts for one round, or for as long as the store, the ledger or all coordin
 
 In those same histories the old disk went unnoticed before too, since the store had no mark. But the researcher had got no answer yet, or had got it after 6 s on the word of one file.
 This is limit 2 of [the marks](marks.md#what-no-node-can-know): it now begins at once instead of after 6 s, and then needs two files on every coordinator to be lost instead of one.
+Those two files are usually on one disk. **So with the only ledger and the only coordinator on one machine, one fault can drop a confirmed job unnoticed:** the machine dies before the mark, and is restored from a snapshot that is newer than the mark before.
 
 A job may also be confirmed in the second before an old *store* is noticed. It was committed in that case before too, and only its answer was a 503. It waits for the right disk (N103).
+
+## How it was checked
+
+`tests/integrity/` runs the real rounds, notes and files on a simulated clock, ledger and store, through random crashes, wiped folders, restarts, frozen and full stores, lost answers and disks that go back.
+The simulated ledger is held against PostgreSQL statement by statement. CI plays 150 histories for each of six claims; `KINMUL_HISTORIES` sets more.
+
+- **The first model proved little.** Five of nine planted bugs passed it, such as a report sent before its sync, since a random crash seldom falls into a window of a millisecond. It now also asks, at every confirmation,
+  what would be left if everything crashed at that instant. Three of the nine still need the hand-written histories of `test_state.py`.
+- **Its first two counterexamples were its own:** a crashed coordinator went on writing its file.
+- **An independent reading, by another model, found three holes in claim 1 that the histories had not.** All are closed. The client's retry had been a source of marks, so a mark could now fail to come.
+  B could confirm on a ledger that was only vouched for. And the new column blinded a store node that starts before the migration.
 
 ## What was weighed
 

@@ -73,6 +73,16 @@ def test_every_kind_of_result_is_read_while_the_store_is_frozen(cluster, cohorts
         store.thaw()
 
 
+def test_a_cohorts_second_relationship_matrix_needs_no_store(cluster, cohorts):
+    client, [store] = cluster.connect(), cluster.role("store")
+    first = kinmul.grm(cohorts[0], client)[:]
+    store.freeze()
+    try:
+        assert np.array_equal(kinmul.grm(cohorts[0], client, reuse=False)[:], first)
+    finally:
+        store.thaw()
+
+
 @pytest.mark.parametrize("fault", ["frozen", "rotten"])
 def test_the_other_holder_serves_what_one_cannot(cluster, cohorts, fault):
     with store_down(cluster):

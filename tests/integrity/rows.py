@@ -37,7 +37,7 @@ class Rows:
         derived = {
             "gaps": sorted(self.gaps.values(), reverse=True)[:16],
             "compared": self.compared == self.run,
-            "changed": self.unmarked_from is not None,
+            "changed": self.unmarked_from is not None or self.confirmed > self.stored,
         }
         return [{name: getattr(self, name) for name in columns.split()} | derived]
 
@@ -60,7 +60,9 @@ class Rows:
         self.unverified_from = self.unmarked_from = None
         return self._count_on()
 
-    def _note(self, seen, request):
+    def _note(self, seen, request, early):
+        if early and self.unverified_from is not None:
+            return None
         if self.recalled > self.last_mark or self.lacking or not self._admits(seen):
             return None
         self.unmarked_from = self.issued if self.unmarked_from is None else self.unmarked_from

@@ -49,6 +49,7 @@ async def test_sound_disks_raise_no_alarm_and_every_number_gets_a_mark(world: Wo
     await world.heal()
     assert not log.records
     assert world.ledger.rows.unmarked_from is None
+    assert all(world.store in world.disks_beyond(each.before) for each in world.requests if each.confirmed_at)
     world.requests.clear()
     await world.play(5)
     await world.heal()

@@ -33,6 +33,7 @@ async def test_random_statements_have_the_same_answers_and_effects(desk):  # noq
                     "held": luck.choices(numbers, k=3),
                     "why": "it is behind",
                     "since_s": 0,
+                    "early": luck.random() < 0.5,
                     "name": "a",
                     "request": "",
                 }

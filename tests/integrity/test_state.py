@@ -24,3 +24,22 @@ def test_a_report_from_another_run_confirms_nothing():
     assert state.answer(job, ["other"]) is None
     state.heard(Report("other", "first", 20))
     assert state.answer(job, ["other"]) == CONFIRMED
+
+
+def test_a_job_whose_note_fails_still_has_its_round():
+    state = MarkState()
+    job = state.changed(is_job=True)
+    state.note_failed(state.note_began(), "the ledger has just started anew")
+    assert state.answer(job, []) is None
+    state.round_ended(state.round_began(0), "", was_silent=False)
+    assert state.answer(job, []) == CONFIRMED
+
+
+def test_a_job_whose_note_fails_gets_one_more_when_the_store_has_had_its_time():
+    state = MarkState()
+    job, early = state.changed(is_job=True), state.note_began()
+    state.waited_enough(job)
+    state.note_failed(early, "first")
+    assert state.answer(job, []) is None
+    state.note_failed(state.note_began(), "second")
+    assert state.answer(job, []) == "second"

@@ -11,8 +11,10 @@ from starlette.responses import Response
 
 from kinmul.coordinator.api import sparse, tables
 from kinmul.coordinator.api.gate import RequestGate
-from kinmul.integrity import memory
+from kinmul.errors import Unavailable
+from kinmul.integrity import marks, memory
 from kinmul.integrity.witness import Witness
+from kinmul.store.client import Missing
 from tests import needs
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 from tests.ledger.desk import Desk
@@ -68,6 +70,22 @@ async def test_a_coordinator_that_cannot_write_one_file_has_not_saved(desk, tmp_
     kept = memory.Memory(ledger := desk.ledger.marks, tmp_path, tmp_path / "absent" / "second")
     await ledger.issue(await ledger.position())
     assert not await kept.saved()
+
+
+async def test_a_ledger_that_was_only_vouched_for_gives_no_early_note(desk):  # noqa: F811
+    (ledger := desk.ledger.marks).store_silent_s = lambda: 60
+    await ledger._vouch()
+    with pytest.raises(Unavailable):
+        await ledger.note(early=True)
+    assert not (await ledger.position()).issued
+    assert (await ledger.note()).issued
+
+
+async def test_an_old_store_is_noticed_before_the_ledger_is_migrated(desk):  # noqa: F811
+    desk.server.sql("ALTER TABLE marks DROP unmarked_from; UPDATE marks SET issued = 5, stored = 5")
+    empty = Mock(keys=AsyncMock(return_value=[]), get=AsyncMock(side_effect=Missing("the mark")))
+    with pytest.raises(marks.StoreBehind):
+        await marks.approve(desk.ledger.marks, empty)
 
 
 async def witness_of(line: str) -> AsyncMock:

@@ -55,6 +55,7 @@ class Request:
     at: "Coordinator"
     is_job: bool
     began: float
+    before: int = 0  # the last number that a ledger without it may have issued
     confirmed_at: float | None = None
     known_to: set[object] = field(default_factory=set)  # whose disks could show its loss at that moment
     forgetful: set["Coordinator"] = field(default_factory=set)  # who have lost their process and files since
@@ -200,11 +201,11 @@ class Coordinator:
             await connection.arrive()
             self.world.uses += [(self, lost) for lost in self.world.lost()]
             ledger.commit(request)
-            before = ledger.rows.issued
+            request.before = ledger.rows.issued
             await self.witness.witnessed(is_job=request.is_job)
             # A known limit is left out: a change that goes to one disk, and gets its number from another.
             if request in ledger.requests or ledger.rows.issued == ledger.went_back_to:
-                request.confirmed_at, request.known_to = now(), self.world.disks_beyond(before)
+                request.confirmed_at, request.known_to = now(), self.world.disks_beyond(request.before)
 
 
 class World:

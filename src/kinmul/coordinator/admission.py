@@ -168,8 +168,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     pool = service.runner.census()
     plan, cost = await service.aside(_plan, request, pool)
     if plan.marker_counts:
-        await bucket.require_own(service.ledger, service.store)
-        await service.store.put(keys.cohort_chunk(plan.a.id, plan.marker_counts), counts, check=True)
+        await _store_counts(service, keys.cohort_chunk(plan.a.id, plan.marker_counts), counts)
     rate = pool.rate
     work = Work(
         plan=plan,
@@ -192,6 +191,14 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     service.runner.wake()
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
+
+
+async def _store_counts(service: Service, key: str, counts: bytes) -> None:
+    """Stores a cohort's marker counts for its first job. Should they be lost, the workers count again."""
+    if key not in service.stored_counts:
+        await bucket.require_own(service.ledger, service.store)
+        await service.store.put(key, counts, check=True)
+        service.stored_counts.add(key)
 
 
 async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Request, bytes]:

@@ -46,6 +46,7 @@ class Service:
     upload_guard: UploadGuard = field(default_factory=UploadGuard)
     migrated: asyncio.Event = field(default_factory=asyncio.Event)
     bucket_claimed: asyncio.Event = field(default_factory=asyncio.Event)
+    stored_counts: set[str] = field(default_factory=set)  # the keys of the marker counts that it has stored
     warnings: list[str] = field(default_factory=list)
     # Few, because the threads share the interpreter with running jobs.
     threads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))

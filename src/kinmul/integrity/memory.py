@@ -9,8 +9,6 @@ import contextlib
 import logging
 import os
 from collections import Counter
-from functools import reduce
-from operator import and_, or_
 from pathlib import Path
 
 import msgspec
@@ -30,9 +28,9 @@ log = logging.getLogger(__name__)
 class Memory:
     def __init__(self, ledger: Marks, directory: Path, *copies: Path) -> None:
         self._paths, self._seen = [directory / FILE, *copies], ledger.state.seen
-        found = [Counter(_read(path)) for path in self._paths]
-        self._seen |= reduce(or_, found)
-        self._saved = reduce(and_, found)  # in every file
+        for path in self._paths:
+            self._seen |= Counter(_read(path))
+        self._saved = Counter[str]()  # in every file. What was only read may never have been synced
         self._saving: asyncio.Task[None] | None = None
         self._written = asyncio.Event()  # at the end of each attempt
         self._began, self._failed = 0.0, False

@@ -14,7 +14,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import marks
 from kinmul.integrity.memory import Memory
 from kinmul.ledger.marks import Marks, now
-from kinmul.ledger.witnessing import CONFIRMED, Change, Position, Report, Round
+from kinmul.ledger.witnessing import CONFIRMED, Change, Report, Round
 from kinmul.store.client import Store
 
 COMPARE_EVERY_S = 1.0
@@ -101,8 +101,8 @@ class Witness:
         """Waits to be asked, and tells the others how far the ledger has come, once that is on this disk."""
         await self._asked.wait()
         self._asked.clear()
-        at = await self._apply_recorded_mismatch()
-        if not self._state.refusal and await self._synced():
+        at = await self._ledger.position()
+        if not (self._state.refusal or at.went_back or at.lacking) and await self._synced():
             await self._ledger.report(Report(self._name, at.run, at.issued))
 
     async def rest(self) -> None:
@@ -123,26 +123,25 @@ class Witness:
             with contextlib.suppress(Refused):
                 await self._store.delete(old)
 
-    async def _apply_recorded_mismatch(self) -> Position:
+    async def _apply_recorded_mismatch(self) -> None:
         at = await self._ledger.position()
         self._state.found_on_record(marks.recalled(at) or at.lacking or "")
         self._act()
-        return at
 
     def _note_soon(self) -> None:
         if self._noting is None or self._noting.done():  # in a context of its own, so on no user's behalf
             self._noting = asyncio.create_task(self._make_notes(), context=contextvars.Context())
 
     async def _make_notes(self) -> None:
-        while changes := self._state.note_began():
+        while note := self._state.note_began():
             try:
-                at = await self._ledger.note(self._name if self._others else "")
+                at = await self._ledger.note(self._name if self._others else "", early=note.is_early)
                 await self._ledger.confirmed(at, at.issued)  # the disk syncs meanwhile
-                self._state.note_ended(changes, at, is_synced=await self._synced())
+                self._state.note_ended(note, at, is_synced=await self._synced())
             except Exception as error:
                 if not isinstance(error, Unavailable):
                     log.exception("a change could not be noted")
-                self._state.note_failed(changes, str(error) or repr(error))
+                self._state.note_failed(note, str(error) or repr(error))
             self._act()
 
     async def _synced(self) -> bool:

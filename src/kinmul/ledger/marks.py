@@ -33,13 +33,16 @@ def _microseconds(moment: str) -> str:
 # An old ledger's first number goes by the clock, and so leaps over those that it has lost.
 _GAPS = "(SELECT low, high FROM mark_gaps ORDER BY high DESC LIMIT 16) AS gaps"
 
-_LAST_MARK = "least(unverified_from, unmarked_from, issued)"
+# A store node or a command may read the ledger before a coordinator has added these columns.
+_UNMARKED_FROM = "(to_jsonb(marks) ->> 'unmarked_from')::bigint"
+_LAST_CONFIRMED = "coalesce((to_jsonb(marks) ->> 'confirmed')::bigint, 0)"
+_LAST_MARK = f"least(unverified_from, {_UNMARKED_FROM}, issued)"
 
 _READ = f"""
 SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {_IS_COMPARED} AS compared, lacking,
     unverified_from, {_LAST_MARK} AS last_mark, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
     coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false)
-        OR unmarked_from IS NOT NULL AS changed
+        OR {_UNMARKED_FROM} IS NOT NULL OR {_LAST_CONFIRMED} > stored AS changed
 FROM marks WHERE only_row
 """
 _ADMITS = f"""
@@ -71,7 +74,8 @@ def _issuing(condition: str, changes: str) -> str:
 _ISSUE = _issuing(_NOT_RECALLED, "unverified_from = NULL, unmarked_from = NULL")
 _ASK = "SELECT pg_notify('witnessed', %(request)s) WHERE %(request)s <> '';"
 _NOTE = _ASK + _issuing(
-    f"only_row AND recalled <= {_LAST_MARK} AND lacking IS NULL AND EXISTS ({_ADMITS})",
+    f"""only_row AND recalled <= {_LAST_MARK} AND lacking IS NULL AND EXISTS ({_ADMITS})
+        AND (unverified_from IS NULL OR NOT %(early)s)""",
     "unmarked_from = coalesce(unmarked_from, issued)",
 )
 _AGREED = f"UPDATE marks SET compared = %(run)s, lacking = NULL, unverified_from = NULL WHERE {_NOT_RECALLED}"
@@ -187,13 +191,15 @@ class Marks:
         """The number of a new mark. It is replicated, so that no failover can forget it."""
         return (await self._issue(_ISSUE, {"run": at.run})).issued
 
-    async def note(self, asker: str = "") -> Position:
+    async def note(self, asker: str = "", *, early: bool = False) -> Position:
         """Issues a number that gets no mark, if this coordinator may use the ledger.
 
-        With its name as `asker`, the other witnesses are asked to report.
+        With its name as `asker`, the other witnesses are asked to report. One that is `early`, before the
+        store has had its time, needs a ledger that has really been compared with the store.
         """
         request = asker and as_json(Report(asker))
-        return await self._issue(_NOTE, {"seen": as_json(dict(self.state.seen)), "request": request})
+        values = {"seen": as_json(dict(self.state.seen)), "request": request, "early": early}
+        return await self._issue(_NOTE, values)
 
     async def report(self, report: Report) -> None:
         """Tells the other witnesses, unless that run has ended."""
@@ -226,9 +232,11 @@ class Marks:
 
     async def accept(self, at: Position, newest: int) -> None:
         """From now on, the ledger goes with a store whose marks end at `newest`."""
-        await self._database.run(
-            _ACCEPT, {"newest": newest, "went_back": max(newest, at.recalled) > at.last_mark}
-        )
+        values = {"newest": newest, "went_back": max(newest, at.recalled) > at.last_mark}
+        try:
+            await self._database.run(_ACCEPT, values)
+        except UndefinedColumn:
+            raise Unavailable("the ledger is still an earlier version's; start a coordinator first") from None
 
     async def _vouch(self) -> None:
         """Lets the ledger be used without the store. It is compared as soon as that answers."""

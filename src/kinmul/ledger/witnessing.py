@@ -56,7 +56,6 @@ class Report(msgspec.Struct, frozen=True):
 class Change:
     """A committed change whose answer waits."""
 
-    is_job: bool  # then the witnesses may stand in for the store at once
     overdue: bool = False  # the store has had its time
     note: Position | None = None
     is_synced: bool = False  # its note, to this coordinator's files
@@ -71,6 +70,13 @@ class Round:
     changes: list[Change]
     owed: bool  # a change has had no mark yet
     written: bool = False
+
+
+class Note(NamedTuple):
+    """The making of one number that gets no mark."""
+
+    changes: list[Change]
+    is_early: bool  # none of them is overdue
 
 
 class MarkState:
@@ -126,14 +132,14 @@ class MarkState:
 
     def changed(self, *, is_job: bool) -> Change:
         self._owed = True
-        self._for_the_round.append(change := Change(is_job))
-        if is_job:
+        self._for_the_round.append(change := Change())
+        if is_job:  # the witnesses may stand in for the store at once
             self._for_the_note.append(change)
         return change
 
     def waited_enough(self, change: Change) -> None:
         change.overdue = True
-        if not change.is_job:
+        if not change.note:
             self._for_the_note.append(change)
 
     def round_began(self, now: float) -> Round:
@@ -150,17 +156,19 @@ class MarkState:
             if change.answer is None and not change.overdue:
                 change.answer = failure
 
-    def note_began(self) -> list[Change]:
+    def note_began(self) -> Note | None:
         changes, self._for_the_note = self._for_the_note, []
-        return changes
+        return Note(changes, not any(change.overdue for change in changes)) if changes else None
 
-    def note_ended(self, changes: list[Change], note: Position, *, is_synced: bool) -> None:
-        for change in changes:
-            change.note, change.is_synced = note, is_synced
+    def note_ended(self, note: Note, at: Position, *, is_synced: bool) -> None:
+        for change in note.changes:
+            change.note, change.is_synced = at, is_synced
 
-    def note_failed(self, changes: list[Change], failure: str) -> None:
-        for change in changes:
-            change.answer = failure
+    def note_failed(self, note: Note, failure: str) -> None:
+        """The others still have their round, and another note once they are overdue."""
+        for change in note.changes:
+            if change.overdue and not note.is_early:
+                change.answer = failure
 
     def heard(self, report: Report) -> None:
         self._reports[report.name] = report
@@ -171,6 +179,7 @@ class MarkState:
             return self.refusal
         if note := change.note:
             reported = {name for name, report in self._reports.items() if report.covers(note)}
-            if change.overdue or (change.is_synced and reported.issuperset(others)):
+            is_witnessed = change.is_synced and reported.issuperset(others)
+            if change.overdue or (is_witnessed and note.unverified_from is None):
                 return CONFIRMED
         return change.answer
