@@ -127,7 +127,13 @@ def kinship(cluster: Cluster) -> None:
     def read(pairs: Any) -> None:
         assert pairs.read()["row"].tolist() == list(range(TWINS))
 
-    report("kinship of 50000", cluster, lambda: client.kinship(cohort, min=0.0442, reuse=False), read, 1)
+    report(
+        "kinship of 50000",
+        cluster,
+        lambda: client.kinship(cohort, min=0.0442, missing="pairwise", reuse=False),
+        read,
+        1,
+    )
 
 
 def above(cluster: Cluster) -> None:
