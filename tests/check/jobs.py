@@ -17,6 +17,7 @@ import numpy as np
 
 import kinmul
 from kinmul.analyses import storage, terms
+from kinmul.analyses.grm import RELATIONSHIP
 from kinmul.analyses.kinds import BY_KIND
 from kinmul.analyses.kinship import PAIR
 from kinmul.arithmetic import kernel
@@ -51,6 +52,7 @@ class Job:
     missing: bool = False
     minimum: float | None = None
     copies: int = 0  # of one sample, at the start of each cohort. Every ninth sample is then one too
+    twins: bool = False  # every 40th sample of each cohort is the same person
     form: Form | None = None  # for the kernel, where it would choose another for such small blocks
 
 
@@ -77,6 +79,19 @@ JOBS = {
     "small": Job("grid", 2, 2, (0, 3, 6, 7), WORDS, form=Form.SMALL),
     "grm": Job("grid", 2, 2, range(4), THREE_WORDS, markers=9001, frequency=0.3, reducer="grm", missing=True),
     "grm parity": Job("grid", 2, 2, (0, 3, 4, 5), THREE_WORDS, markers=9001, reducer="grm"),
+    "grm screen": Job(
+        "grid",
+        2,
+        2,
+        (0, 3, 4, 5),
+        THREE_WORDS,
+        markers=9001,
+        frequency=0.3,
+        reducer="grm",
+        missing=True,
+        minimum=0.3,
+        twins=True,
+    ),
     "grm textbook": Job(
         "monomial", 2, 2, range(1, 5), THREE_WORDS, markers=9001, reducer="grm", missing=True
     ),
@@ -169,6 +184,18 @@ class Rig:
                 pairs = pairs[pairs["ibs0"] == 0]
             return np.array_equal(storage.expand_records(self._stored(digest), PAIR), pairs)
         padding = (0, TILE[0] - len(a)), (0, TILE[1] - len(b))
+        if self.job.reducer == "grm" and self.job.minimum:
+            values, markers = matrices.relationships(a, b, self.codes[0])
+            at, found = (
+                np.nonzero(values >= self.job.minimum),
+                storage.expand_records(self._stored(digest), RELATIONSHIP),
+            )
+            same = np.array_equal(
+                [found["column"] - top, found["row"] - left, found["markers"]], [*at, markers[at]]
+            )
+            return same and bool(
+                np.abs(found["value"] - values[at]).max() <= self.plan.rounding.error + 1e-13
+            )
         if self.job.reducer == "grm":
             values = np.frombuffer(storage.expand(self._stored(digest))).reshape(-1, *TILE)[0]
             wanted = matrices.relationships(a, b, self.codes[0])[0]
@@ -188,7 +215,7 @@ class Rig:
         return True
 
     def _stored(self, digest: str) -> bytes:
-        return self._bytes[digest]
+        return self._bytes[digest] or storage.compress(np.zeros(1, np.uint32))  # empty tiles are not kept
 
     async def _round(self, keep_counts: bool) -> terms.Rounding:
         """B is standardised by A's frequencies, so that tiles are not symmetric and show more bugs."""
@@ -196,7 +223,7 @@ class Rig:
         data = terms.pack_counts(counts)
         if keep_counts:
             await self.equipment.inputs.keep(chunks.digest(data), data)
-        return BY_KIND["grm"]().rounding(counts, chunks.digest(data))
+        return BY_KIND["grm"](self.job.minimum).rounding(counts, chunks.digest(data))
 
     async def _keep(self, codes: np.ndarray) -> CohortFacts:
         (samples, markers), step = codes.shape, chunks.chunk_rows(codes.shape[1])
@@ -217,6 +244,8 @@ def _draw(job: Job, samples: int) -> np.ndarray:
     if job.copies:
         rows = codes.reshape(samples, job.markers)
         rows[: job.copies] = rows[::9] = np.random.default_rng(0).integers(0, 3, job.markers)
+    if job.twins:
+        codes.reshape(samples, -1)[::40] = np.random.default_rng(0).binomial(2, job.frequency, job.markers)
     if job.missing:
         codes[draws % 16 == 0] = 3
     return codes.reshape(samples, job.markers)

@@ -70,6 +70,21 @@ _BUGS = {
         "twos count once": ("listed == ONES ? 1 : 2", "1", "bits"),
         "a complement is not put right": ("if (weight < 0) own", "if (0) own", "bits parity"),
     },
+    "arithmetic/kernel/c/bits/reorder.h": {
+        "most weighted markers are lost": (
+            "markers[order[first + i]]",
+            "markers[i ? -1 : order[first]]",
+            "grm screen",
+        ),
+    },
+    "analyses/grm_screen.py": {
+        "the matrix's screen drops relatives": (
+            ">= -margins[0][:, None]",
+            ">= -8 * margins[0][:, None]",
+            "grm screen",
+        ),
+        "a pair's missing calls count": ("counted[:, :3, :3] =", "counted[:] =", "grm screen"),
+    },
     "arithmetic/kernel/c/terms.h": {
         "lists of terms padded with a marker": ("next[i] = NO_TERMS * TERM_UNIT", "next[i] = 0", "grm"),
         "the usual term is counted twice": ("subtract(x[other + 1], x[0])", "x[other + 1]", "grm"),
@@ -129,6 +144,11 @@ _BUGS = {
         "inverse is transposed": ("matrix[row * size + i] = x <", "matrix[i * size + row] = x <", "spares"),
     },
     "arithmetic/kernel/operand.py": {
+        "negative raw entries are lost": (
+            "(entries >> 30) * np.int32(WIDE)",
+            "(entries >> 30) * entries",
+            "raw missing",
+        ),
         "dosage counts carriers": (
             "DOSAGE: GenotypeCoding = (0, 1, 2, 0)",
             "DOSAGE: GenotypeCoding = (0, 1, 1, 0)",
@@ -194,11 +214,6 @@ _BUGS = {
             "long parity",
         ),
         "A's coding for B on the grid": ("[1], codings[1])", "[1], codings[0])", "raw missing"),
-        "negative raw entries are lost": (
-            "(entries >> 30) * np.int32(WIDE)",
-            "(entries >> 30) * entries",
-            "raw missing",
-        ),
         "A's weights of terms lost": ("stop) * np.int64(weight)", "stop)", "grm parity"),
         "terms of the first span for all": ("terms[start:end] *", "terms[: end - start] *", "grm rare"),
         "weighted terms are cut to 16 bits": (
@@ -288,7 +303,7 @@ _BUGS = {
         "a recount skips its last byte": ("len(some), width,", "len(some), width - 1,", "screen"),
     },
     "worker/tasks/screening.py": {
-        "the other products in reverse": ("for each in others]", "for each in others[::-1]]", "crowded"),
+        "the other products in reverse": ("context, others,", "context, others[::-1],", "crowded"),
         "a recount takes the first band": (
             "range(real.start, real.start + height)",
             "range(height)",
@@ -324,12 +339,14 @@ _BUGS = {
     "worker/tasks/gathering.py": {
         "raw replies are not reduced": ("(entries % prime).astype(", "entries.astype(", "long parity"),
     },
-    "worker/tasks/multiplying.py": {
+    "worker/tasks/products.py": {
         "a raw reply's codings swapped": (
-            "(each.left, each.right), plan",
-            "(each.right, each.left), plan",
+            "(each.left, each.right), context",
+            "(each.right, each.left), context",
             "raw missing",
         ),
+    },
+    "worker/tasks/multiplying.py": {
         "a piece from the wrong place": ("bands[1].index(column) * width", "0", "rare"),
     },
 }

@@ -19,6 +19,7 @@ PRODUCT = (
     "arithmetic/coding/",
     "planning/geometry.py",
     "worker/tasks/multiplying.py",
+    "worker/tasks/products.py",
     "worker/inputs/rows.py:Input.",
 )
 # Every task has a flag to stop or pause it, and reckons how much memory it needs.
@@ -97,6 +98,19 @@ def test_the_two_c_libraries_have_no_header_in_common():
         files = {file.resolve() for file in folder.rglob("*.[ch]")}
         names = {file: re.findall(r'#\s*include\s*"(.*)"', file.read_text()) for file in files}
         assert files and {(file.parent / name).resolve() for file in files for name in names[file]} <= files
+
+
+async def test_the_check_of_a_sparse_matrix_screens_and_recounts_by_itself(recorder, tmp_path):
+    rig = Rig(JOBS["grm screen"], tmp_path)
+    await rig.start()
+    await rig.context.sides()
+    with recorder.watching() as product:
+        digests = await rig.make_tiles()
+    with recorder.watching() as check:
+        assert [await rig.check(tile) for tile in digests] == ["done"] * 4
+    assert among(product, "analyses/grm_screen.py:recount") and not among(product, "check/")
+    assert among(check, "check/matrix.py:recount")
+    assert among(check, *PRODUCT, "analyses/grm_screen.py") <= HOUSEKEEPING
 
 
 async def test_the_check_of_a_relationship_matrix_makes_its_own_terms(recorder, tmp_path):

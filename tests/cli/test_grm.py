@@ -158,6 +158,26 @@ def test_what_earlier_versions_stored_as_gcta_is_plink2s_matrix_and_is_not_reuse
     run("verify old.grm.bin a.bed")
 
 
+@pytest.mark.parametrize("code", [{}, {"p": 1, "q": 3, "basis": "monomial"}], ids=str)
+@pytest.mark.parametrize(("missing", "clones"), [(0, 1), (0.01, 1), (0.01, 150)])
+def test_a_screened_matrix_has_the_bits_of_the_whole_one(client, missing, clones, code):
+    """So many clones pass the screen that their tiles get the full products."""
+    calls = with_rare_markers(600, 6001, missing).calls
+    calls[-clones:] = calls[50]
+    asked = {
+        "a": client.upload(as_array(calls), missing="pairwise").id,
+        "reducer": "grm",
+        "missing": "pairwise",
+    }
+    whole = client.submit_request(models.Submission(**asked)).result().to_numpy()
+    cutoff = whole[3, 2]
+    sparse = client.submit_request(models.Submission(**asked, **code, minimum=cutoff, reuse=False)).result()
+    at, found = np.nonzero(np.tril(whole >= cutoff) | np.eye(600, dtype=bool)), sparse.read()
+    assert sparse.provenance["rounding"]["screen"] and len(found) > 602
+    assert np.array_equal([found["row"], found["column"], found["value"]], [*at, whole[at]])
+    assert np.array_equal(found["markers"], matrices.relationships(calls, calls, calls)[1][at])
+
+
 def test_the_dense_files_hold_the_lower_triangle_and_say_what_it_is(run):
     write(DATA, Path("a.bed"))
     done = run("grm a.bed --out out --method vanraden")

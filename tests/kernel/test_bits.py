@@ -121,6 +121,36 @@ def test_every_kernel_has_kings_product_under_any_weights(kernel, u, v):
         kernel.product(left, replace(right, coding=DOSAGE), 4001, 65521)
 
 
+@pytest.mark.parametrize(("u", "v"), [((1,), (1,)), ((1, -1), (1, 2))])
+@pytest.mark.parametrize(
+    ("heights", "markers", "levels"),
+    [((1, 2), 1, [7]), ((300, 1030), 1201, [0, 1, 62]), ((9, 5), 140_001, [33, 1 << 14]), ((3, 3), 99, [0])],
+)
+def test_a_weighted_product_is_exact(kernel, u, v, heights, markers, levels):
+    rng = np.random.default_rng(markers)
+    weights = rng.choice(np.array(levels, np.int32), markers)
+    shares = [
+        draw(rng, height, markers, each, LARGEST, CENTRED)
+        for height, each in zip(heights, (u, v), strict=True)
+    ]
+    a, b = (
+        sum(
+            float(w) * plain.values(block, CENTRED, markers)
+            for block, w in zip(share.blocks, each, strict=True)
+        )
+        for share, each in zip(shares, (u, v), strict=True)
+    )
+    assert np.array_equal(kernel.weighted_product(*shares, weights), a * weights @ b.T)
+
+
+def test_a_weighted_product_may_pass_32_bits(kernel):
+    share, weights = Share([[plain.constant(range(4), 200_001)]], [1]), np.full(200_001, 1 << 14, np.int32)
+    wanted = np.outer(DOSAGE, DOSAGE) * weights.sum()
+    assert np.array_equal(kernel.weighted_product(share, share, weights), wanted)
+    with pytest.raises(ValueError, match="overflow"):
+        kernel.weighted_product(share, share, weights << 14)
+
+
 def test_a_raw_tile_of_kings_product_keeps_its_signs():
     rows = [plain.constant(range(4), 1001)]
     assert np.array_equal(encode.raw_product(rows, rows, (KING, KING), 1001), 1001 * SCORES)

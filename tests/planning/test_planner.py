@@ -73,6 +73,13 @@ def test_the_largest_real_cohorts_are_within_the_limit_on_tiles(shape, kind, wor
     assert math.prod(plan.grid) <= planner.MAX_TILES
 
 
+@pytest.mark.parametrize(("samples", "workers", "cores"), [(10_000, 6, 5), (50_000, 6, 5), (50_000, 600, 1)])
+def test_a_large_job_has_the_sides_that_the_kernel_is_fastest_on(samples, workers, cores):
+    fast = [msgspec.structs.replace(each, rate=1.2e12 * cores) for each in pool(workers, cores)]
+    side = planner.plan(Request(a=cohort(samples), b=cohort(samples)), fast).tile_shape[0]
+    assert side >= 1024 and side % 512 == 0
+
+
 def test_a_named_code_is_used_as_it_is():
     plan = planner.plan(Request(a=cohort(999), b=cohort(50, name="b"), p=16, q=16, workers=300), pool(320))
     assert (plan.p, plan.q, plan.workers, plan.pinned) == (16, 16, 300, True)

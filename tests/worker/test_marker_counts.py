@@ -103,7 +103,10 @@ async def test_a_bug_in_counting_that_every_worker_has_gives_no_counts(rig, monk
         await deriving.Derivations(rig.equipment).count(request)
 
 
-async def test_terms_take_no_more_memory_than_the_planner_allows(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "screen", [{}, {"minimum": 0.3, "twins": True}, {"minimum": 0.3, "copies": 60}], ids=str
+)
+async def test_terms_take_no_more_memory_than_the_planner_allows(tmp_path, monkeypatch, screen):
     async def peak(work):
         tracemalloc.start()
         try:
@@ -113,7 +116,7 @@ async def test_terms_take_no_more_memory_than_the_planner_allows(tmp_path, monke
             tracemalloc.stop()
 
     monkeypatch.setattr(service, "Heap", lambda _: None)
-    rig = Rig(replace(JOBS["grm parity"], markers=200_001, missing=True), tmp_path)
+    rig = Rig(replace(JOBS["grm parity"], markers=200_001, missing=True, **screen), tmp_path)
     await rig.start()
     rig.equipment.sketches.resize(0)  # they have a share of their own
     await rig.make_tiles()

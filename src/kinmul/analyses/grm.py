@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.analyses import grm_screen
 from kinmul.analyses.interface import ExactTile, Reducer
 from kinmul.analyses.terms import Counts, RealTerms, Rounding, choose_rounding
 from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, GenotypeCoding
@@ -79,7 +80,16 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         return np.asarray(products, np.float64)
 
     def rounding(self, counts: Counts, digest: str) -> Rounding:
-        return choose_rounding(self.terms(counts), digest, skip_zeros=self.method == "gcta")
+        rounding = choose_rounding(terms := self.terms(counts), digest, skip_zeros=self.method == "gcta")
+        in_range = 0 < (self.minimum or 0) <= 4 and terms.max() < grm_screen.LARGEST_TERM
+        if in_range and grm_screen.pays(screen := self.screen(counts), counts):
+            return msgspec.structs.replace(rounding, screen=int(grm_screen.weights(screen).sum()))
+        return rounding
+
+    def screen(self, counts: Counts) -> grm_screen.Screen:
+        return grm_screen.prepare(
+            self.terms(counts), counts, self.minimum or 0, skip_zeros=self.method == "gcta"
+        )
 
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         if self.centres(has_missing=has_missing):
@@ -91,7 +101,10 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
 
         With one, RELATIONSHIP records of the diagonal and of the entries that reach it.
         """
+        if tile.recounted is not None:
+            return self._of_recounted(tile, tile.recounted)
         products = tile.products if self.minimum is None else tile.unpadded
+        products = products[1:] if tile.rounding and tile.rounding.screen else products
         shared = products[len(tile.rounding.bounds) :] if tile.rounding else []
         markers = shared[0] if shared else (tile.rounding and tile.rounding.markers) or tile.markers
         if tile.rounding:
@@ -102,6 +115,16 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         if self.minimum is None:
             return np.stack([values, *shared], dtype="<f8")
         return select(values, markers, tile.rows, tile.columns, self.minimum)
+
+    def _of_recounted(self, tile: ExactTile, recounted: NDArray[np.integer]) -> NDArray[np.void]:
+        assert tile.rounding and self.minimum
+        rows, columns, sums, markers = recounted.astype(np.int64).T
+        found = np.empty(len(recounted), RELATIONSHIP)
+        found["row"], found["column"] = columns + tile.columns.start, rows + tile.rows.start
+        found["value"], found["markers"] = tile.rounding.mean([sums], markers), markers
+        return np.compress(
+            (found["value"] >= self.minimum) | ((rows == columns) & (tile.rows == tile.columns)), found
+        )
 
     def describe_reduction(self) -> str:
         scaling = {

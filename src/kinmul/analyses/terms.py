@@ -38,6 +38,7 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
     mean_bits: int | None = None  # to which that is rounded. Early plans have none, and use `fraction_bits`
     # If set, a marker whose terms are all zero does not count towards a mean, and so many others do.
     markers: int | None = None
+    screen: int | None = None  # if tiles are screened, as in `grm_screen.py`: the sum of the markers' weights
 
     def limbs(self, terms: RealTerms) -> list[NDArray[np.int32]]:
         """The terms' limbs. If some markers do not count, a last one has a 1 for each marker that does."""

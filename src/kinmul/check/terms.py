@@ -7,7 +7,7 @@ The check does not trust the product's terms. It works them out from the counts,
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,10 +18,8 @@ from kinmul.check.freivalds import TRIALS, Sketch
 _SLAB = 4096  # markers whose terms are worked out at a time, so that only the result is large
 
 
-def of_relationship(
-    counts: bytes, method: str, fraction_bits: int, digit: Callable[[NDArray[np.int64]], NDArray[np.int64]]
-) -> NDArray[np.int32]:
-    """One digit of the rounded terms, as (3, 3, markers). `counts` has an int32 for each marker and code."""
+def rounded(counts: bytes, method: str, fraction_bits: int) -> Iterator[tuple[slice, NDArray[np.int64]]]:
+    """The rounded terms of a few markers at a time, as (3, 3, markers). `counts` has four int32 each."""
     none, one, two, _ = np.frombuffer(counts, "<i4").reshape(-1, 4).T
     counted, other = 2.0 * two + one, 2.0 * none + one
     samples, divisor = (counted + other) / 2, counted * other / 2
@@ -31,12 +29,20 @@ def of_relationship(
     elif method not in ("gcta", "plink2"):
         raise ValueError(f"the check does not know the method {method!r}")
     divisor[(counted == 0) | (other == 0)] = np.inf
-    found = np.empty((3, 3, len(divisor)), np.int32)
     for at in range(0, len(divisor), _SLAB):
         span = slice(at, at + _SLAB)
         deviations = np.array([-counted[span], samples[span] - counted[span], other[span]])
         terms = np.ldexp(deviations[:, None] * deviations / divisor[span], fraction_bits)
-        found[:, :, span] = digits = digit(np.rint(terms).astype(np.int64))
+        yield span, np.rint(terms).astype(np.int64)
+
+
+def of_relationship(
+    counts: bytes, method: str, fraction_bits: int, digit: Callable[[NDArray[np.int64]], NDArray[np.int64]]
+) -> NDArray[np.int32]:
+    """One digit of the rounded terms, as (3, 3, markers)."""
+    found = np.empty((3, 3, len(counts) // 16), np.int32)
+    for span, whole in rounded(counts, method, fraction_bits):
+        found[:, :, span] = digits = digit(whole)
         if not np.array_equal(found[:, :, span], digits):
             raise ValueError("terms of over 32 bits could overflow the check")
     return found

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from kinmul.arithmetic.kernel import residue_type
 from kinmul.data.chunks import row_bytes
-from kinmul.planning.plan import Plan
+from kinmul.planning.plan import SCREEN, Plan
 from kinmul.planning.pool import VNNI, WorkerView
 
 # In raw multiply-adds, so that they scale with the worker's kernel.
@@ -16,6 +16,7 @@ WORDS = 8.4  # under 2¹³, or under 2¹⁶ with genotypes
 SPLIT_WORDS = 18.0  # under 2¹⁶
 FLOATS = 40.0  # any larger
 TERMS = 4.2  # one limb of a marker's term, for each block of A
+WEIGHTED = 1.5  # a sparse matrix's screen, with the reordering of its markers
 UNPACK = 50.0  # an entry of a share, each time it is laid out for the kernel
 ENCODE = 70.0  # a genotype that goes into a coded share
 MARKER_TERMS = 150_000.0  # for each marker of a task with terms: to make them, or to check by them
@@ -64,6 +65,7 @@ class Capacity:
     cores: float
     threads: int
     core_rate: float
+    has_bits: bool  # whether the kernel has lists of single bits, which give `Plan.discount`
     byte_price: float  # only VNNI multiplies bytes exactly; other kernels widen them to words
     memory_bytes: int  # a worker with less for each core runs fewer tasks at once
     least_memory_bytes: int  # of any worker, whatever its cores
@@ -78,6 +80,7 @@ class Capacity:
             cores=sum(worker.cores for worker in pool),
             threads=threads,
             core_rate=2.0 ** (round(2 * math.log2(rate)) / 2),  # so that a restart does not change the plans
+            has_bits=statistics.median_low(w.kernel in (VNNI, "avx2") for w in pool),
             byte_price=statistics.median_high(BYTES if w.kernel == VNNI else WORDS for w in pool),
             memory_bytes=statistics.median_low(w.memory_bytes * threads // w.threads for w in pool),
             least_memory_bytes=min(worker.memory_bytes for worker in pool),
@@ -91,7 +94,7 @@ class Capacity:
 
 def raw_products(plan: Plan) -> float:
     """How many ordinary products take as long as all of a tile's."""
-    return sum(1 if product.limb is None else TERMS for product in plan.products)
+    return sum({None: 1, SCREEN: WEIGHTED}.get(product.limb, TERMS) for product in plan.products)
 
 
 def unit_price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
@@ -141,13 +144,14 @@ def piece_bytes(plan: Plan) -> int:
 
 
 def timing(plan: Plan, pool: Sequence[WorkerView]) -> Timing:
+    """The scheduler's first guesses. They take no discount, which common variants would use up."""
     return _timing(plan, Capacity.of(pool))
 
 
-def _timing(plan: Plan, capacity: Capacity) -> Timing:
+def _timing(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     entries, link = math.prod(plan.tile_shape) * len(plan.products), capacity.link_bytes_s
     work = math.prod(plan.reply_shape) * plan.markers * price(plan, 0, capacity.byte_price)
-    product_s = work / capacity.core_rate + TASK_S + plan.systematic * entries * MAKE_S
+    product_s = discount * work / capacity.core_rate + TASK_S + plan.systematic * entries * MAKE_S
     check_s = entries * (CHECK_S + ENTRY_BYTES / link) + TASK_S
     if plan.rounding:
         terms_s = plan.markers * MARKER_TERMS / capacity.core_rate
@@ -187,12 +191,14 @@ def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
     return predict(plan, Capacity.of([worker for worker in pool if worker.live] or pool))
 
 
-def predict(plan: Plan, capacity: Capacity) -> Forecast:
+def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Forecast:
     """Forecasts a plan's time by whichever resource of a coding group is busiest.
 
     That is all its cores together, one grid worker, or a spare's checking, parity or link.
+    Plans are compared `discounted`. Users are told the time without, which is that of common variants.
     """
-    times, tiles, threads = _timing(plan, capacity), tile_count(plan), capacity.threads
+    discount = plan.discount if discounted and capacity.has_bits else 1
+    times, tiles, threads = _timing(plan, capacity, discount), tile_count(plan), capacity.threads
     stripes = -(-plan.stripe_count // plan.groups)  # of the group that has most
     tiles_each = stripes * tiles / plan.stripe_count
     last_wave = min(stripes, threads * (plan.workers if plan.needed == 1 else 2))
@@ -201,7 +207,8 @@ def predict(plan: Plan, capacity: Capacity) -> Forecast:
     parity_s = parity_ready_s = 0.0
     if plan.scheme == "polynomial" and spares:
         parities = last_wave / (min(2, last_wave, spares) if plan.systematic else 1)  # of each spare
-        prices = [plan.relative_price(point) for point in range(plan.needed, plan.workers)]
+        undone = discount if plan.needed > 1 else 1
+        prices = [plan.relative_price(point) / undone for point in range(plan.needed, plan.workers)]
         parity_s = parities * times.product_s * sum(prices)
         # A parity that ends after the grid passes no straggler in time, however many cores are idle.
         parity_ready_s = plan.systematic * math.ceil(parities / threads) * times.product_s * prices[0]

@@ -9,7 +9,7 @@ from kinmul.data.chunks import chunk_rows
 from kinmul.planning import costs
 from kinmul.planning.costs import Capacity
 from kinmul.planning.memory import MemoryBudget, product_bytes, terms_bytes, tile_task_bytes
-from kinmul.planning.plan import Plan
+from kinmul.planning.plan import TABLE_ROWS, Plan
 
 # The sides that a tile may have. They are multiples of 8, or it would take up to twice the room compressed.
 SIDES = (4096, 2048, 1536, 1280, 1024, 768, 512, 384, 256, 128, 64, 32, 16, 8)
@@ -53,13 +53,15 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     unit = max(8, min(128, chunk_rows(draft.markers)))
     heights, widths = (
         {_even_block(samples, blocks, side, unit if side >= 256 else 8) for side in SIDES}
+        | {side for side in SIDES if side % TABLE_ROWS == 0 and blocks * side <= samples}
         for samples, blocks in ((draft.a.samples, draft.p), (draft.b.samples, draft.q))
     )
     thin = min(max(heights), max(widths))  # a thin table has long tiles, so that they are not many and tiny
     shapes = [(h, w) for h in heights for w in widths if max(h, w) <= 2 * min(h, w) or min(h, w) == thin]
     if draft.symmetric:
         shapes = [(side, side) for side in heights]
-    quick = LONGEST_TASK_S * capacity.core_rate / (draft.markers * costs.raw_products(draft))
+    passes = max(costs.raw_products(draft), costs.TERMS * bool(draft.rounding))  # a screen may not suffice
+    quick = LONGEST_TASK_S * capacity.core_rate / (draft.markers * passes)
     # Rather long tasks than too many tiles. The next smaller shape has at least a third of the area.
     few = 3 * draft.a.samples * draft.b.samples / MAX_TILES
     allowed = ALLOWED_TERMS_TILE if draft.rounding else 256 * 256

@@ -88,8 +88,12 @@ def product_bytes(plan: Plan) -> int:
     tall, wide = plan.stripe_bands
     rows = tall * plan.tile_shape[0] + wide * plan.tile_shape[1] + 4 * chunk_rows(plan.markers)
     reduced = 32 * (plan.systematic and not plan.reducer.stores_product)
-    reduced += 4 * plan.systematic * (plan.most_products - len(plan.products))
+    reduced += plan.entry_type.itemsize * plan.systematic * (plan.most_products - len(plan.products))
     inputs = rows * row_bytes(plan.markers) + terms_bytes(plan)
+    if plan.rounding and plan.screened:  # the kernel copies so many markers, in the order of their weights
+        inputs += rows * row_bytes(min(plan.markers, 1 << 16) + 75_000)  # with 512 more for each weight
+    # The kernel's planes of up to 1,024 rows of each block, and its table. Its counters are among the sums.
+    inputs += (2 << 20) + 1344 * min(rows, 1024 * (plan.p + plan.q))
     return inputs + (16 + reduced) * math.prod(plan.reply_shape) + _reply_bytes(plan)
 
 
@@ -115,7 +119,9 @@ def terms_bytes(plan: Plan) -> int:
     A check has three times the sketches, and a product has the terms as floats, as limbs, and laid out for
     the kernel. `tests/worker/test_marker_counts.py` measures both.
     """
-    return (200 + 36 * len(plan.rounding.bounds)) * plan.markers if plan.rounding else 0
+    if not plan.rounding:
+        return 0
+    return (200 + 36 * len(plan.rounding.bounds) + 170 * plan.screened) * plan.markers
 
 
 def _reply_bytes(plan: Plan) -> int:

@@ -26,6 +26,8 @@ from kinmul.arithmetic.kernel import GenotypeCoding
 from kinmul.data.chunks import digest
 
 Scheme = Literal["polynomial", "uncoded", "replicated"]  # the last two are baselines
+TABLE_ROWS = 512  # the kernel is fastest on multiples of this, from twice it up
+SCREEN = -1  # as a product's `limb`: each marker has its weight from `analyses/grm_screen.py`
 
 
 class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
@@ -142,7 +144,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return self._stripes_before[column // wide] + row // tall
 
     def relative_price(self, point: int) -> float:
-        """Roughly how many times as long as the first point's this point's product takes."""
+        """How many times as long as the first point's this point's product takes, before `discount`."""
         if not point >= self.needed > 1:
             return 1.0
         if self.basis != "grid":
@@ -151,6 +153,17 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             return 1.5 * self.p
         # Only shares of two blocks with the smallest weights suit the kernel's lists. Others are dense bytes.
         return 2.0 if self.needed == 2 or (self.p == self.q == 2 and point < self.needed + 2) else 3.3
+
+    @property
+    def discount(self) -> float:
+        """The share of its usual price that a raw product of this shape costs, by lists of single bits.
+
+        A spare's parity gets none.
+        """
+        if self.rounding or not self.systematic:
+            return 1.0
+        padding = sum(-(-side // TABLE_ROWS) * TABLE_ROWS / side for side in self.reply_shape) / 2
+        return min(1.0, 0.47 * padding + sum(45 / side for side in self.reply_shape))
 
     @property
     def reply_shape(self) -> tuple[int, int]:
@@ -194,11 +207,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def most_products(self) -> int:
         """That a tile may hold."""
+        if self.rounding and self.rounding.screen:
+            return 1 + len(self.rounding.bounds) + self.has_missing
         return max(len(self.products), len(self.reducer.codings(has_missing=self.has_missing)))
 
     @property
     def screened(self) -> bool:
-        """Whether only the first of the reducer's products is coded. See `analyses/screen.py`."""
+        """Whether only the first of the reducer's products is coded. See `screen.py` and `grm_screen.py`."""
         return len(self.products) < self.most_products
 
     @property

@@ -11,14 +11,14 @@ from msgspec.structs import replace
 from kinmul.arithmetic.coding import field, grid
 from kinmul.arithmetic.coding.code import Basis, root_order
 from kinmul.arithmetic.kernel import GenotypeCoding
-from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, KING
+from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, KING
 from kinmul.data.chunks import MAX_MARKERS
 from kinmul.errors import Refused
 from kinmul.planning import costs
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Capacity
 from kinmul.planning.layout import MAX_TILES, SIDES, layouts
-from kinmul.planning.plan import CohortFacts, Plan, Product, Request
+from kinmul.planning.plan import SCREEN, CohortFacts, Plan, Product, Request
 from kinmul.planning.pool import WorkerView
 
 MAX_WORKERS = 4096
@@ -48,6 +48,8 @@ def plan_for(request: Request, pool: Census) -> Plan:
     except Refused:
         if found := _for_a_part(request, pool.workers):
             return found
+        if request.rounding and request.rounding.screen:  # which needs more memory
+            return plan_for(replace(request, rounding=replace(request.rounding, screen=None)), pool)
         raise
 
 
@@ -87,7 +89,7 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
     """The cut and the number of groups, of any of these codes, that the cost model likes best."""
 
     def badness(candidate: Plan) -> float:
-        forecast = costs.predict(candidate, capacity)
+        forecast = costs.predict(candidate, capacity, discounted=True)
         odd = candidate.groups not in GROUP_COUNTS or (
             not candidate.pinned and candidate.workers > DEFAULT_SIZES[0]
         )
@@ -140,6 +142,8 @@ def workers_for(needed: int) -> int:
 
 
 def products_of(request: Request) -> tuple[Product, ...]:
+    if request.rounding and (weight := request.rounding.screen):
+        return (Product(CENTRED, CENTRED, -weight, weight, SCREEN),)
     codings = request.reducer.codings(has_missing=bool(request.a.missing or request.b.missing))
     missing_share = sum(side.missing / (side.samples * side.markers) for side in (request.a, request.b)) / 2
     if request.reducer.screens(request.a.markers, missing_share):

@@ -10,9 +10,18 @@ from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding import grid
 from kinmul.arithmetic.coding.code import Code
 from kinmul.arithmetic.kernel import GenotypeCoding, Residues, Rows, Share, Stop, Terms
-from kinmul.arithmetic.kernel.operand import KING, MOST_REACH, height, term_reach
+from kinmul.arithmetic.kernel.bits import LARGEST_GROUP
+from kinmul.arithmetic.kernel.operand import (
+    CENTRED,
+    KING,
+    MOST_REACH,
+    WIDE,
+    height,
+    signed,
+    some_markers,
+    term_reach,
+)
 
-WIDE = 2**31 - 1  # a prime under which small products are simply integers
 _MOST_TERMS = 1 << 16  # markers times right blocks in one call of the kernel, which copies them: 14 MiB
 BlockReader = Callable[[int, int], Rows]  # the rows of (side, block); side 0 is A
 
@@ -37,7 +46,11 @@ def reply(
     def product(vectors: Sequence[Sequence[int]], prime: int, start: int, end: int) -> Residues:
         left, right = (
             Share(
-                [_markers(blocks(side, block), start, end) for block, weight in enumerate(vector) if weight],
+                [
+                    some_markers(blocks(side, block), start, end)
+                    for block, weight in enumerate(vector)
+                    if weight
+                ],
                 [weight % prime for weight in vector if weight],
                 codings[side],
             )
@@ -69,9 +82,32 @@ def raw_product(
     """The reply at a point on the grid, which is a block of the table as it is."""
     shares = Share([left], [1], codings[0]), Share([right], [1], codings[1])
     entries = kernel.product(*shares, markers, WIDE, stop).view(np.int32)
-    if min(*codings[0], *codings[1]) < 0 or KING in codings:
-        entries -= (entries >> 30) * np.int32(WIDE)  # those above WIDE // 2
-    return entries
+    return signed(entries) if min(*codings[0], *codings[1]) < 0 or KING in codings else entries
+
+
+def weighted_reply(
+    code: Code,
+    point: int,
+    blocks: BlockReader,
+    weights: NDArray[np.int32],
+    primes: tuple[int, ...],
+    stop: Stop | None = None,
+) -> list[Residues]:
+    """As `reply`, for CENTRED genotypes with a weight for each marker."""
+    few = max(code.blocks_mixed(point)) <= LARGEST_GROUP and _size(code, point) <= grid.MOST_WEIGHT
+    if not (code.is_small(point) and few):
+        terms = weights[:, None, None] * np.outer(CENTRED[:3], CENTRED[:3]).astype(np.int32)
+        return terms_reply(code, point, blocks, terms, primes, stop)
+    left, right = (
+        Share(
+            [blocks(side, block) for block, weight in enumerate(vector) if weight],
+            [_centred(weight, primes[0]) % WIDE for weight in vector if weight],
+            CENTRED,
+        )
+        for side, vector in enumerate(code.vectors(point, primes[0]))
+    )
+    exact = kernel.weighted_product(left, right, weights, stop)
+    return [(exact % prime).astype(kernel.residue_type(prime)) for prime in primes]
 
 
 def terms_reply(
@@ -129,19 +165,15 @@ def _terms_product(
         weighted = [terms[start:end] * np.int64(weight) for _, weight in right]
         if modulus:  # then each of the sums below is under 2¹⁶ · 2¹⁹, and its weight under 2¹⁹
             weighted = [(each + modulus // 2) % modulus - modulus // 2 for each in weighted]
-        share = [_markers(rows, start, end) for rows, _ in right], weighted
+        share = [some_markers(rows, start, end) for rows, _ in right], weighted
         for rows, weight in left:
             total = total % modulus if modulus else total
-            total += kernel.sum_terms(_markers(rows, start, end), *share, stop) * np.int64(weight)
+            total += kernel.sum_terms(some_markers(rows, start, end), *share, stop) * np.int64(weight)
     return total
 
 
 def _centred(residue: int, prime: int) -> int:
     return residue - (residue > prime // 2) * prime
-
-
-def _markers(rows: Rows, start: int, end: int) -> Rows:
-    return [part if isinstance(part, int) else part[:, start // 4 : (end + 3) // 4] for part in rows]
 
 
 def _add(one: Residues, other: Residues, prime: int) -> Residues:

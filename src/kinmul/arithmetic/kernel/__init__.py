@@ -9,6 +9,7 @@ from kinmul.arithmetic.kernel.chosen import (
     recombine,
     reduce,
     sum_terms,
+    weighted_product,
 )
 from kinmul.arithmetic.kernel.operand import (
     Entries,
@@ -48,4 +49,5 @@ __all__ = [
     "reduce",
     "residue_type",
     "sum_terms",
+    "weighted_product",
 ]

@@ -1,12 +1,23 @@
-"""Prices the ways in which the form BITS can multiply two shares. c/bits/bits.h explains the form."""
+"""Prices the form BITS, and orders weighted markers for it. c/bits/bits.h explains the form."""
 
 from dataclasses import dataclass
 
+import numpy as np
+from numpy.typing import NDArray
+
 MOST_ROWS = 1024  # on either side of one call
 LARGEST_GROUP = 4  # rows times blocks
+WEIGHED = 512  # markers in a run that has one weight, as in c/kernel.h
 SHORT_SIDE = 96  # under this, other forms win on any genotypes
 COMMON_DENSITIES = 0.37, 0.09  # of ONES and TWOS, if allele frequencies are uniform from 0.05 to 0.95
 _COUNTER = 0.012  # a list's counter takes as long as if the list had this share of the markers more
+
+
+def by_weight(weights: NDArray[np.int32]) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
+    """The markers in runs of equal weight, which are filled up with -1, and each run's weight."""
+    ordered, (levels, counts) = np.argsort(weights), np.unique(weights, return_counts=True)
+    order = np.insert(ordered, np.repeat(np.cumsum(counts), -counts % WEIGHED), -1)
+    return order.astype(np.int32), np.repeat(levels, -(-counts // WEIGHED)).astype(np.int32)
 
 
 @dataclass(frozen=True)

@@ -25,6 +25,9 @@ class Kernel(Protocol):
         stop: Stop | None = None,
         prefer: Form | None = None,
     ) -> Residues: ...
+    def weighted_product(
+        self, left: Share, right: Share, weights: NDArray[np.int32], stop: Stop | None = None
+    ) -> NDArray[np.int64]: ...
     def sum_terms(
         self, left: Rows, right: Sequence[Rows], terms: Sequence[Terms], stop: Stop | None = None
     ) -> NDArray[np.int64]: ...
@@ -52,4 +55,5 @@ def choose() -> Kernel:
 
 _chosen = choose()
 name, product, sum_terms, count_codes = _chosen.name, _chosen.product, _chosen.sum_terms, _chosen.count_codes
+weighted_product = _chosen.weighted_product
 invert, combine, recombine, reduce = _chosen.invert, _chosen.combine, _chosen.recombine, _chosen.reduce

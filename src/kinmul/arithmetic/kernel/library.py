@@ -22,7 +22,11 @@ _idle_scratch: list[mmap.mmap] = []
 
 
 class CArithmetic(ctypes.Structure):
-    _fields_ = [*((name, c_int32) for name in ("form", "prime", "run", "group")), ("scratch", c_void_p)]
+    _fields_ = [
+        *((name, c_int32) for name in ("form", "prime", "run", "group")),
+        ("scratch", c_void_p),
+        ("weights", c_void_p),
+    ]
 
 
 class CShare(ctypes.Structure):
@@ -144,6 +148,6 @@ def _library() -> ctypes.CDLL | None:
     """None if the package was installed without a compiler."""
     spec = importlib.util.find_spec("kinmul.arithmetic.kernel._compiled")
     library = ctypes.CDLL(spec.origin) if spec else None
-    if library and not hasattr(library, "interface_2"):
+    if library and not hasattr(library, "interface_3"):
         raise ImportError("the compiled kernel is of another version of kinmul; run `make install`")
     return library

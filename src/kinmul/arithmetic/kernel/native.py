@@ -13,6 +13,7 @@ from kinmul.arithmetic.kernel.forms import Arithmetic, Form
 from kinmul.arithmetic.kernel.library import AddressedRows, CArithmetic, CPieces, CShare
 from kinmul.arithmetic.kernel.operand import (
     DOSAGE,
+    WIDE,
     Entries,
     Packed,
     Residues,
@@ -23,7 +24,10 @@ from kinmul.arithmetic.kernel.operand import (
     height,
     is_king,
     residue_type,
+    signed,
+    some_markers,
     term_reach,
+    weighted_reach,
 )
 
 # A call's scratch space is up to 8 KiB for each left line and 5 bytes for each sum: under 32 MiB.
@@ -34,6 +38,7 @@ _MOST_LISTS = 1280  # left rows in a sum of terms, so that their lists stay in t
 _SMALL_TERMS = 1 << 30  # the reach that c/terms.h allows
 _LOWER_BITS = 16  # for a reach under 2⁴⁴ and up to 2¹³ blocks, this leaves two parts that are both small
 _VOTERS = 32  # rows that decide which code is usual at each marker
+_MOST_REORDERED = 1 << 16  # markers at a time, so that the rows' copies stay small
 _MOST_PIECES = 2048  # a line of words
 _MOST_PRIMES = 8  # as in c/residues.h
 _WORD_PRIMES = range(3, 1 << 16)
@@ -83,6 +88,38 @@ class Native:
         if not way or (way.expands and way.price > self.prices[None] and way.how.form is not prefer):
             return portable.product(left, right, markers, prime, stop)
         return (self._expand if way.expands else self._multiply)(way, left, right, markers, stop)
+
+    def weighted_product(
+        self, left: Share, right: Share, weights: NDArray[np.int32], stop: Stop | None = None
+    ) -> NDArray[np.int64]:
+        reach, blocks = weighted_reach(left, right, weights), max(len(left.blocks), len(right.blocks))
+        suits = blocks <= bits.LARGEST_GROUP and forms.suits_integers(left, right, 1, WIDE)
+        if not (suits and left.height and right.height and 0 < 4 * reach.max(initial=0) <= WIDE // 2):
+            return portable.weighted_product(left, right, weights, stop)
+        total, start = np.zeros((left.height, right.height), np.int64), 0
+        while start < len(weights):  # as many markers at a time as cannot overflow
+            end = start + int(np.searchsorted(np.cumsum(reach[start:][:_MOST_REORDERED]), WIDE // 2, "right"))
+            end -= end % 4 * (end < len(weights))
+            order, levels = bits.by_weight(weights[start:end])
+            a, b = (
+                replace(share, blocks=[self._reorder(block, start, end, order) for block in share.blocks])
+                for share in (left, right)
+            )
+            way = self._by_bits(a, b, len(order), WIDE)
+            total += signed(self._multiply(way, a, b, len(order), stop, levels))
+            start = end
+            del a, b  # or they would still be held while the next are made
+        return total
+
+    def _reorder(self, block: Rows, start: int, end: int, order: NDArray[np.int32]) -> Rows:
+        """A copy of the markers from `start` to `end`, in this order."""
+        filled = _unpadded(block)
+        rows = AddressedRows([some_markers(block, start, end)], end - start)
+        out = np.empty((height(filled), len(order) // 4), np.uint8)
+        with library.scratch() as scratch:
+            share = rows.share(0, len(out), 1, np.empty((0, 0), np.uint8), DOSAGE)
+            library.call(self.path, "reorder", share, order, len(order), out, scratch)
+        return [out, height(block) - len(out)]
 
     def sum_terms(
         self, left: Rows, right: Sequence[Rows], terms: Sequence[Terms], stop: Stop | None = None
@@ -227,7 +264,15 @@ class Native:
         work = tables * self.columns * each_table + len(listed.blocks) * _LIST_PRICE
         return _Way(how, swapped, self.prices[how.form] * work / tabled.height)
 
-    def _multiply(self, way: _Way, left: Share, right: Share, markers: int, stop: Stop | None) -> Residues:
+    def _multiply(
+        self,
+        way: _Way,
+        left: Share,
+        right: Share,
+        markers: int,
+        stop: Stop | None,
+        weights: NDArray[np.int32] | None = None,
+    ) -> Residues:
         how, swapped = way.how, way.swapped
         first, second = (_Side(side, markers, how) for side in ((right, left) if swapped else (left, right)))
         padded = (first.filled, second.filled) != (first.height, second.height)
@@ -235,6 +280,7 @@ class Native:
         flag = (stop or Stop()).flag
         with library.scratch() as scratch:
             arithmetic = CArithmetic(how.form, how.prime, how.run, how.group, scratch)
+            arithmetic.weights = None if weights is None else library.address(weights)
             for rows, columns in _cut(first.filled, second.filled, how.form):
                 part = library.residues_of(out[columns, rows] if swapped else out[rows, columns])
                 library.call(

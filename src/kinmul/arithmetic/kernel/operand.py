@@ -4,6 +4,7 @@ A packed row holds four markers a byte: marker m is bits 2·(m % 4) and up of by
 count alleles. Code 3 is a missing call, and also fills the last byte.
 """
 
+import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -34,6 +35,8 @@ KING_PARTS = (
 # A number for each marker and each pair of genotypes: (markers, 3, 3). With a missing call it is always 0.
 Terms = NDArray[np.signedinteger]
 MOST_REACH = 1 << 44  # `term_reach` must stay under this, so that every kernel is exact
+
+WIDE = 2**31 - 1  # a prime under which small products are simply integers
 
 # Rows that lie in several chunks, top to bottom. An int stands for that many rows of zeros.
 Rows = Sequence[Packed | int]
@@ -95,6 +98,20 @@ def is_king(left: Share, right: Share) -> bool:
     return left.coding == KING
 
 
+def weighted_reach(left: Share, right: Share, weights: NDArray[np.int32]) -> NDArray[np.int64]:
+    """The most that each marker adds to the size of an entry of a weighted product."""
+    largest = math.prod(share.size(WIDE) * max(map(abs, share.coding)) for share in (left, right))
+    reach = weights * np.int64(largest)
+    if weights.min(initial=0) < 0 or reach.max(initial=0) > WIDE // 2:
+        raise ValueError(f"weights from {weights.min():,} to {weights.max():,} would overflow")
+    return reach
+
+
+def some_markers(rows: Rows, start: int, end: int) -> Rows:
+    """These rows' markers from `start`, which is a multiple of four."""
+    return [part if isinstance(part, int) else part[:, start // 4 : (end + 3) // 4] for part in rows]
+
+
 class Stopped(Exception):
     """The product was no longer wanted."""
 
@@ -123,6 +140,13 @@ class Stop:
             time.sleep(0.002)
         if self.flag[0]:
             raise Stopped
+
+
+def signed(residues: NDArray[np.integer]) -> NDArray[np.int32]:
+    """Turns residues modulo WIDE, in place, into the numbers nearest to zero that they stand for."""
+    entries = residues.view(np.int32)
+    entries -= (entries >> 30) * np.int32(WIDE)
+    return entries
 
 
 def residue_type(prime: int) -> np.dtype:

@@ -1,4 +1,4 @@
-"""KING's counts for single pairs of samples, where a whole product would count too many."""
+"""KING's counts and sums of terms for single pairs of samples, where a whole product would count too many."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -6,8 +6,10 @@ from numpy.typing import NDArray
 from kinmul.arithmetic.kernel import chosen, library
 from kinmul.arithmetic.kernel.operand import Packed, Rows, Stop
 
+COUNT_BITS = 9  # as in c/pairs.c
 _CACHED_BYTES = 400 << 10  # of right rows, which stay in the L2 cache while the left rows pass
 _BYTES_AT_ONCE = 64 << 20  # of left rows between two looks at `stop`: a few milliseconds
+_PAIRS_AT_ONCE = 512  # the same, for sums of terms
 
 
 def usable_paths() -> list[str]:
@@ -38,6 +40,47 @@ def count_pairs(
         library.call(path, "count_pairs", some, len(some), width, counts[at:])
     counts[order] = counts.copy()
     return counts
+
+
+def sum_pair_terms(
+    left: Rows, right: Rows, pairs: NDArray[np.intp], terms: NDArray[np.int64], stop: Stop
+) -> NDArray[np.int64]:
+    """Each pair's sum of terms, and its count of markers.
+
+    terms[marker, 4 · left code + right code] is the term times 2^COUNT_BITS, plus 1 if the marker counts.
+    """
+    sums, markers = np.zeros((len(pairs), 2), np.int64), np.arange(len(terms))
+    if chosen.name() == "numpy":
+        first, second = ([row for part in _unpadded(rows) for row in part] for rows in (left, right))
+        for at, (row, column) in enumerate(pairs):
+            stop.check()
+            a, b = (each[markers >> 2] >> 2 * (markers & 3) & 3 for each in (first[row], second[column]))
+            found = terms[markers, 4 * a + b]
+            sums[at] = (found >> COUNT_BITS).sum(), (found & 1).sum()
+        return sums
+    width = (len(terms) + 3) // 4
+    addresses = np.column_stack([_starts(left, width)[pairs[:, 0]], _starts(right, width)[pairs[:, 1]]])
+    for at in range(0, len(pairs), _PAIRS_AT_ONCE):
+        stop.check()
+        some = addresses[at : at + _PAIRS_AT_ONCE]
+        library.call(
+            "plain", "sum_pair_terms", some, len(some), terms, terms.strides[0] // 8, len(terms), sums[at:]
+        )
+    return sums
+
+
+def sum_row_terms(rows: Rows, terms: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Σ terms[marker, code] of each row but the padding."""
+    terms = np.pad(terms, ((0, -len(terms) % 4), (0, 0)))
+    if chosen.name() == "numpy":
+        codes = (row[:, None] >> (0, 2, 4, 6) & 3 for part in _unpadded(rows) for row in part)
+        return np.array([np.take_along_axis(terms, each.reshape(-1, 1), 1).sum() for each in codes])
+    starts = _starts(rows, len(terms) // 4)
+    sums = np.zeros(len(starts), np.int64)
+    library.call(
+        "plain", "sum_row_terms", starts, len(starts), np.ascontiguousarray(terms), len(terms) // 4, sums
+    )
+    return sums
 
 
 def _starts(rows: Rows, width: int) -> NDArray[np.int64]:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from kinmul.arithmetic.kernel.forms import Form
 from kinmul.arithmetic.kernel.operand import (
     KING_PARTS,
+    WIDE,
     Entries,
     Packed,
     Residues,
@@ -22,6 +23,7 @@ from kinmul.arithmetic.kernel.operand import (
     is_king,
     residue_type,
     term_reach,
+    weighted_reach,
 )
 
 SLAB = 2048  # markers at a time
@@ -59,6 +61,25 @@ def product(
         if count % 512 == 0:  # 512 · 2⁵³ < 2⁶³
             total %= prime
     return (total % prime).astype(residue_type(prime))
+
+
+def weighted_product(
+    left: Share, right: Share, weights: NDArray[np.int32], stop: Stop | None = None
+) -> NDArray[np.int64]:
+    """left · diag(weights) · rightᵀ over the integers. The shares' own weights are given modulo WIDE.
+
+    No marker may add 2³⁰ or more to an entry. A C kernel is fast if few weights differ.
+    """
+    weighted_reach(left, right, weights)
+    total = np.zeros((left.height, right.height), np.int64)
+    for start in range(0, len(weights), SLAB):
+        if stop:
+            stop.check()
+        some = weights[start : start + SLAB].astype(np.float64)
+        span = slice(start // 4, (start + len(some) + 3) // 4)
+        a, b = (_encode(share, span, WIDE)[:, : len(some)] for share in (left, right))
+        total += (a * some @ b.T).astype(np.int64)
+    return total
 
 
 def sum_terms(

@@ -16,6 +16,7 @@ from kinmul.arithmetic.kernel.chosen import (
     recombine,
     reduce,
     sum_terms,
+    weighted_product,
 )
 from kinmul.arithmetic.kernel.forms import Form
 from kinmul.arithmetic.kernel.operand import (
@@ -80,6 +81,7 @@ def prove() -> None:
     _prove_spares(short, CENTRED)
     _prove_many_rows(short)
     _prove_king(short)
+    _prove_weights(short)
     _prove_few_blocks(_draw_rows(_MARKERS[0]))
     _prove_terms(_draw_rows(_MARKERS[0]), 8)
     _prove_terms(short, 150)
@@ -158,6 +160,13 @@ def _prove_king(rows: _Rows) -> None:
         left, right = (np.random.default_rng(height).integers(0, 8, height) for height in heights)
         a, b = (Share([[rows.packed[chosen]]], [1], KING) for chosen in (left, right))
         _expect("KING's product", product(a, b, rows.markers, _LARGEST_PRIME), wanted[left][:, right])
+
+
+def _prove_weights(rows: _Rows) -> None:
+    weights = np.random.default_rng(0).choice(np.array([0, 33, 62, 15_872], np.int32), (_COLUMNS, 4))
+    share, values = Share([[rows.packed]], [1], CENTRED), rows.values(CENTRED)
+    got = weighted_product(share, share, weights[rows.drawn].ravel()[: rows.markers])
+    _expect("a weighted product", got, rows.times(values * weights.ravel(), values))
 
 
 def _prove_terms(rows: _Rows, height: int) -> None:

@@ -60,5 +60,55 @@ __attribute__((target("avx512vpopcntdq"))) void tally_pairs_wide(const uint8_t *
     tally(firsts, seconds, places, pairs, width, out);
 }
 
+/* Adds table[stride · marker + 4 · first code + second code] over all markers, for each pair. A summand's low
+ * ten bits are added up in out[2 · pair + 1], and the rest of it in out[2 · pair]. */
+void add_summands(const uint8_t *const *firsts, const uint8_t *const *seconds, int64_t pairs,
+                  const int64_t *table, int64_t stride, int64_t markers, int64_t *out) {
+    for (int64_t start = 0, end; start < markers; start = end) {
+        end = start + 256 < markers ? start + 256 : markers;
+        for (int64_t i = 0; i < pairs; i++) {
+            int64_t sum = 0, marker = start;
+            __builtin_prefetch(firsts[i] + end / 4 + 63), __builtin_prefetch(seconds[i] + end / 4 + 63);
+            for (; marker + 16 <= end; marker += 16) {
+                uint32_t a, b;
+                memcpy(&a, firsts[i] + marker / 4, 4), memcpy(&b, seconds[i] + marker / 4, 4);
+                for (int k = 0; k < 16; k++, a /= 4, b /= 4)
+                    sum += table[stride * (marker + k) + a % 4 * 4 + b % 4];
+            }
+            for (; marker < end; marker++) {
+                int a = firsts[i][marker / 4] >> marker % 4 * 2, b = seconds[i][marker / 4] >> marker % 4 * 2;
+                sum += table[stride * marker + a % 4 * 4 + b % 4];
+            }
+            out[2 * i] += sum >> 10, out[2 * i + 1] += sum & 1023;
+        }
+    }
+}
+
+/* Adds table[stride · marker + code] over all markers, for each row. Each byte value's sum is made only once.
+ */
+void add_allowances(const uint8_t *const *rows, int64_t height, const int64_t *table, int64_t stride,
+                    int64_t markers, int64_t *out) {
+    int64_t width = (markers + 3) / 4, of_byte[16][256];
+    for (int64_t start = 0; start < width; start += 16) {
+        int bytes = width - start < 16 ? width - start : 16;
+        for (int k = 0; k < bytes; k++) {
+            int64_t halves[2][16] = {0}, first = 4 * (start + k);
+            for (int place = 0; place < 4 && first + place < markers; place++)
+                for (int two = 0; two < 16; two++)
+                    halves[place / 2][two] +=
+                        table[stride * (first + place) + (place % 2 ? two / 4 : two % 4)];
+            for (int high = 0; high < 16; high++)
+                for (int low = 0; low < 16; low++)
+                    of_byte[k][16 * high + low] = halves[1][high] + halves[0][low];
+        }
+        for (int64_t row = 0; row < height; row++) {
+            int64_t sum = 0;
+            __builtin_prefetch(rows[row] + start + 64, 0, 2);
+            for (int k = 0; k < bytes; k++) sum += of_byte[k][rows[row][start + k]];
+            out[row] += sum;
+        }
+    }
+}
+
 int runs_vector_popcount(void) { return !!__builtin_cpu_supports("avx512vpopcntdq"); }
 #endif

@@ -126,7 +126,9 @@ class Lateness:
         if not isinstance(run.task, Multiply):
             return run.stripe.size if isinstance(run.task, Audit) else rounds
         checking = plan.systematic and 1 < plan.needed <= (run.slot.point or 0)
-        return rounds * max(plan.relative_price(run.task.point), self._state.spare_slowness * checking)
+        price = plan.relative_price(run.task.point)
+        price /= plan.discount if price > 1 else 1
+        return rounds * max(price, self._state.spare_slowness * checking)
 
     def _pace(self, run: Run) -> Pace:
         kind = "product" if isinstance(run.task, Multiply) else type(run.task).__name__

@@ -2,9 +2,10 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,11 +39,11 @@ class SketchKey(NamedTuple):
 
 
 class LimbKey(NamedTuple):
-    """For the check's own version of one limb of a job's terms."""
+    """For the check's own version of one limb of a job's terms, and for the two versions of its screen."""
 
     job: str
     plan: str  # its digest
-    limb: int
+    limb: int | str
 
 
 @dataclass(frozen=True)
@@ -55,7 +56,7 @@ class Equipment:
     inputs: Inputs
     held: Held
     tiles: TileFiles
-    sketches: Recent[SketchKey | LimbKey, Sketch | NDArray[np.int32]]
+    sketches: Recent[SketchKey | LimbKey, Sketch | NDArray[Any]]
     drill: Drill
     demand: Demand
     # Tile tasks have threads of their own, so that a stripe's end never waits for another's product.
@@ -96,6 +97,23 @@ class JobContext:
         if not self._sides:
             self._sides = await asyncio.gather(*map(self.equipment.inputs.open, (self.plan.a, self.plan.b)))
         return self._sides
+
+    def kept(self, name: int | str, make: Callable[[], NDArray[Any]]) -> NDArray[Any]:
+        """An array that all of the job's tasks use. It is made again if the cache had no room for it."""
+        key, cache = LimbKey(self.job, self.plan.digest, name), self.equipment.sketches
+        if not isinstance(array := cache.get(key), np.ndarray):
+            cache.put(key, array := make(), array.nbytes)
+        return array
+
+    async def of_band(
+        self, name: str, side: int, span: range, make: Callable[[], Awaitable[NDArray[np.int64]]]
+    ) -> NDArray[np.int64]:
+        """A number for each of a band's samples, worked out once for all its tiles, on either side."""
+        key = f"{name} {(self.plan.a, self.plan.b)[side].digest}", span
+        async with self.totalling[key]:
+            if key not in self.totals:
+                self.totals[key] = await make()
+        return self.totals[key]
 
     def product_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
         size = product_bytes(self.plan) / self.equipment.budget.one_product

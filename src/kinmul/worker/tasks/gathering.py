@@ -79,10 +79,10 @@ def _unpack_bits(plan: Plan, packed: memoryview) -> Products:
 
 
 def _expand(plan: Plan, packed: memoryview) -> Products:
-    shape = len(plan.products), *plan.tile_shape
-    if not storage.holds(packed, math.prod(shape) * plan.entry_type.itemsize):
+    size = math.prod(plan.tile_shape) * plan.entry_type.itemsize
+    if not any(storage.holds(packed, count * size) for count in (len(plan.products), plan.most_products)):
         raise ValueError("it has another size")
-    return list(np.frombuffer(storage.expand(packed), plan.entry_type).reshape(shape))
+    return list(np.frombuffer(storage.expand(packed), plan.entry_type).reshape(-1, *plan.tile_shape))
 
 
 def stored_part(plan: Plan, piece: Piece) -> memoryview:

@@ -3,13 +3,12 @@
 import asyncio
 from functools import cache
 
-from kinmul.analyses.terms import unpack_counts
-from kinmul.arithmetic import kernel
+from kinmul.analyses import grm_screen
 from kinmul.arithmetic.coding import encode
-from kinmul.arithmetic.kernel import Packed, Rows, Stop, Terms
+from kinmul.arithmetic.kernel import Packed, Rows, Stop
 from kinmul.planning import geometry
 from kinmul.planning.memory import product_bytes
-from kinmul.planning.plan import Plan
+from kinmul.planning.plan import SCREEN
 from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Multiply
 from kinmul.worker.inputs.rows import Input
@@ -17,6 +16,7 @@ from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import gathering, marker_counts, tile_tasks
 from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
+from kinmul.worker.tasks.products import limbs_of, of_blocks, screen_of
 
 
 async def multiply(context: JobContext, task: Multiply, effort: Effort) -> None:
@@ -82,11 +82,6 @@ async def _make(
     return await tile_tasks.finish(context, tile, products, effort, threads)
 
 
-def _limbs(plan: Plan, counts: bytes) -> list[Terms]:
-    """Of the reducer's terms, if it has any. They take a few milliseconds to make, and are large to keep."""
-    return plan.rounding.limbs(plan.reducer.terms(unpack_counts(counts))) if plan.rounding else []
-
-
 def _raw_products(
     context: JobContext,
     task: Multiply,
@@ -102,14 +97,8 @@ def _raw_products(
             (0, 1), (stripe.rows, stripe.columns), divmod(task.point, plan.q), strict=True
         )
     )
-    limbs = _limbs(plan, counts)
-    products = (
-        encode.raw_product(left, right, (each.left, each.right), plan.markers, stop)
-        if each.limb is None
-        else kernel.sum_terms(left, [right], [limbs[each.limb]], stop)
-        for each in plan.products
-    )
-    return [context.equipment.drill.product(entries) for entries in products]
+    made = of_blocks(context, plan.products, counts, left, right, stop)
+    return [context.equipment.drill.product(entries) for entries in made]
 
 
 def _pieces(
@@ -123,7 +112,7 @@ def _pieces(
     plan, drill = context.plan, context.equipment.drill
     stripe = plan.stripes[task.stripe]
     height, width = plan.block_shape
-    pieces, limbs = {}, _limbs(plan, counts)
+    pieces, limbs = {}, [] if plan.screened else limbs_of(plan, counts)
     for bands in geometry.rectangles(plan, stripe):
 
         @cache
@@ -135,6 +124,9 @@ def _pieces(
             codings, primes = (product.left, product.right), product.primes_from(plan.primes)
             if product.limb is None:
                 layers += encode.reply(plan.code, task.point, blocks, codings, primes, plan.markers, stop)
+            elif product.limb == SCREEN:
+                weights = grm_screen.weights(screen_of(context, counts))
+                layers += encode.weighted_reply(plan.code, task.point, blocks, weights, primes, stop)
             else:
                 layers += encode.terms_reply(plan.code, task.point, blocks, limbs[product.limb], primes, stop)
         for tile in [WHOLE] if plan.systematic else stripe.tiles:

@@ -5,7 +5,7 @@ belong to a tile, and what their codes stand for, comes from `kinmul.check`.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.grm import GrmReducer
-from kinmul.check import codings, freivalds, rows, terms
+from kinmul.check import codings, freivalds, matrix, rows, terms
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Expectation, Sketch
 from kinmul.check.pairs import candidates
@@ -21,7 +21,7 @@ from kinmul.check.pairs import recount as recount_pairs
 from kinmul.check.sums import Sums
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import marker_counts
-from kinmul.worker.tasks.context import JobContext, LimbKey, SketchKey
+from kinmul.worker.tasks.context import JobContext, SketchKey
 
 CHUNKS_AT_ONCE = 8
 
@@ -57,16 +57,24 @@ async def required(context: JobContext, effort: Effort, *, completed: bool = Fal
         ordinary = [Required((each, each), partial(terms.expected, terms=ones))]
 
     def expected(limb: int, left: Sketch, right: Sketch) -> list[int]:
-        key, kept = LimbKey(context.job, plan.digest, limb), context.equipment.sketches
-        if not isinstance(digits := kept.get(key), np.ndarray):
-            digit = partial(terms.digit, place=limb, places=len(rounding.bounds), bits=rounding.limb_bits)
-            digits = terms.of_relationship(counts, reducer.method, rounding.fraction_bits, digit)
-            kept.put(key, digits, digits.nbytes)
-        return terms.expected(left, right, digits)
+        digit = partial(terms.digit, place=limb, places=len(rounding.bounds), bits=rounding.limb_bits)
+        digits = partial(terms.of_relationship, counts, reducer.method, rounding.fraction_bits, digit)
+        return terms.expected(left, right, context.kept(limb, digits))
 
-    return [
-        Required((each, each), partial(expected, limb)) for limb in range(len(rounding.bounds))
-    ] + ordinary
+    def screened(left: Sketch, right: Sketch) -> list[int]:
+        return terms.expected(left, right, matrix.product_terms(_summands(context, counts)))
+
+    limbs = [Required((each, each), partial(expected, limb)) for limb in range(len(rounding.bounds))]
+    if plan.screened:
+        return [Required((each, each), screened), *(limbs + ordinary if completed else [])]
+    return limbs + ordinary
+
+
+def _summands(context: JobContext, counts: bytes) -> matrix.Summands:
+    reducer, rounding = context.plan.reducer, context.plan.rounding
+    assert isinstance(reducer, GrmReducer) and rounding and reducer.minimum
+    make = partial(matrix.summands, counts, reducer.method, rounding.fraction_bits, reducer.minimum)
+    return context.kept("the check's screen", make)
 
 
 async def passes(
@@ -93,15 +101,28 @@ async def recount(
 ) -> NDArray[np.integer]:
     """A screened tile's `recounted`, by the check's own screen and count. `entries` must have passed."""
     plan, equipment, spans = context.plan, context.equipment, tile_rows(context, tile)
-    [product] = await required(context, effort)
-    screen = partial(
-        candidates, entries, product.views[0][0], counts, plan.markers, plan.reducer.minimum or 0
-    )
+    count: Callable[..., NDArray[np.int64]] = recount_pairs
+    if plan.rounding:
+        packed = await marker_counts.fetch(context, effort)
+        table = await equipment.tile_threads.run(effort, partial(_summands, context, packed))
+        allowed = [
+            await context.of_band(
+                "allowances", side, span, partial(_allowances, context, table, side, span, effort)
+            )
+            for side, span in enumerate(spans)
+        ]
+        screen = partial(matrix.candidates, entries, allowed, diagonal=spans[0] == spans[1])
+        count = partial(matrix.recount, table)
+    else:
+        [product] = await required(context, effort)
+        screen = partial(
+            candidates, entries, product.views[0][0], counts, plan.markers, plan.reducer.minimum or 0
+        )
     pairs = await equipment.tile_threads.run(effort, screen)
-    if plan.reducer.within:
+    if plan.reducer.within and not plan.rounding:
         pairs = pairs[spans[0].start + pairs[:, 0] < spans[1].start + pairs[:, 1]]
     if not len(pairs):
-        return np.empty((0, 7), np.int64)
+        return np.empty((0, 4 if plan.rounding else 7), np.int64)
     parts, places = [], []
     for side, source in enumerate(await context.sides()):
         indices, within_them = (await _chunking(context, side)).locate(spans[side].start + pairs[:, side])
@@ -109,8 +130,19 @@ async def recount(
         await equipment.tile_threads.run(effort, partial(equipment.inputs.verify, source, loaded))
         parts.append([loaded[index].reshape(-1, -(-plan.markers // 4)) for index in indices])
         places.append(within_them)
-    found = await equipment.tile_threads.run(effort, partial(recount_pairs, parts, np.column_stack(places)))
+    found = await equipment.tile_threads.run(effort, partial(count, parts, np.column_stack(places)))
     return np.column_stack([pairs, found])
+
+
+async def _allowances(
+    context: JobContext, table: matrix.Summands, side: int, span: range, effort: Effort
+) -> NDArray[np.int64]:
+    return np.concatenate(
+        [
+            await context.equipment.tile_threads.run(effort, partial(matrix.allowances, table, parts))
+            async for _, parts in read(context, side, span, effort)
+        ]
+    )
 
 
 async def prepare(context: JobContext, tile: int, effort: Effort) -> None:

@@ -1,5 +1,5 @@
 /* It changes with kernel.h, so that a library from before a `git pull` is not used. */
-const int interface_2 = 1;
+const int interface_3 = 1;
 
 /* Which paths this CPU, and its operating system, can run. */
 #if defined(__x86_64__)

@@ -12,7 +12,7 @@
 #include <unistd.h>
 
 enum status { DONE, STOPPED, NO_MEMORY, SINGULAR };
-enum { SCRATCH_BYTES = 22 << 20 };
+enum { SCRATCH_BYTES = 22 << 20, WEIGHED = 512 };
 enum flag { GO, STOP, PAUSE }; /* what another thread asks of a product */
 
 /* How factors lie in the vectors. forms.py chooses, and proves the bound on `run`. */
@@ -36,6 +36,7 @@ struct arithmetic {
     int32_t run; /* steps, of four bytes a factor, that a sum can take before it is reduced or widened */
     int32_t group; /* in BITS: the left rows whose ONES are listed together */
     void *scratch; /* for BITS: SCRATCH_BYTES that no other call uses, aligned to a page */
+    const int32_t *weights; /* for BITS: null, or what each WEIGHED markers in turn are multiplied by */
 };
 
 struct share {

@@ -1,6 +1,52 @@
-/* KING's five counts for single pairs of packed rows. pairs.py says what they are. */
+/* KING's five counts, and sums of terms, for single pairs of packed rows. pairs.py says what they are. */
 #include <stdint.h>
 #include <string.h>
+
+enum { COUNT_BITS = 9, SLAB = 256 }; /* a slab's terms stay in the L1 cache, and its count fits those bits */
+
+/* A marker's terms lie `stride` from the last one's. `out` starts as zeros. */
+int plain_sum_pair_terms(const uint8_t *const (*rows)[2], int64_t pairs, const int64_t *terms, int64_t stride,
+                         int64_t markers, int64_t (*out)[2]) {
+    for (int64_t first = 0; first < markers; first += SLAB)
+        for (int64_t pair = 0, count = markers - first < SLAB ? markers - first : SLAB; pair < pairs;
+             pair++) {
+            const uint8_t *a = rows[pair][0] + first / 4, *b = rows[pair][1] + first / 4;
+            const int64_t *own = terms + first * stride;
+            int64_t sum = 0;
+            __builtin_prefetch(a + 127), __builtin_prefetch(b + 127);
+            for (const uint8_t *end = a + count / 4; a < end; a++, b++, own += 4 * stride) {
+                unsigned even = (*a & 0x33) << 2 | (*b & 0x33), odd = (*a & 0xCC) | (*b >> 2 & 0x33);
+                sum += own[even & 15] + (own + stride)[odd & 15] + (own + 2 * stride)[even >> 4] +
+                       (own + 3 * stride)[odd >> 4];
+            }
+            for (int i = 0; i < count % 4; i++, own += stride)
+                sum += own[(*a >> 2 * i & 3) * 4 + (*b >> 2 * i & 3)];
+            out[pair][0] += sum >> COUNT_BITS, out[pair][1] += sum & ((1 << COUNT_BITS) - 1);
+        }
+    return 0;
+}
+
+/* By tables of what each value of a packed byte adds. `out` starts as zeros. */
+int plain_sum_row_terms(const uint8_t *const *rows, int64_t height, const int64_t (*terms)[4][4],
+                        int64_t width, int64_t *out) {
+    int64_t tables[16][256];
+    for (int64_t at = 0, count; (count = width - at < 16 ? width - at : 16) > 0; at += count) {
+        for (int i = 0; i < count; i++) {
+            const int64_t (*own)[4] = terms[at + i];
+            int64_t lows[16];
+            for (int low = 0; low < 16; low++) lows[low] = own[0][low & 3] + own[1][low >> 2];
+            for (int high = 0; high < 16; high++)
+                for (int low = 0; low < 16; low++)
+                    tables[i][16 * high + low] = lows[low] + own[2][high & 3] + own[3][high >> 2];
+        }
+        for (int64_t row = 0, sum = 0; row < height; out[row++] += sum, sum = 0) {
+            __builtin_prefetch(rows[row] + at + 64, 0, 2);
+#pragma GCC unroll 16
+            for (int i = 0; i < count; i++) sum += tables[i][rows[row][at + i]];
+        }
+    }
+    return 0;
+}
 
 #if defined(__x86_64__)
 #define INLINE static inline __attribute__((always_inline))

@@ -2,6 +2,7 @@
  * of the right side after another, each made into the L2 cache. The caller bounds the heights. */
 #pragma once
 #include "bits/bits.h"
+#include "bits/reorder.h"
 #include "lines.h"
 #include "lists.h"
 

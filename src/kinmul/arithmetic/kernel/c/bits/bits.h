@@ -36,6 +36,7 @@ struct listed {
 struct bit_job {
     struct listed sides[2];
     struct markers markers;
+    int64_t weight;                                     /* of all markers, with the padding */
     uint16_t lists[SLAB + SUBSETS * STEP + LIST_SLACK]; /* of one group, which have no marker in common */
     vec carries[(SLAB / STEP + STEP) * WIDEST], counters[SUBSETS][SLAB_DIGITS * WIDEST + 1];
     union {
@@ -156,7 +157,7 @@ APART void add_term(struct bit_job *job, int lister, int listed, int tabled, int
     struct listed *own = job->sides + lister;
     const struct side *other = &job->sides[!lister].side;
     for (int64_t block = 0; block < other->share->blocks; block++) {
-        int weight = weight_of(other->share, block) * (listed == ONES ? 1 : 2);
+        int weight = job->markers.weight * weight_of(other->share, block) * (listed == ONES ? 1 : 2);
         make_bit_table(other->share, plane_of(job, !lister, tabled), job->markers.vectors, block, own->across,
                        job->table);
         EACH(i, WIDEST) /* so that each width has loops of its own */
@@ -184,7 +185,7 @@ APART void store_square(struct bit_job *job, const struct listed *left, const st
     const struct side sides[2] = {left->side, right->side};
     int64_t height = least(VECTOR_BITS, sides[0].share->height - top),
             breadth = least(VECTOR_BITS, sides[1].share->height - first);
-    int32_t markers = round_up(4 * sides[0].share->width, VECTOR_BITS); /* with the padding */
+    int32_t markers = job->weight;
     struct field field = field_of(prime);
     struct residues to = *out;
     vec numbers[32][LANES + 1];
@@ -222,10 +223,11 @@ INLINE int64_t size_of(const struct share *share) {
 /* Each side has up to MOST_ROWS rows, and a group up to LARGEST_GROUP sources. */
 APART int multiply_by_bits(const struct arithmetic *how, const struct share *left, const struct share *right,
                            const struct residues *out, int transposed, const int32_t *stop) {
+    int64_t weight = 0;
+    for (int64_t first = 0; first < 4 * left->width; first += VECTOR_BITS)
+        weight += VECTOR_BITS * (int64_t)(how->weights ? how->weights[first / WEIGHED] : 1);
     /* `add_to_row` bounds a counter by under twice its group's markers. The terms' weights add up to 5. */
-    int depth = least(32, digits_of(2 * round_up(4 * left->width, VECTOR_BITS) * 5 * size_of(left) *
-                                    size_of(right))) |
-                1;
+    int depth = least(32, digits_of(2 * weight * 5 * size_of(left) * size_of(right))) | 1;
     int across[2] = {parts(right->height, VECTOR_BITS), parts(left->height, VECTOR_BITS)};
     int64_t planes[2] = {3 * SLAB_VECTORS * sources_of(left), 3 * SLAB_VECTORS * sources_of(right)};
     int64_t vectors[2] = {planes[0] + left->height * depth * across[0],
@@ -240,9 +242,10 @@ APART int multiply_by_bits(const struct arithmetic *how, const struct share *lef
         make_bit_listing(&own->listing, own->across);
         own->side.base *= sum_of_weights(own->side.share);
     }
+    job->weight = weight;
     int turns = has_twos(&job->sides[0].side), any_twos = turns || has_twos(&job->sides[1].side);
-    for (int64_t at = 0; at < left->width && !told_to_stop(stop); at += SLAB / 4) {
-        turn_markers(&job->sides[0].side, at, &job->markers);
+    for (int64_t at = 0; at < left->width && !told_to_stop(stop); at += job->markers.vectors * 2 * WIDTH) {
+        turn_markers(&job->sides[0].side, at, how->weights, &job->markers);
         EACH(i, 2) read_slab(job, i);
         add_term(job, 0, ONES, ONES, how->group);
         if (turns) add_term(job, 0, TWOS, ANY, 1);
@@ -263,7 +266,7 @@ int ENTRY(bit_densities)(const struct share *share, double out[2]) {
     struct side side = side_of(share, totals, offsets);
     struct markers slab;
     for (int64_t at = 0; at < share->width; at += parts(slabs, 2) * (SLAB / 4)) {
-        turn_markers(&side, at, &slab);
+        turn_markers(&side, at, NULL, &slab);
         for (int64_t row = 0; row < least(4, share->height); row++, markers += VECTOR_BITS * slab.vectors) {
             vec planes[3][SLAB_VECTORS];
             make_planes(&side, &slab, row, 0, 0, planes[0], SLAB_VECTORS);

@@ -17,6 +17,7 @@ enum plane { ONES, TWOS, ANY }; /* where u, once turned, is 1, is 2, and is not 
 struct markers {
     int64_t at;  /* the first byte of this slab in a packed row */
     int vectors; /* in a plane */
+    int weight;  /* of all these markers */
     vec turned[SLAB_VECTORS];
 };
 
@@ -51,10 +52,14 @@ INLINE int64_t sources_of(const struct share *share) { return share->height * sh
 
 /* The slab at byte `at`. Markers at which a sample of rows has more twos than zeros are *turned*, so that
  * they count the other allele. A bad choice costs only time. */
-APART void turn_markers(const struct side *side, int64_t at, struct markers *markers) {
+APART void turn_markers(const struct side *side, int64_t at, const int32_t *weights,
+                        struct markers *markers) {
     const struct share *share = side->share;
     int64_t sources = sources_of(share), voters = least(MOST_VOTERS, sources);
     markers->at = at, markers->vectors = least(SLAB_VECTORS, parts(share->width - at, 2 * WIDTH));
+    markers->weight = weights ? weights[4 * at / WEIGHED] : 1;
+    for (int v = 1; weights && v < markers->vectors; v++)
+        if (weights[(4 * at + v * VECTOR_BITS) / WEIGHED] != markers->weight) markers->vectors = v;
     vec votes[SLAB_VECTORS][8], low, high; /* the binary digits of 127 + twos - zeros, in the end */
     for (int v = 0; v < markers->vectors; v++)
         EACH(digit, 8) votes[v][digit] = all(-((127 - voters) >> digit & 1));
@@ -92,8 +97,9 @@ INLINE void make_planes(const struct side *side, const struct markers *markers, 
     vec three = all(0);
     EACH(i, 3) three |= OP(slli_epi64)(OP(sad_epu8)(counts[i], all(0)), 16 * i);
     int64_t sums = total(three), ones = sums & 0xFFFF, twos = sums >> 16 & 0xFFFF, turned_twos = sums >> 32;
-    side->totals[row] += weight_of(share, block) * (ones + 2 * twos);
-    side->offsets[row] += weight_of(share, block) * others * 2 * ((is_king(share) ? 0 : twos) - turned_twos);
+    int64_t weight = markers->weight * weight_of(share, block);
+    side->totals[row] += weight * (ones + 2 * twos);
+    side->offsets[row] += weight * others * 2 * ((is_king(share) ? 0 : twos) - turned_twos);
 }
 
 /* Some stages of transposing the squares of 32 x 32 bits that 32 vectors have in each lane. */

@@ -1,0 +1,263 @@
+/* The form LISTS: products of genotypes with no multiplication, as sums of products of single bits.
+ *
+ * With the planes of planes.h, of a left row and (primed) of a right one,
+ *
+ *     t·t′ = ONES·ONES′ + 2·TWOS·ANY′ + 2·ANY·TWOS′.
+ *
+ * In each of these three *terms*, the sparser side's row becomes a list of markers, and the other side a
+ * table. Counting the bits of the listed entries then gives that row's sums with up to 1,024 others. If a
+ * missing call is in ANY alone, the same sum less 2·TWOS + 2·TWOS′ is KING's HETHET - 2·IBS0.
+ *
+ * The time goes into fetching entries from the L2 cache. So a few rows are listed together, as a *group*. It
+ * has a list for each *subset* of its rows, of the markers that just those have. An entry is then fetched
+ * once for the group, and a row's counter is the sum of the counters of the subsets that it is in.
+ *
+ * In a share of several blocks, one row of each block makes a group. Subsets whose weights cancel are
+ * skipped.
+ */
+#pragma once
+#include "counting.h"
+
+enum { LARGEST_GROUP = 4, SUBSETS = 1 << LARGEST_GROUP };
+
+/* A side, with the sums of the terms that it lists. They are right modulo 2³². */
+struct listed {
+    struct side side;
+    struct listing listing;
+    int across,
+        depth;     /* the vectors in a digit, which has a bit for each row of the other side; most digits */
+    vec *planes;   /* of this slab: [plane][row][block][vectors] */
+    vec *counters; /* [row][depth][across] */
+    int64_t
+        reach[MOST_ROWS]; /* a bound on each counter. Digits above those of the bound are not yet written */
+    vec totals[MOST_ROWS / LANES], offsets[MOST_ROWS / LANES];
+};
+
+struct list_job {
+    struct listed sides[2];
+    struct markers markers;
+    uint16_t lists[BATCH * (SLAB + SUBSETS * STEP) +
+                   LIST_SLACK]; /* of one group, which have no marker in common */
+    struct walker walkers[BATCH];
+    const uint8_t *soon[BATCH * 48];
+    union {
+        vec table[(SLAB + 1) * WIDEST] __attribute__((aligned(128)));
+        vec squares[32][32]
+                   [LANES]; /* in the end: the right side's sums for BITS x BITS entries, transposed */
+    };
+};
+
+INLINE vec *counter_of(const struct listed *own, int64_t row) {
+    return own->counters + row * own->depth * own->across;
+}
+
+INLINE int digits_used(const struct listed *own, int64_t row) {
+    return least(32, digits_of(own->reach[row]));
+}
+
+/* Adds a multiple of a counter to a row's. To take it away, its complement is added, and an offset put right.
+ */
+INLINE void add_to_row(struct listed *own, int64_t row, const vec *counter, int digits, int weight,
+                       int across) {
+    vec *to = counter_of(own, row);
+    int64_t most = (1 << digits) - 1;
+    int before = digits_used(own, row);
+    own->reach[row] += abs(weight) * most;
+    int used = digits_used(own, row);
+    for (int i = before * across; i < used * across; i++) to[i] = all(0);
+    if (weight < 0) own->side.offsets[row] += weight * most;
+    for (int bits = abs(weight); bits; bits &= bits - 1) {
+        int shift = __builtin_ctz(bits);
+        add_counter(to + shift * across, used - shift, counter, digits, all(-(weight < 0)), across);
+    }
+}
+
+/* Whether the subset's markers add nothing to any row. */
+INLINE int cancels(const struct share *share, int subset) {
+    int sums[LARGEST_GROUP] = {0};
+    EACH(i, LARGEST_GROUP) sums[i / share->blocks] += (subset >> i & 1) * weight_of(share, i % share->blocks);
+    return !(sums[0] | sums[1] | sums[2] | sums[3]);
+}
+
+/* Makes the lists of `size` sources, end to end, but for the subsets in `skipped`. Returns their total
+ * length. */
+APART int list_group(struct list_job *job, const struct listing *listing, const vec *plane, int size,
+                     int skipped, struct walker *walkers, uint16_t **room) {
+    vec subsets[SUBSETS][SLAB_VECTORS];
+    int vectors = job->markers.vectors, listed = 0;
+    for (int v = 0; v < vectors; v++) subsets[0][v] = all(-1);
+    for (int i = 0; i < size; i++, plane += vectors) {
+        for (int subset = 0; subset < 1 << i; subset++)
+            for (int v = 0; v < vectors; v++)
+                subsets[subset][v] ^= subsets[subset | 1 << i][v] = subsets[subset][v] & plane[v];
+    }
+    uint16_t *list = *room;
+    for (int subset = 1; subset < 1 << size; subset++) {
+        walkers[subset - 1].list = list;
+        int length = walkers[subset - 1].length =
+            skipped >> subset & 1 ? 0 : make_list(listing, subsets[subset], vectors, list);
+        listed += length, *room = list += round_up(length, STEP);
+    }
+    return listed;
+}
+
+/* Adds `weight` times the product of a plane of `own` with the table. */
+INLINE void add_groups(struct list_job *job, struct listed *own, const vec *plane, int group, int weight,
+                       int across) {
+    const struct share *share = own->side.share;
+    int blocks = share->blocks, sources = share->height * blocks, skipped = 0, lengths[SUBSETS];
+    for (int subset = 1; subset < 1 << group; subset++) skipped |= cancels(share, subset) << subset;
+    int each = (1 << group) - 1, groups = BATCH / each;
+    for (int top = 0; top < sources; top += groups * group) {
+        uint16_t *room = job->lists;
+        int totals[BATCH], n = 0, end = least(sources, top + groups * group);
+        for (int first = top, g = 0; first < end; first += group, g++) {
+            int size = least(group, sources - first);
+            totals[g] = list_group(job, &own->listing, plane + first * job->markers.vectors, size, skipped,
+                                   job->walkers + n, &room);
+            n += (1 << size) - 1;
+        }
+        const uint8_t **soon = job->soon;
+        for (int row = top / blocks; row < end / blocks; row++)
+            for (int i = 0; i < (digits_used(own, row)) * across * WIDTH; i += 128)
+                *soon++ = (uint8_t *)counter_of(own, row) + i;
+        for (int i = 0; i < groups * group * SLAB / 8; i += 128)
+            *soon++ = (uint8_t *)(plane + end * job->markers.vectors) + i;
+        count(job->table, job->walkers, n, across, job->soon, soon);
+        for (int first = top, g = 0; first < end; first += group, g++) {
+            int size = least(group, sources - first), digits = digits_of(totals[g]);
+            struct walker *w = job->walkers + g * each - 1;
+            for (int i = size - 1; digits && i >= 0; i--) {
+                vec *sum = w[1 << i].digits;
+                for (int others = 1; others < 1 << i; others++) {
+                    const vec *shared = w[others | 1 << i].digits;
+                    add_counter(sum, digits, shared, digits, all(0), across);
+                    add_counter(w[others].digits, digits, shared, digits, all(0), across);
+                }
+                add_to_row(own, (first + i) / blocks, sum, digits, weight * weight_of(share, i % blocks),
+                           across);
+            }
+        }
+    }
+}
+
+INLINE vec *plane_of(const struct list_job *job, int side, int plane) {
+    return job->sides[side].planes + plane * sources_of(job->sides[side].side.share) * job->markers.vectors;
+}
+
+APART void read_slab(const struct list_job *job, int side) {
+    const struct side *own = &job->sides[side].side;
+    int others = sum_of_weights(job->sides[!side].side.share);
+    vec *out = plane_of(job, side, 0);
+    int64_t gap = plane_of(job, side, 1) - out;
+    for (int64_t row = 0; row < own->share->height; row++)
+        for (int64_t block = 0; block < own->share->blocks; block++, out += job->markers.vectors)
+            make_planes(own, &job->markers, row, block, others, out, gap);
+}
+
+/* One term in one slab: side `lister` lists a plane, `rows` at a time, and the other side has one in tables.
+ */
+APART void add_term(struct list_job *job, int lister, int listed, int tabled, int rows) {
+    struct listed *own = job->sides + lister;
+    const struct side *other = &job->sides[!lister].side;
+    for (int64_t block = 0; block < other->share->blocks; block++) {
+        int weight = weight_of(other->share, block) * (listed == ONES ? 1 : 2);
+        make_table(other->share, plane_of(job, !lister, tabled), job->markers.vectors, block, own->across,
+                   job->table);
+        EACH(i, WIDEST) /* so that each width has loops of its own */
+            if (own->across == i + 1)
+                add_groups(job, own, plane_of(job, lister, listed), rows * own->side.share->blocks, weight,
+                           i + 1);
+    }
+}
+
+/* LANES rows' counters as numbers, for BITS rows of the other side: out[c][i] is row top + i with the c-th
+ * LANES of those. */
+INLINE void read_counters(const struct listed *own, int64_t top, int a, vec out[32][LANES + 1]) {
+    for (int i = 0; i < LANES; i++) {
+        vec digits[32];
+        int used = digits_used(own, top + i);
+        EACH(digit, 32)
+            digits[digit] = digit < used ? counter_of(own, top + i)[digit * own->across + a] : all(0);
+        transpose_bits(digits, out[0] + i, LANES + 1);
+    }
+}
+
+/* Adds both sides' sums for up to BITS x BITS entries, and stores their residues. */
+APART void store_square(struct list_job *job, const struct listed *left, const struct listed *right,
+                        int64_t top, int64_t first, int32_t prime, const struct residues *out) {
+    const struct side sides[2] = {left->side, right->side};
+    int64_t height = least(BITS, sides[0].share->height - top),
+            breadth = least(BITS, sides[1].share->height - first);
+    int32_t markers = round_up(4 * sides[0].share->width, BITS); /* with the padding */
+    struct field field = field_of(prime);
+    struct residues to = *out;
+    vec numbers[32][LANES + 1];
+    for (int column = 0; column < breadth; column += LANES) {
+        read_counters(right, first + column, top / BITS, numbers);
+        for (int c = 0; c < parts(height, LANES); c++) {
+            vec x[LANES];
+            EACH(i, LANES) x[i] = numbers[c][i];
+            transpose(x);
+            EACH(i, LANES) job->squares[c][column / LANES][i] = x[i];
+        }
+    }
+    for (int row = 0; row < height; row++) {
+        if (row % LANES == 0) {
+            read_counters(left, top + row, first / BITS, numbers);
+            for (int c = 0; c < parts(breadth, LANES); c++)
+                EACH(i, LANES) numbers[c][i] = add(numbers[c][i], job->squares[row / LANES][c][i]);
+        }
+        for (int column = 0; column < breadth; column += LANES) {
+            vec x = from_recoded(sides, sides + 1, markers, top + row, first + column,
+                                 numbers[column / LANES][row % LANES]);
+            store_residues(&to, top + row, first + column, residue(x, field), breadth - column);
+        }
+    }
+}
+
+INLINE int has_twos(const struct side *side) { return memchr(side->u, 2, 4) != NULL; }
+
+INLINE int64_t size_of(const struct share *share) {
+    int64_t size = 0;
+    for (int64_t block = 0; block < share->blocks; block++) size += abs(weight_of(share, block));
+    return size;
+}
+
+/* Each side has up to MOST_ROWS rows, and a group up to LARGEST_GROUP sources. It takes under 10 MiB. */
+APART int multiply_by_lists(const struct arithmetic *how, const struct share *left, const struct share *right,
+                            const struct residues *out, int transposed, const int32_t *stop) {
+    /* `add_to_row` bounds a counter by under twice its group's markers. The terms' weights add up to 5. */
+    int depth =
+        least(32, digits_of(2 * round_up(4 * left->width, BITS) * 5 * size_of(left) * size_of(right))) | 1;
+    int across[2] = {parts(right->height, BITS), parts(left->height, BITS)};
+    int64_t planes[2] = {3 * SLAB_VECTORS * sources_of(left), 3 * SLAB_VECTORS * sources_of(right)};
+    int64_t vectors[2] = {planes[0] + left->height * depth * across[0],
+                          planes[1] + right->height * depth * across[1]};
+    struct list_job *job = allocate(sizeof *job + (vectors[0] + vectors[1]) * WIDTH);
+    if (!job) return NO_MEMORY;
+    for (int i = 0; i < 2; i++) {
+        struct listed *own = memset(job->sides + i, 0, sizeof *own);
+        own->side = side_of(i ? right : left, (int32_t *)own->totals, (int32_t *)own->offsets);
+        own->across = across[i], own->depth = depth;
+        own->planes = (vec *)(job + 1) + i * vectors[0], own->counters = own->planes + planes[i];
+        make_listing(&own->listing, own->across);
+        own->side.base *= sum_of_weights(own->side.share);
+    }
+    int turns = has_twos(&job->sides[0].side), any_twos = turns || has_twos(&job->sides[1].side);
+    for (int64_t at = 0; at < left->width && !told_to_stop(stop); at += SLAB / 4) {
+        choose_markers(&job->sides[0].side, at, &job->markers);
+        EACH(i, 2) read_slab(job, i);
+        add_term(job, 0, ONES, ONES, how->group);
+        if (turns) add_term(job, 0, TWOS, ANY, YG);
+        if (any_twos && how->one_sided) add_term(job, 0, ANY, TWOS, how->group);
+        else if (any_twos) add_term(job, 1, TWOS, ANY, YG);
+    }
+    int status = told_to_stop(stop) ? STOPPED : DONE;
+    const struct listed *down = job->sides + transposed, *along = job->sides + !transposed;
+    for (int64_t top = 0; status == DONE && top < down->side.share->height; top += BITS)
+        for (int64_t first = 0; first < along->side.share->height; first += BITS)
+            store_square(job, down, along, top, first, how->prime, out);
+    release(job);
+    return status;
+}
