@@ -29,7 +29,13 @@ gets the full products as well, and then takes about a sixth longer than it did.
 
 ## What it gains
 
-GAINS
+Median CPU milliseconds for one tile of 1,024² x 60,000 at a cutoff of 0.05, with nothing kept from other tiles, by `benchmarks/tiles.py` on a busy Zen 5. All answers had the same bytes.
+
+| | AVX-512: 9484253 | now | AVX2: 9484253 | now |
+| --- | --- | --- | --- | --- |
+| common | 696 | 149 | 1,044 | 306 |
+| common, 1% missing | 728 | 131 | 939 | 339 |
+| rare | 544 | 145 | 625 | 192 |
 
 The first version summed each sample's margins one marker at a time, which took 76 ms of a tile's 225. The kernel of terms took 59, and tables by packed byte take 19.
 Of the rest, the product takes 65 to 85, reordering 10 to 15, and the job's table 20 to 35. A worker keeps that table, and each band's margins, for its other tiles.

@@ -35,8 +35,9 @@ class Outlook:
     @property
     def seconds_left(self) -> float:
         (then, before), now, left = self._tiles_left[0], self._state.now, self._state.tiles_left
-        checked = before - left + FORECAST_WEIGHT * self._tiles
-        return left * (now - then + FORECAST_WEIGHT * self._forecast_s) / checked
+        weight = FORECAST_WEIGHT * max(1, left) / self._tiles  # it fades, or it would outweigh a slower pace
+        checked = before - left + weight * self._tiles
+        return left * (now - then + weight * self._forecast_s) / checked
 
     @property
     def slow_because(self) -> str | None:
