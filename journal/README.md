@@ -14,10 +14,12 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [What an entry costs outside the kernel](what-an-entry-costs.md)
 - [Who may check a tile](who-may-check.md)
 - [Multiplying genotypes by genotypes](multiplying-genotypes.md)
+- [Lists of single bits](one-bit-lists.md)
 - [Real genotypes, and what a spare costs](real-genotypes-and-spares.md)
 - [The table of grid codes](the-table-of-grid-codes.md)
 - [The standardised relationship matrix](the-standardised-matrix.md); its 32-bit limbs were replaced by [one pass](the-matrix-in-one-pass.md)
 - [The relationship matrix in one pass](the-matrix-in-one-pass.md)
+- [Screening the sparse relationship matrix](the-matrix-screen.md)
 - [The grid code on one machine](the-code-on-one-machine.md)
 - [The grid code against 3f03ce4 and against not coding](the-code-against-not-coding.md), on 127 machines
 - [The price of coded products, and of the chores around them](the-price-of-coded-products.md)
