@@ -8,10 +8,12 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.analyses import kinship, unrelated
+from kinmul.analyses import kinship, storage, unrelated
 from kinmul.analyses.kinship import KinshipReducer
+from kinmul.client.tiles.stored import Described
 from kinmul.client.verify import recount
 from kinmul.coordinator.admission import ResolvedSubmission
+from kinmul.coordinator.api import listing
 from kinmul.protocol import models
 from tests.api.caller import Caller
 from tests.client.support import MISSING, run, write_bed
@@ -61,6 +63,21 @@ def test_an_answer_that_lists_no_calls_is_reused_only_if_none_is_missing(missing
         plan=SimpleNamespace(scheme="polynomial", reducer=KinshipReducer(None, True)), content=""
     )
     assert (resolved.reusable([stored]) is stored) == reused
+
+
+def test_ids_that_no_text_file_could_hold_are_still_listed_as_json():
+    ids, tile = ["a\tb", "c"], storage.lay_out(np.array([(0, 1, 9, 1, 1, 1, 1)], kinship.PAIR))
+    manifest = models.Manifest.model_construct(
+        **dict.fromkeys(["row_families", "column_families", "minimum"]),
+        shape=(2, 2),
+        markers=9,
+        within=True,
+        transposed=False,
+        row_samples=ids,
+        column_samples=ids,
+    )
+    [pair] = listing.closest_pairs(Described(manifest), [storage.compress(tile)], 5, "c").pairs
+    assert [pair.iid1, pair.iid2] == ids
 
 
 @pytest.fixture(scope="module")

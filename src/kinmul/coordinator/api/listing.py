@@ -32,10 +32,12 @@ def closest_pairs(
     result: Described, tiles: list[bytes], limit: int, sample: str | None
 ) -> models.RelatedPairs:
     """The closest pairs, of the sample with this IID or of all, and the numbers of all such pairs."""
-    manifest, (first, second) = result.manifest, result.identities()
-    rows, columns = (
-        np.array([sample in (None, each) for each in ids]) for ids in (first["IID1"], second["IID2"])
+    manifest, sides = (
+        result.manifest,
+        zip((result.row_samples, result.column_samples), result.shape, strict=True),
     )
+    first, second = (ids or list(map(str, range(count))) for ids, count in sides)
+    rows, columns = (np.array([sample in (None, each) for each in ids]) for ids in (first, second))
     degrees, calls = Counter[str](), []
 
     def wanted() -> Iterator[NDArray[np.void]]:
@@ -54,10 +56,10 @@ def closest_pairs(
     )
     listed = [
         models.RelatedPair(
-            fid1=first["FID1"][row] if manifest.row_families else None,
-            iid1=first["IID1"][row],
-            fid2=second["FID2"][column] if manifest.column_families else None,
-            iid2=second["IID2"][column],
+            fid1=manifest.row_families[row] if manifest.row_families else None,
+            iid1=first[row],
+            fid2=manifest.column_families[column] if manifest.column_families else None,
+            iid2=second[column],
             nsnp=nsnp,
             hethet=hethet,
             ibs0=ibs0,
