@@ -37,11 +37,11 @@ and must come to the maker's bytes. An auditor runs both ways, and fails the job
 
 ## When too many survive
 
-The planner cannot know that a herd is all related, or that lines are inbred. So each tile decides. If over 1/32 of its pairs survive, its maker computes the other products and sends them along, and the checker tests all five.
+The planner cannot know that a herd is all related, or that lines are inbred. So each tile decides. If over 1/64 of its pairs survive, its maker computes the other products and sends them along, and the checker tests all five.
 
 | option | |
 | --- | --- |
-| always recount | A pair of 60,000 markers takes 0.9 to 1.1 µs with AVX-512, and 3.1 to 3.3 with AVX2, on each of two machines. The other four products take 0.09 µs a pair. |
+| always recount | A pair of 60,000 markers takes 0.9 to 1.1 µs with AVX-512, and 3.1 to 3.3 with AVX2, on each of two machines. The other four products take 0.035 µs a pair with the one-bit kernel. |
 | plan the job again | It changes a durable plan, and one crowded corner would slow the whole table. |
 | maker and checker both compute the other products | Twice the work, half of it on the two spares that check for four. |
 | **the maker adds them** | Chosen. They are not coded, so whoever decodes such a tile computes them itself. |
@@ -57,3 +57,7 @@ By itself, with the earlier kernel, at 0.0442 with 1.2% missing and 60,000 commo
 | 3,000 people at 0.06, 72% of the pairs kept | 3.6, 3.8 | 2.0, 2.6 | 8.0, 8.1 | 6.5, 8.2 |
 
 In a tile of 1,024², the maker's screen takes 0.6 ms and the checker's 0.4, both in numpy. The first product took 82 ms, and all five 175.
+With the one-bit kernel they take 46 and 83, so the screen then gains 1.8 times, and both together 3.7. The aim was 4.5.
+
+With that kernel and segments too, the 12,000 took 8.6 and 8.9 CPU seconds of the workers, against 32.0 and 33.5. They were read after 2.4 s against 5.7 and 6.2, but the machine's load was about 40 on 32 cores.
+The crowded job took less CPU (5.5 and 5.8 against 6.2 and 6.6) but longer (2.4 and 2.7 s against 2.1 and 2.2). Its tiles are sized for one product, and six of its ten were taken for late and repeated.

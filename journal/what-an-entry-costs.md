@@ -12,6 +12,9 @@ There a read of the tile takes 0.06, and a copy 0.16 to 0.20.
 | **together** | **4.1** | **0.74** | about 0.35 |
 | bytes that travel | 1.01 | 0.89 | |
 
+Through the service, 60,000² x 512 above a threshold took the workers 13 to 16 ns for each entry at 9484253. With these changes, segments and the one-bit kernel together, it takes 7.0 to 7.6 on a busier machine.
+About 3 of those are the makers' threads and 1.3 the checkers'. The other 3 are outside any task's threads, and were not profiled. That is twice as fast, where the aim was eight times.
+
 ## Packing
 
 | | to pack | to unpack | bytes |

@@ -15,7 +15,7 @@ from kinmul.analyses.interface import ExactTile
 
 _STEP = 1 << 16  # entries at a time, so that the temporaries stay in the cache
 # Two machines recount a pair in about the time that the other products take for so many entries.
-_ENTRIES_PER_RECOUNT = 32
+_ENTRIES_PER_RECOUNT = 64
 
 
 def pays(minimum: float | None, markers: int, missing_share: float) -> bool:
