@@ -21,6 +21,8 @@ with the others in its row. The machine was busy and its cores have two threads,
 
 **So it equals the prototype on AVX-512, and does not pass it.** At 512² it is an eighth slower. It does run on AVX2 and on many threads, in about 10 MiB a call.
 
+By `benchmarks/tiles.py`, beside 9484253, a tile of 1,024² is 2.06 times as fast on common variants and 1.79 on rare ones. With AVX2 on the same CPU it is 1.78 and 1.55.
+
 **Wrong guesses.** We expected 2,450. Reading a packed row again looked free, and took a tenth of the time, since each piece lies on another page. An aligned block from
 `posix_memalign` was mapped anew for each call, and its page faults took a seventh. Groups and lockstep each gain about 15%, but both save the same fetches.
 

@@ -37,5 +37,7 @@ Median CPU milliseconds for one tile of 1,024² x 60,000 at a cutoff of 0.05, wi
 | common, 1% missing | 728 | 131 | 939 | 339 |
 | rare | 544 | 145 | 625 | 192 |
 
+Through the service, 6,000 people on six one-core workers took 2.5 to 3.0 s until read, against 4.5 to 5.3, with the same bytes. Products took 3.5 CPU seconds against 15.3, and checks 1.5 against 1.0.
+
 The first version summed each sample's margins one marker at a time, which took 76 ms of a tile's 225. The kernel of terms took 59, and tables by packed byte take 19.
 Of the rest, the product takes 65 to 85, reordering 10 to 15, and the job's table 20 to 35. A worker keeps that table, and each band's margins, for its other tiles.

@@ -160,7 +160,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
         A spare's parity gets none.
         """
-        if self.rounding or not self.systematic:
+        if (self.rounding and not self.screened) or not self.systematic:
             return 1.0
         padding = sum(-(-side // TABLE_ROWS) * TABLE_ROWS / side for side in self.reply_shape) / 2
         return min(1.0, 0.47 * padding + sum(45 / side for side in self.reply_shape))
