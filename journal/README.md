@@ -106,6 +106,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Filters on stored cohorts](filters-on-stored-cohorts.md)
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Files that list only variant sites](absent-sites.md)
+- [Reading files near their floor](reading-near-the-floor.md)
 - [Kinship as plink2 gives it](kinship-as-plink2-gives-it.md)
 - [Screening kinship by one product](screening-kinship.md)
 - [An unrelated set, degrees of relationship, and verifying a .kin0 file](an-unrelated-set.md)

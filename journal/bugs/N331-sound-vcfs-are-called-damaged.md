@@ -6,7 +6,7 @@ Status: fixed. Found by a tester.
 
 **Cause.** htslib parses every field, and each of its complaints was a refusal, since some look like the end of the file.
 
-**Fix.** kinmul parses the eight fields that it uses, and passes over the rest.
+**Fix.** kinmul parses the eight fields that it uses, and passes over the rest. See [the decision](../reading-near-the-floor.md).
 
 **Cost.** Damage within a field that is not used goes unnoticed in a file without checksums. It changes no call.
 

@@ -39,6 +39,7 @@ def rows_of(path, hard_calls):
 def in_small_pieces(path, hard_calls):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(pieces, "PIECE_BYTES", 600)
+        patch.setattr(plain, "_WORTH_NUMPY", 20)
         patch.setattr(reader, "_STEP_BYTES", 250)
         return rows_of(path, hard_calls)
 

@@ -17,6 +17,8 @@ from kinmul.data.native import library
 # The kind of a record is the largest allele in its calls, if that is 0 or 1, or else UNUSUAL or one of these.
 DOSAGES = 2  # it has no GT, and its calls are its whole dosages
 FRACTIONAL = 3
+_CACHED_CALLS = 1 << 19  # that numpy decodes at a time
+_WORTH_NUMPY = 4096  # bytes of a line's entries
 
 Kinds = NDArray[np.uint8]
 
@@ -59,8 +61,7 @@ def _decode_even_lines(text: memoryview, samples: int, hard_calls: bool) -> Line
         columns = line.removesuffix(b"\r").split(b"\t", 9)
         labels += columns[:5] if len(columns) == 10 else [b""] * 5
         if columns[9:] and columns[8].startswith(b"GT:") and (hard_calls or b"DS" not in columns[8]):
-            others = rb"(?::[^\t:]*){1,%d}(?![^\t])" % columns[8].count(b":")  # a field too many remains
-            columns[8:] = b"GT", re.sub(others, b"", columns[9])
+            columns[8:] = b"GT", _first_fields(columns[9], columns[8].count(b":"))
         if (
             columns[8:-1] == [b"GT"]
             and len(columns[9]) == 4 * samples - 1
@@ -69,14 +70,30 @@ def _decode_even_lines(text: memoryview, samples: int, hard_calls: bool) -> Line
             rows.append(row)
             entries += [columns[9], b"\t"]
     letters = np.frombuffer(b"".join(entries), "<u4").reshape(len(rows), samples)
-    first, sign, second, tab = ((letters >> shift).astype(np.uint8) for shift in (0, 8, 16, 24))
     calls = np.empty((len(lines), row_bytes(samples)), np.uint8)
-    kinds = np.full(len(lines), UNUSUAL, np.uint8)
-    calls[rows], found = pack_pairs(first - ord("0"), second - ord("0"), (ord(".") - ord("0")) % 256)
-    fits = (((sign == ord("/")) | (sign == ord("|"))) & (tab == ord("\t"))).all(axis=1)
-    kinds[rows] = np.where(fits, found, UNUSUAL)
+    kinds, step = np.full(len(lines), UNUSUAL, np.uint8), max(1, _CACHED_CALLS // samples)
+    for top in range(0, len(rows), step):
+        some = slice(top, top + step)
+        first, sign, second, tab = ((letters[some] >> shift).astype(np.uint8) for shift in (0, 8, 16, 24))
+        calls[rows[some]], found = pack_pairs(
+            first - ord("0"), second - ord("0"), (ord(".") - ord("0")) % 256
+        )
+        fits = (((sign == ord("/")) | (sign == ord("|"))) & (tab == ord("\t"))).all(axis=1)
+        kinds[rows[some]] = np.where(fits, found, UNUSUAL)
     bounds = np.array([0, *accumulate(len(line) + 1 for line in lines)])
     return Lines(bounds, b"\t".join([*labels, b""]), calls, kinds)
+
+
+def _first_fields(entries: bytes, most_colons: int) -> bytes:
+    """Cuts each entry down to its GT. If any is unusual, so is the result."""
+    if len(entries) < _WORTH_NUMPY:
+        return re.sub(rb"(?::[^\t:]*){1,%d}(?![^\t])" % most_colons, b"", entries)
+    letters = np.frombuffer(b"\t" + entries + b"\t   ", np.uint8)
+    starts = np.flatnonzero(letters == ord("\t"))[:-1] + 1
+    fours = np.lib.stride_tricks.sliding_window_view(letters, 4)[starts]
+    fours[fours[:, 3] == ord(":"), 3] = ord("\t")
+    colons = np.add.reduceat(letters == ord(":"), starts, dtype=np.uint32)
+    return fours.tobytes()[:-1] if colons.max() <= most_colons and fours[-1, 3] == ord("\t") else b""
 
 
 def decode_bcf(data: bytearray, starts: Sequence[int], samples: int) -> tuple[Packed, Kinds]:
