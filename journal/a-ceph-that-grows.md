@@ -40,3 +40,9 @@ The room comes from the placement alone, and the CPU from the reports alone.
 | 3 | 22.1% | 22.1% | 4.7%, 4.8% | 1.1%, 1.7% |
 | 12 | 12.6% | 22.1% | 15.0%, 16.2% | 1.3%, 2.4% |
 | 28 | 12.4% (on machines) | 21.7% | 40% (on machines) | 1.0%, 3.2% |
+
+The busiest of 28 was still over 3%. Each of the three now sends all reports to a third of the nodes, and the leader tells the ledger the room every 3 s instead of every second.
+Together, and not measured apart, these gave **1.1% and 2.5%**, and the same under twenty writes a second. The busiest node's work still grows with the nodes, and may pass 3% from about 40.
+
+A store of four nodes made by 9484253, with 21 to 29 groups a node, was filled and then grown to seven. One node was taken out, and another killed, given up and brought back.
+After each step the nodes' counts were within one of each other, and every object was read at the end.
