@@ -36,6 +36,16 @@ CPU milliseconds of the store for one request:
 Neither of the first two changes was meant for a small PUT, so its 2.7 to 3.8 shows the noise, and the third's gain is barely beyond it. A hop to a thread was expected to cost 50 µs, and cost 500.
 `openat2` with `RESOLVE_CACHED` and `preadv2` with `RWF_NOWAIT` tell when none is needed. Keeping the day's signing key and a quicker parser of dates took a signature's check from 39 µs to 28.
 
+With all of that, in turn with SeaweedFS, at a load of about 65:
+
+| | PUT 4 kB | GET 4 kB | PUT 4 MB | GET 4 MB | PUT 128 MB | GET 128 MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| SeaweedFS | 6.0 | 2.1 | 53 | 15.6 | 1,596 | 3,184 |
+| the folder, before and after it | 2.6, 2.9 | 0.30, 0.33 | 7.9, 8.1 | 2.3, 2.3 | 183, 160 | 55, 55 |
+| the floor, in the last run | 0.58 | 0.030 | 3.8 | 0.93 | 67 | 38 |
+
+So a byte costs 1.5 to 2.7 times its floor. A request is still far from its own: five times for a write, and ten for a read. Going further would take a native server.
+
 ## Not tested
 
 No NFS or Lustre was at hand. The tests of the folder and of the single store were run once on bindfs, a FUSE filesystem.
