@@ -81,6 +81,28 @@ The simulated ledger is held against PostgreSQL statement by statement. CI plays
 - **An independent reading, by another model, found three holes in claim 1 that the histories had not.** All are closed. The client's retry had been a source of marks, so a mark could now fail to come.
   B could confirm on a ledger that was only vouched for. And the new column blinded a store node that starts before the migration.
 
+## What each change gains
+
+Medians on one busy 32-core machine, with the variants taking turns job by job. Separate runs differed by more than these gains, and once suggested wrongly that jobs had become slower.
+
+| change | measured | without | with |
+| --- | --- | --- | --- |
+| B | a tiny job accepted, with two coordinators and an idle local store; 100 each | 42 ms | 30 ms |
+| | the same job done | 76 ms | 77 ms |
+| | the slowest of 40 acceptances after the store freezes; separate runs | 6,040 ms | 41 ms |
+| the barrier in the call's own transaction | a submission's six ledger calls, on three ledger nodes; 150 each | 32.6 ms | 26.1 ms |
+| *not adopted:* cohorts and precedents looked up at once | the same | 26.1 ms | 25.3 ms |
+| *not adopted:* the note in the job's transaction | the same | 26.1 ms | 23.0 ms |
+
+With the store frozen for 0, 55, 65, 120 and 200 s, `benchmarks.accepting` had jobs accepted in 25 to 31 ms and done in 76 to 90, against 34 and 84 with a healthy one.
+
+Precedents need the cohorts' digests, so that overlap serves only `--no-reuse`. The note already overlaps the job's start, so merging it brings no table sooner, and would hold one row's lock through every job's commit.
+
+**The floor is not reached.** It is one call for the token, one commit and one sync, about 5 ms here. Eight serial calls have become six, and fifteen round trips on a replicated ledger six. On a single ledger they take 1.1 ms (token), 2.1 (cohorts), 2.6 (precedents),
+8.1 (accept), 3.5 (note) and 2.0 (`confirmed`). PostgreSQL spends 3 ms planning the query for a job's record and 0.6 running it, within the user's lock and again at every poll. That is the next to go.
+
+A cohort's first relationship matrix at each coordinator still waits for the store to take its marker counts, since workers have no other source for them.
+
 ## What was weighed
 
 - **A majority for writing and for reading.** With two coordinators that is all of them anyway. With three, a restarted ledger would wait for two, where today one serves, and one lost folder would break the overlap.

@@ -22,4 +22,4 @@ Refusing poolers would have been shorter, but some hosted databases offer nothin
 
 **Cost.** No round trip. An empty call on loopback takes 0.32 ms instead of 0.20 (medians of 4,000 on a busy machine), about half of the rise for the settings and half for the check of the server. The ledger gains an index on `ended_at`.
 
-**Test.** `tests/ledger/test_connections.py`, with Debian's PgBouncer.
+**Test.** `tests/ledger/test_connections.py`, with Debian's PgBouncer. Its test of a restarted server failed once: the call was refused, but for the deadline, after a stall of 2 s. The cause is unknown, and some forty repeats have not shown it again.
