@@ -6,6 +6,7 @@ import subprocess
 
 from cluster import Cluster, until
 from files import KINMUL
+from scenes.access import nothing_is_open
 
 import kinmul
 
@@ -44,22 +45,31 @@ class Backups:
                 31, "--keep keeps the newest", report["snapshot"] in kept and len(kept) <= KEEP, kept
             )
 
-    def restore(self, faults, flags):
-        """Asks a new cluster for all that was confirmed before the last backup began, deleted or not."""
+    def restore(self, faults, flags, access):
+        """Asks a new cluster for what was confirmed before the last backup began.
+
+        `access` is "kept", and then it is asked for everything, deleted or not, or else "ended".
+        """
         world, trial = self.world, self.record.trial
-        if self.last:
-            snapshot, began = self.last
-            (folder := self.cluster.folder / "r").mkdir()
-            with Cluster(folder, flags) as new, kinmul.connect(new.url, new.token, timeout=120) as admin:
-                until(lambda: sum(each.state == "live" for each in admin.workers()) == world.pool, 120)
-                until(new.role("store")[0].ready, 120)
-                done = self.command("restore", new.config, "--snapshot", snapshot, "--keep-access")
-                trial(32, "a restore succeeds", done.returncode == 0, done.stderr)
-                world.url, things = new.url, world.jobs | world.cohorts
-                earlier = {id for id in things if things[id]["confirmed"] < began}
+        assert self.last or not self.tried, f"none of {self.tried} backups succeeded"
+        if not self.last:
+            return
+        (snapshot, began), keeping = self.last, ["--keep-access"] * (access == "kept")
+        (folder := self.cluster.folder / access[0]).mkdir()
+        with Cluster(folder, flags) as new, kinmul.connect(new.url, new.token, timeout=120) as admin:
+            until(lambda: sum(each.state == "live" for each in admin.workers()) == world.pool, 120)
+            until(new.role("store")[0].ready, 120)
+            done = self.command("restore", new.config, "--snapshot", snapshot, *keeping)
+            trial(32, "a restore succeeds", done.returncode == 0, done.stderr)
+            world.url, things = new.url, world.jobs | world.cohorts
+            earlier = {id for id in things if things[id]["confirmed"] < began}
+            if keeping:
                 faults.read_back("restored", sorted(earlier))
                 faults.use_offers("restored", earlier)
-                done = self.command("restore", new.config, "--snapshot", snapshot)
-                trial(32, "a restore refuses a used cluster", done.returncode == 1, done.stderr)
+            else:
+                nothing_is_open(faults, admin, earlier)
+            done = self.command("restore", new.config, "--snapshot", snapshot)
+            trial(32, "a restore refuses a used cluster", done.returncode == 1, done.stderr)
+
+    def tidy(self):
         shutil.rmtree(self.folder, ignore_errors=True)
-        assert self.last or not self.tried, f"none of {self.tried} backups succeeded"

@@ -22,6 +22,8 @@ RANK = {"queued": 0, "running": 1, "done": 2, "failed": 2, "cancelled": 2}
 GRM_ERROR = 1e-7
 FAILOVER_S = 75  # the client's default patience
 ROOM_NOTICED_S = 30  # for so long after a disk was full, `no-room` is still true enough
+URL_LIFE_S = 900
+START_KNOWN_S = 120  # for so long after a gateway has started, other nodes may still sign for its last start
 PROMISES = {}
 VERDICTS = {}  # by question and answer, so that nothing is computed twice
 
@@ -780,6 +782,64 @@ def room(h):
     return [unless(h.lacked_room(call), call) for call in h.lines if call.get("reason") == "no-room"]
 
 
+@promise(50, "a gateway's URL gives its tile, until its node starts again")
+def gateways(h):
+    for call in sorted(h.answered("tile"), key=lambda call: str(h.recipes(call["target"]))):
+        got, signed = call["got"], call["signed"]
+        if got["status"] == 200:
+            sides = zip(h.recipes(call["target"]), got["block"], strict=True)
+            wanted = truth.product(
+                *(np.maximum(truth.genotypes(each)[slice(*span)], 0) for each, span in sides)
+            )
+            outlived = signed["t1"] < got["node_started"] < call["t0"]
+            yield unless(truth.digest(wanted) == got["digest"], call, "a wrong tile") or unless(
+                not outlived, call, "it outlived its gateway"
+            )
+        elif got["status"] == 403:
+            restarted = got["node_started"] > signed["t0"] - START_KNOWN_S * (not signed["by_its_node"])
+            yield unless(restarted or call["t1"] > signed["t0"] + URL_LIFE_S - 1, call, "refused too soon")
+        elif got["status"] != 503:
+            yield unless(h.maybe_gone(call["target"], call), call, f"{got['status']} {got['said']}")
+
+
+@promise(51, "a result that lies on the workers is read without the store")
+def without_the_store(h):
+    yield from filter(None, h.owed("store away"))
+    yield from h.verdicts(lambda read: read["due"] == "store away")
+
+
+@promise(52, "segments of several tiles, and packs, are exact, also when computed again")
+def segments(h):
+    several = {note["target"] for note in h.by_op["segments"] if note["segments"] < note["tiles"]}
+    return h.verdicts(lambda read: read["target"] in several)
+
+
+@promise(53, "a job is accepted without the store, and its loss is noticed")
+def witnesses(h):
+    return h.owed("unmarked")
+
+
+@promise(54, "the folder store keeps what it confirmed, and shows no part of an object")
+def folder_store(h):
+    for get in h.calls("get"):
+        [put], removals = h.about["put", get["target"]], h.about["remove", get["target"]]
+        possible = [put["digest"]] * (not any(map(ok, removals))) + [None] * (not ok(put) or bool(removals))
+        yield unless(ok(get) and get["got"]["digest"] in possible, get, f"{get.get('got')}, not {possible}")
+
+
+@promise(55, "the screen loses no pair (kinship whose minimum is high enough for it)")
+def screen(h):
+    def is_screened(read):
+        request = h.jobs[read["target"]]["request"]
+        if read["reducer"] != "kinship" or request.get("minimum") is None:
+            return False
+        sides = [h.cohorts[id]["got"] for id in (request["a"], request["b"] or request["a"])]
+        missing = sum(side["missing"] / math.prod(side["shape"]) for side in sides) / 2
+        return request["minimum"] > 2 / math.sqrt(sides[0]["shape"][1]) + missing
+
+    return h.verdicts(is_screened)
+
+
 for number, title in {
     20: "`verify` finds what is wrong",
     21: "files are read as plink2 reads them, or refused",
@@ -793,6 +853,8 @@ for number, title in {
     46: "a signed URL reaches one key in one way",
     48: "what is deleted leaves the store",
     49: "every port wants a credential",
+    56: "an erasure fails colleagues' unfinished jobs",
+    57: "a restore ends all access",
 }.items():
     promise(number, title)(lambda h: [])  # only trials observe these
 

@@ -14,9 +14,11 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
 from pathlib import Path
 
 import disks
+import obstore
 import psutil
 
 FIRST_GID = 61000
@@ -82,6 +84,7 @@ class Node:
 
     def start(self, **environment):
         (self.dir / "ready").unlink(missing_ok=True)
+        self.started = time.monotonic()
         with open(self.dir.parent.parent / "logs" / f"{self.name}.log", "a") as log:
             self.process = subprocess.Popen(
                 self.argv,
@@ -97,7 +100,7 @@ class Node:
         disks.clear(self.dir)
 
     def copy_disk(self):
-        """The node must be down. The copy is what `put_back_old_disk` will give it."""
+        """The node must be down or paused. The copy is what `put_back_old_disk` will give it."""
         disks.copy(self.dir, self.old_disk)
 
     def put_back_old_disk(self):
@@ -217,6 +220,17 @@ class Cluster:
             node.disk.unmount() if node.disk else None
         for name in ("c", "old-disks"):
             shutil.rmtree(self.folder / name, ignore_errors=True)
+
+    def bucket(self, **options):
+        config = tomllib.loads(self.config.read_text())
+        return obstore.store.S3Store(
+            config.get("bucket", "kinmul"),
+            endpoint=f"http://127.0.0.1:{self.role('store')[0].ports[0]}",
+            access_key_id=config["secrets"]["store_access_key"],
+            secret_access_key=config["secrets"]["store_secret_key"],
+            client_options={"allow_http": True},
+            **options,
+        )
 
     def role(self, *roles):
         return [node for node in self.nodes if node.role in roles]

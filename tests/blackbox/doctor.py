@@ -162,6 +162,39 @@ def an_upload_is_not_in_the_audit_log(h):
     audit.remove(first(audit, lambda entry: entry[1] == "upload" and entry[2] in h.cohorts))
 
 
+@breaks(50)
+def a_gateway_gives_another_tile(h):
+    first(h.answered("tile"), lambda call: call["got"]["status"] == 200)["got"]["digest"] = "0"
+
+
+@breaks(50)
+def a_url_outlives_its_gateway(h):
+    again = again_later(h, first(h.answered("tile"), lambda call: call["got"]["status"] == 200))
+    again["got"]["node_started"] = again["t0"] - 0.5
+
+
+@breaks(51)
+def a_reader_waits_for_the_store(h):
+    first(h.answered("read"), h.entitled).update(due="store away", outcome="timeout", error="doctored")
+
+
+@breaks(54)
+def a_confirmed_object_is_missing(h):
+    again_later(h, h.lines[0], op="put", target="doctored", outcome="ok", digest="0")
+    again_later(h, h.lines[0], op="get", target="doctored", outcome="ok", got={"digest": None})
+
+
+@breaks(55)
+def the_screen_drops_a_pair(h):
+    def is_high(read):
+        request = h.jobs[read["target"]]["request"]
+        return read["got"]["size"] and not request["b"] and (request["minimum"] or 0) > 0.2
+
+    read = read_of(h, "kinship", is_high)
+    wanted = truth.pairs(*h.recipes(read["target"]), True, h.jobs[read["target"]]["request"]["minimum"])
+    read["got"]["digest"] = truth.digest(*(field[1:] for field in wanted))
+
+
 def main(folder):
     lines = load(folder)
     reads = [line for line in lines if line["op"] == "read"]

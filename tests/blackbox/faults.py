@@ -11,6 +11,7 @@ from functools import partial
 import psutil
 from cluster import send, until
 from load import USERS, Caller
+from scenes import access, old_disks, segments
 
 import kinmul
 
@@ -24,17 +25,25 @@ TALKS_TO = {  # for cuts between a node and only one other role
     "etcd": ("etcd", "ledger"),
     "store": ("worker", "coordinator", "store"),
 }
+SCENES = {
+    each.__name__: each
+    for each in (
+        segments.store_away, segments.lost_segments, old_disks.unmarked_job, old_disks.store_writes,
+        access.erasure,
+    )
+}  # fmt: skip
 EPISODES = (
     "storm", "storm", "one_node_away", "one_node_away", "one_node_away", "blackout", "power_cut", "sick_disk",
     "sick_disk", "flapping", "single_processes", "store_again", "holders", "takeover", "spares", "drill",
     "no_workers", "only_disk_emptied", "failovers", "one_of_each", "bad_network", "standstill", "half_alive",
+    *SCENES, "unmarked_job/beside", "unmarked_job/process",
 )  # fmt: skip
 
 
 class Faults:
-    def __init__(self, cluster, world, seed):
+    def __init__(self, cluster, world, trials, seed):
         self.cluster, self.world, self.record, self.random = cluster, world, world.record, random.Random(seed)
-        self.large, self.wounded = None, {}
+        self.trials, self.large, self.many_tiles, self.wounded = trials, None, None, {}
 
     def run(self, seconds, episodes):
         """Without `seconds`, each episode is played once, in the order given."""
@@ -45,7 +54,11 @@ class Faults:
             waiting = waiting or self.random.sample(episodes, len(episodes))
             began, name = self.record.now(), waiting.pop()
             self.record.note("episode", name=name)
-            detail = getattr(self, name.split("/")[0])(*name.split("/")[1:])
+            kind, *words = name.split("/")
+            if kind in SCENES:
+                detail = self.record.attempt(SCENES[kind], self, *words)
+            else:
+                detail = getattr(self, kind)(*words)
             healed = self.record.now()
             self.settle()
             took = f"{healed - began:.0f} s, settled in {self.record.now() - healed:.0f} s"

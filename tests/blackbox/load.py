@@ -28,6 +28,15 @@ OUTCOMES = {
 }
 
 
+def plain_http(method, url, token=None, body=None, timeout=3):
+    """A request without kinmul's client."""
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    try:
+        return httpx.request(method, url, json=body, headers=headers, timeout=timeout, verify=False)
+    except httpx.TransportError as error:
+        raise kinmul.Unavailable(repr(error)) from None
+
+
 class Record:
     """One line of JSON for each call or fault, with the seconds at which it began and ended."""
 
@@ -64,9 +73,10 @@ class Record:
     def attempt(self, script, *arguments):
         """A script that raises has shown nothing, which the checker reports."""
         try:
-            script(*arguments)
+            return script(*arguments)
         except Exception:
             self.note("not tried", what=script.__name__, error=traceback.format_exc()[-700:])
+            return None
 
     def thread_died(self, death):
         """For `threading.excepthook`. Without its thread, a part of the load would stop unnoticed."""
@@ -118,7 +128,7 @@ def report(job):
 class Caller:
     """One user's recorded calls. With `due`, the checker demands that each succeeds, under that heading."""
 
-    def __init__(self, world, user, seed, timeout=75, due=None):
+    def __init__(self, world, user, seed, timeout=75, due=None, url=None):
         self.world, self.user, self.random, self.due, self.timeout = (
             world,
             user,
@@ -126,7 +136,7 @@ class Caller:
             due,
             timeout,
         )
-        self.client = kinmul.connect(world.url, world.tokens[user], timeout=timeout)
+        self.client = kinmul.connect(url or world.url, world.tokens[user], timeout=timeout)
 
     def call(self, op, function, **asked):
         return self.world.record.call(op, function, user=self.user, due=self.due, **asked)
@@ -295,15 +305,7 @@ class Caller:
         )
 
         def send():
-            try:
-                headers = {"Authorization": f"Bearer {self.world.tokens[self.user]}"}
-                return {
-                    "status": httpx.request(
-                        method, url, json=body, headers=headers, timeout=3, verify=False
-                    ).status_code
-                }
-            except httpx.TransportError as error:
-                raise kinmul.Unavailable(repr(error)) from None
+            return {"status": plain_http(method, url, self.world.tokens[self.user], body).status_code}
 
         self.call("trespass", send, target=id, route=f"{method} {route}", owners_only=tried in owners)
 

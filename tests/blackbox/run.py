@@ -39,6 +39,11 @@ def arguments():
         "--no-disks", action="store_true", help="no loop devices, and so no sick disks or power cuts"
     )
     parser.add_argument("--no-trials", action="store_true", help="leave out the scripted trials at the end")
+    parser.add_argument("--trials", help="only these, with commas between")
+    parser.add_argument(
+        "--restore", choices=["kept", "ended", "none"], help="only the restore that leaves access so, or none"
+    )
+    parser.add_argument("--coordinators", help="passed on to `kinmul up`")
     parser.add_argument("--set", action="append", default=[], help="passed on to `kinmul up`")
     parser.add_argument(
         "--out", type=Path, help="a new folder with a short path, for the record and the logs"
@@ -66,12 +71,30 @@ def run_in_namespaces(folder):
     return inside.wait()
 
 
+def run_trials(record, shell, trials, only):
+    from scenes import access, gateways, segments
+
+    def attempt(script, *arguments):
+        if not only or script.__name__ in only.split(","):
+            record.attempt(script, *arguments)
+
+    with ThreadPoolExecutor(4) as beside:
+        beside.submit(lambda: list(map(attempt, shell.trials())))
+        for script in (segments.lost_packs, gateways.gateway_urls, access.later_member):
+            beside.submit(attempt, script, trials)
+        beside.map(attempt, trials.trials())
+    for role in ("store", "ledger"):
+        attempt(trials.only_disk_is_old, role)
+
+
 def record_history(options, folder):
     from backups import Backups
     from cluster import Cluster
     from faults import EPISODES, Faults
     from files import Shell
     from load import USERS, Record, Researcher, World
+    from scenes.gateways import Courier
+    from scenes.screening import Screener
     from trials import Trials
 
     logging.getLogger("kinmul").setLevel(logging.ERROR)  # every client would say that it is still trying
@@ -80,15 +103,19 @@ def record_history(options, folder):
         flags += ["--set", setting]
     machines = ["--worker-nodes", str(options.worker_nodes or options.workers // 2)]
     layout = ["--replicated", "--set", "store.capacity_bytes=4e9"] * options.replicated
+    layout += ["--coordinators", options.coordinators] * bool(options.coordinators)
     with Cluster(folder, flags + machines + layout, own_disks=not options.no_disks) as cluster:
         record = Record(folder)
         threading.excepthook = record.thread_died
         record.note("start", seed=options.seed, replicated=options.replicated, workers=options.workers)
         world = World(cluster, record)
-        faults, backups = Faults(cluster, world, options.seed), Backups(cluster, world)
         shell, trials = Shell(world, folder, "shell", options.seed), Trials(cluster, world, options.seed)
+        faults, backups = Faults(cluster, world, trials, options.seed), Backups(cluster, world)
+        readers = Courier(cluster, world, options.seed), Screener(world, "probe", f"{options.seed} screen")
         faults.settle()
-        threads = [threading.Thread(target=each.run, daemon=True) for each in (backups, shell, trials)]
+        threads = [
+            threading.Thread(target=each.run, daemon=True) for each in (backups, shell, trials, *readers)
+        ]
         for user in USERS:
             for timeout in (6, 75):  # the impatient thread leaves calls whose outcome is unknown
                 researcher = Researcher(world, user, f"{options.seed} {user} {timeout}", timeout)
@@ -106,13 +133,12 @@ def record_history(options, folder):
             thread.join(200)
         faults.audit()
         if not options.no_trials:
-            with ThreadPoolExecutor(4) as beside:
-                beside.submit(lambda: list(map(record.attempt, shell.trials())))
-                beside.map(record.attempt, trials.trials())
-            for role in ("store", "ledger"):
-                record.attempt(trials.only_disk_is_old, role)
+            run_trials(record, shell, trials, options.trials)
         shell.tidy()
-    record.attempt(backups.restore, faults, [*flags, "--worker-nodes", "3"])
+    for access in ("kept", "ended"):
+        if (options.restore or ("kept" if options.no_trials else access)) == access:
+            record.attempt(backups.restore, faults, [*flags, "--worker-nodes", "3"], access)
+    backups.tidy()
     record.close()
 
 

@@ -10,7 +10,6 @@ from contextlib import contextmanager, suppress
 
 import httpx
 import numpy as np
-import obstore
 import psycopg
 import truth
 from cluster import until
@@ -29,15 +28,7 @@ class Trials:
     def __init__(self, cluster, world, seed):
         self.cluster, self.world, self.trial = cluster, world, world.record.trial
         self.random, self._users = random.Random(seed), itertools.count()
-        self.urls, config = world.url.split(","), tomllib.loads(cluster.config.read_text())
-        self.endpoint = f"http://127.0.0.1:{cluster.role('store')[0].ports[0]}"
-        self.bucket = obstore.store.S3Store(
-            config.get("bucket", "kinmul"),
-            endpoint=self.endpoint,
-            access_key_id=config["secrets"]["store_access_key"],
-            secret_access_key=config["secrets"]["store_secret_key"],
-            client_options={"allow_http": True},
-        )
+        self.urls, self.bucket = world.url.split(","), cluster.bucket()
 
     def user(self, timeout=DUE_S):
         name = f"trial{next(self._users)}"
@@ -154,11 +145,12 @@ class Trials:
             "a writing URL cannot read": ("GET", writing, None),
             "a writing URL takes no other size": ("PUT", writing, bytes(9)),
             "a writing URL takes no other key": ("PUT", writing.replace("/0?", "/1?"), bytes(8)),
-            "a URL cannot be made to last": ("GET", reading.replace("Expires=900", "Expires=9000"), None),
+            "a URL cannot be made to last": ("GET", reading.replace("expires=", "expires=9"), None),
+            "nor can one for writing": ("PUT", writing.replace("Expires=900", "Expires=9000"), bytes(8)),
         }.items():
             status = httpx.request(method, url, content=body).status_code
             self.trial(46, what, status in (400, 403), status)
-        copying = {"x-amz-copy-source": httpx.URL(reading).path}
+        copying = {"x-amz-copy-source": f"/kinmul/{self.keys(job.id)[0]}"}
         httpx.put(writing, content=bytes(8), headers=copying)
         staged = bytes(self.bucket.get(self.keys(upload)[0]).bytes())
         self.trial(46, "a writing URL cannot copy", staged == bytes(8))
@@ -264,6 +256,8 @@ class Trials:
         node.copy_disk()
         node.start()
         (job := client.submit(a := client.upload(calls))).wait(DUE_S, archived=True)
+        url = self.ask(token, "POST", f"/jobs/{job.id}/urls", {"chunks": [0]}).json()["urls"][0][0]
+        tile = httpx.get(url).raise_for_status().content
 
         def read(client):
             try:
@@ -284,6 +278,10 @@ class Trials:
             within(40, lambda: node.ready() or not node.alive())
             seen = read(kinmul.connect(self.world.url, token, timeout=15))
             self.trial(7, f"the only {role} does not answer from an old disk", seen in (True, None), seen)
+            with suppress(httpx.TimeoutException):
+                answer = httpx.get(url, timeout=5)
+                sound = answer.status_code == 503 or answer.content == tile
+                self.trial(7, f"nor does a gateway, from the {role}'s", sound, (answer, answer.text[:99]))
             time.sleep(5)
         node.start()
         self.world.record.note("fault", t0=began, node=node.name, role=role, how="old")
