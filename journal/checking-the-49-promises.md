@@ -205,7 +205,7 @@ They only read N245, N247, N262 to N265 and N280, and nobody tried N239. One cou
 ## After the last fix, at 3b406fc
 
 Six runs went side by side, as the fifth tester had laid them out, at a load average of up to 183. No record broke a promise, and each promise was observed in at least two.
-[The verdicts](../docs/promises.md#the-independent-check) also count the open bugs, by that tester's judgment, to which N234, N281 and N203's stall were added.
+[The verdicts](verdicts-on-the-promises.md#the-49-promises-at-3b406fc) also count the open bugs, by that tester's judgment, to which N234, N281 and N203's stall were added.
 
 | layout | seed | faults | jobs | reads compared | not observed |
 | --- | --- | --- | --- | --- | --- |

@@ -45,7 +45,7 @@ Times are medians, with the worst run and the number of runs in brackets.
 | asked | measured | outcome | source |
 | --- | --- | --- | --- |
 | 1. The fault, history and safeguard tests pass, and removed tests are listed | The tests exist and the list is kept. No passing run of the whole suite on the final source is recorded. | not recorded | [history test](../tests/history/test_replicated.py), [safeguards](../tests/test_safeguards.py), [list](tests-that-went-with-their-mechanism.md) |
-| 1. The history test is as strict as before | Its stall check is now stricter. At `1997865`, on 330 workers with 4,566 jobs and 845 faults, nothing was wrong or lost, but 16 jobs stalled (1 run). | **missed** for stalls | [promises](../docs/promises.md#on-separate-machines) |
+| 1. The history test is as strict as before | Its stall check is now stricter. At `1997865`, on 330 workers with 4,566 jobs and 845 faults, nothing was wrong or lost, but 16 jobs stalled (1 run). | **missed** for stalls | [promises](verdicts-on-the-promises.md#on-separate-machines) |
 | 1. 256 of 300 with 300 processes on ten nodes | `test_the_table_is_exact_with_workers_frozen_in_mid_job_and_left_so` asserts 300 processes. It is skipped under 80 GB or 16 cores. | met | [test](../tests/coordinator/test_three_hundred_workers.py) |
 | 1. `kinmul up` within three minutes on 32 cores | 43 s for 300 workers on ten nodes, and 16 s for 40 nodes, on a busy machine (1 run each). | met | [journal](stock-ray.md#what-it-costs) |
 | 2. Exact through faults on at least 20 machines, with TLS and plain Ray | 48 machines at `39cfc5a`, with the former scheduler: 3,418 jobs and no promise broken. Each fault was struck once. The longest time with no job done was 18.2 s. | met | [journal](stock-ray-and-s3-on-separate-machines.md), [raw](../benchmarks/results/faults-on-machines/plain-ray.json) |

@@ -1,7 +1,7 @@
 # Testing the promises from outside
 
 Tests written beside the code share its blind spots, so the history test was written from the promises, the guides and the
-OpenAPI description, before its author had read any source. docs/promises.md has the outcome.
+OpenAPI description, before its author had read any source. [The page of verdicts](verdicts-on-the-promises.md#earlier-runs) has the outcome.
 
 ## Choices
 
@@ -46,7 +46,7 @@ The promises were listed again from the guides by someone who had written neithe
 | a primary that was back within 3 s, on an old disk, cost 21 s | reading the logs of every long stall | it gives up the lead as it starts |
 | a healthy one-core primary was deposed just as 330 workers restarted and asked for their head | the same | stays; docs/ledger.md says so |
 
-Repeated on the last code, with the same faults but for one store's disk, emptied 22 s later so that its neighbour had caught up, nothing was broken (docs/promises.md).
+Repeated on the last code, with the same faults but for one store's disk, emptied 22 s later so that its neighbour had caught up, nothing was broken.
 
 **Judging was slow** for two reasons. The figures searched all calls for the audit once for every job, and the truth was computed anew for each block that was read,
 with six products for kinship. Now each pair of cohorts is multiplied once, also for its transpose, and kinship is counted only among the samples that are kept:

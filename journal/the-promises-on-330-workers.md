@@ -1,7 +1,7 @@
 # The promises on 330 workers, with a stall check that can fire
 
 The promises were listed again from the guides, by someone who had written none of the system, and held against a run at `1997865`.
-[docs/promises.md](../docs/promises.md#on-separate-machines) has the outcome, and `benchmarks/results/faults-on-machines/330-workers.json` the checker's figures.
+[The page of verdicts](verdicts-on-the-promises.md#on-separate-machines) has the outcome, and `benchmarks/results/faults-on-machines/330-workers.json` the checker's figures.
 
 ## The stall check
 
