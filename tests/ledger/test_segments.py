@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from kinmul.errors import Unavailable
+from kinmul.ledger import marks
 from kinmul.ledger.records.ownership import Fenced, JobProgress
 from kinmul.protocol.segments import EMPTY_TILE_DIGEST, MadeTile, Part, write_index
 from tests.ledger.desk import verified
@@ -99,3 +101,10 @@ async def test_the_archiver_hears_of_a_wanted_segment_wherever_it_has_got_to(des
     await ledger.segments.want(job, [1, 1])
     [behind] = await ledger.archive.backlog({job: 2}, skip=[job])
     assert [(each.tile, each.wanted) for each in behind.tiles] == [(1, True)]
+
+
+async def test_only_a_ledger_that_was_compared_with_the_store_says_that_a_table_is_gone(desk, ledger):
+    with pytest.raises(Unavailable, match="old disk"):
+        await ledger.segments.named("unknown", [0])
+    desk.server.sql(f"UPDATE marks SET compared = {marks._RUN}")
+    assert await ledger.segments.named("unknown", [0]) == []

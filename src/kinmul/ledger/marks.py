@@ -23,7 +23,7 @@ _STARTED_ANEW = "the ledger has just started anew"
 
 # A ledger can go back only if its server starts anew, another takes over, or its tables are loaded anew.
 _RUN = "extract(epoch FROM pg_postmaster_start_time()) || ' ' || 'marks'::regclass::oid"
-_IS_COMPARED = f"compared IS NOT DISTINCT FROM {_RUN}"
+IS_COMPARED = f"compared IS NOT DISTINCT FROM {_RUN}"
 
 
 def _microseconds(moment: str) -> str:
@@ -39,7 +39,7 @@ _LAST_CONFIRMED = "coalesce((to_jsonb(marks) ->> 'confirmed')::bigint, 0)"
 _LAST_MARK = f"least(unverified_from, {_UNMARKED_FROM}, issued)"
 
 _READ = f"""
-SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {_IS_COMPARED} AS compared, lacking,
+SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {IS_COMPARED} AS compared, lacking,
     unverified_from, {_LAST_MARK} AS last_mark, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
     coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false)
         OR {_UNMARKED_FROM} IS NOT NULL OR {_LAST_CONFIRMED} > stored AS changed
@@ -47,7 +47,7 @@ FROM marks WHERE only_row
 """
 _ADMITS = f"""
 SELECT 1 AS admitted FROM marks, coalesce((%(seen)s::jsonb ->> {LEDGER_NAME})::bigint, 0) AS seen
-WHERE only_row AND {_IS_COMPARED} AND seen <= issued
+WHERE only_row AND {IS_COMPARED} AND seen <= issued
     AND NOT EXISTS (SELECT FROM {_GAPS} WHERE low < seen AND seen < high)
 """
 
@@ -81,12 +81,12 @@ _NOTE = _ASK + _issuing(
 _AGREED = f"UPDATE marks SET compared = %(run)s, lacking = NULL, unverified_from = NULL WHERE {_NOT_RECALLED}"
 _VOUCH = f"""
 UPDATE marks SET compared = %(run)s, unverified_from = coalesce(unverified_from, issued)
-WHERE {_NOT_RECALLED} AND NOT {_IS_COMPARED} AND lacking IS NULL
+WHERE {_NOT_RECALLED} AND NOT {IS_COMPARED} AND lacking IS NULL
 """
 # Once it has agreed with the store in this run, it is rather the one who disagrees that has the wrong bucket.
 _DISPUTE = f"""
 UPDATE marks SET lacking = %(why)s, compared = NULL
-WHERE {_SAME_RUN} AND (NOT {_IS_COMPARED} OR unverified_from IS NOT NULL) AND lacking IS NULL
+WHERE {_SAME_RUN} AND (NOT {IS_COMPARED} OR unverified_from IS NOT NULL) AND lacking IS NULL
     AND {_LAST_MARK} = %(last_mark)s
 """
 _RECALL = f"""

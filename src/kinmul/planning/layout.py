@@ -15,6 +15,7 @@ from kinmul.planning.plan import TABLE_ROWS, Plan
 SIDES = (4096, 2048, 1536, 1280, 1024, 768, 512, 384, 256, 128, 64, 32, 16, 8)
 # A job's owner, the ledger and the manifest each hold something for every tile.
 MAX_TILES = 1 << 18
+TINY_TILE = 64 * 64  # below this, a tile costs more in messages than a further thread gains
 LARGEST_RAW_TILE = 2048 * 2048
 # A task with terms has work for each marker whatever its size, so it may be this large even if that
 # takes long.
@@ -27,14 +28,16 @@ ROUNDS = 12  # tasks for each thread, so that the ragged end is a small part of 
 def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
     """Good ways to cut this plan that fit the workers' memory.
 
-    If none has few enough tiles, the tasks grow, and the workers run fewer of them at once.
+    If all have too many tiles, or tiny ones, the tasks grow, and the workers run fewer of them at once.
     """
     cuts = _grid_cuts if draft.systematic else _textbook_cuts
+    last_resort = list(cuts(draft, capacity, MemoryBudget(capacity.least_memory_bytes, 1)))
+    least = min(TINY_TILE, max((math.prod(cut.tile_shape) for cut in last_resort), default=0))
     for halvings in range(capacity.threads.bit_length()):
         found = list(cuts(draft, capacity, _budget(capacity, capacity.threads >> halvings)))
-        if any(costs.tile_count(cut) <= MAX_TILES for cut in found):
+        if any(costs.tile_count(cut) <= MAX_TILES and math.prod(cut.tile_shape) >= least for cut in found):
             return found
-    return list(cuts(draft, capacity, MemoryBudget(capacity.least_memory_bytes, 1)))
+    return last_resort
 
 
 def has_room(plan: Plan, memory_bytes: int) -> bool:

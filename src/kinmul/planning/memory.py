@@ -86,12 +86,13 @@ def product_bytes(plan: Plan) -> int:
     The input chunks at each end of a span are held whole.
     """
     tall, wide = plan.stripe_bands
-    rows = tall * plan.tile_shape[0] + wide * plan.tile_shape[1] + 4 * chunk_rows(plan.markers)
+    own_rows = tall * plan.tile_shape[0] + wide * plan.tile_shape[1]
+    rows = own_rows + 4 * chunk_rows(plan.markers)
     reduced = 32 * (plan.systematic and not plan.reducer.stores_product)
     reduced += plan.entry_type.itemsize * plan.systematic * (plan.most_products - len(plan.products))
     inputs = rows * row_bytes(plan.markers) + terms_bytes(plan)
     if plan.rounding and plan.screened:  # the kernel copies so many markers, in the order of their weights
-        inputs += rows * row_bytes(min(plan.markers, 1 << 16) + 75_000)  # with 512 more for each weight
+        inputs += own_rows * row_bytes(min(plan.markers, 1 << 16) + 75_000)  # with 512 more for each weight
     # The kernel's planes of up to 1,024 rows of each block, and its table. Its counters are among the sums.
     inputs += (2 << 20) + 1344 * min(rows, 1024 * (plan.p + plan.q))
     return inputs + (16 + reduced) * math.prod(plan.reply_shape) + _reply_bytes(plan)

@@ -3,6 +3,7 @@
 import ctypes
 import importlib.util
 import mmap
+import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from ctypes import c_int8, c_int32, c_int64, c_void_p
@@ -112,9 +113,10 @@ def scratch() -> Iterator[int]:
     try:
         space = _idle_scratch.pop()
     except IndexError:
-        space = mmap.mmap(-1, _SCRATCH_BYTES + _HUGE_PAGE, flags=mmap.MAP_PRIVATE)
-        with suppress(AttributeError, OSError):  # this system has no huge pages
-            space.madvise(mmap.MADV_HUGEPAGE)
+        space = mmap.mmap(-1, _SCRATCH_BYTES + _HUGE_PAGE, access=mmap.ACCESS_COPY)
+        if sys.platform == "linux":
+            with suppress(OSError):  # this system has no huge pages
+                space.madvise(mmap.MADV_HUGEPAGE)
     try:
         yield -(-address(np.frombuffer(space, np.uint8)) // _HUGE_PAGE) * _HUGE_PAGE
     finally:

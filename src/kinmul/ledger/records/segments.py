@@ -5,7 +5,9 @@ from functools import cached_property
 
 import msgspec
 
+from kinmul.errors import Unavailable
 from kinmul.ledger.database import Database
+from kinmul.ledger.marks import IS_COMPARED
 from kinmul.protocol.segments import EMPTY_PART, Part, stored_parts
 
 WANTED_S = 2.0  # a reader that still waits says so again sooner
@@ -109,4 +111,8 @@ class Segments:
 
     async def _read(self, sql: str, table_id: str, tiles: Sequence[int]) -> list[StoredSegment]:
         rows = await self._database.run(sql, {"id": table_id, "tiles": list(tiles)}, confirm=False)
+        if not rows and not await self._database.run(
+            f"SELECT 1 FROM marks WHERE {IS_COMPARED}", confirm=False
+        ):
+            raise Unavailable("the ledger lacks this table, but may be on an old disk; try again later")
         return msgspec.convert(rows, list[StoredSegment])
