@@ -1,8 +1,10 @@
 """A node of the replicated store. It decides when its daemons may start; copying and repair are Ceph's."""
 
+import atexit
 import contextlib
 import logging
 import math
+import os
 import random
 import shutil
 import time
@@ -57,6 +59,8 @@ def run(config: Config, node: Node, directory: Path) -> None:
             (directory / "ready").unlink(missing_ok=True)
             children.stop_all()
             supervisor.seal()
+    # An ordinary exit frees OpenSSL's tables under the board's threads, which may be in a handshake.
+    atexit.register(os._exit, 0)
 
 
 class Supervisor:
