@@ -2,6 +2,43 @@
 
 The runs of the two checkers, newest first. Models wrote the checkers and judged the runs. [The manual](../docs/promises.md) has the promises themselves.
 
+## 57 promises, with gateways, segments and witnesses
+
+A model that had written none of the service added P50 to P57 to [the list](../tests/blackbox/promises.md), and ran five clusters on one machine, without TLS.
+They had **3,398 jobs and 148 faults**. All 4,955 reads that were compared were right, and nothing was lost or leaked. Two bugs broke three promises:
+
+- **P35 and P36:** [a sparse matrix gets tiles of 8 x 8](bugs/N380-a-sparse-matrix-gets-tiny-tiles.md). One such job missed its 120 s, and another user's job of one stripe waited over 75 s.
+  The checker flagged only the first, since its one trial of P36 uses other jobs. The second was read from the record.
+- **P7:** [a gateway answers from an old ledger](bugs/N381-a-gateway-answers-from-an-old-ledger.md).
+
+N161 (P9, P49), N203 (P33, P35, P41) and N204 (P1, P35, P36) are still open, and these runs do not play their cases.
+
+| seed | commit | layout | threads | episodes | jobs | faults | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8101 | c972458 | default, two coordinators | 2 | `store_away`, `unmarked_job` (folder, process), `store_writes`, `lost_segments`, `erasure` | 602 | 30 | |
+| 8102 | 092538a | replicated | 2 | `store_away`, `lost_segments`, `storm`, `power_cut`, `erasure`, `one_node_away/store/old` | 803 | 63 | |
+| 8103 | 0643b9a | default | 3 | `power_cut`, `unmarked_job/beside` | 709 | 13 | P35, P36 |
+| 8104 | 10b9e3b | default | 3 | `drill`, `spares/processes`, `one_node_away/worker/cut`, `only_disk_emptied`, and all trials | 852 | 14 | P7 |
+| 8105 | ad136f8 | default | 1 | `half_alive` | 432 | 28 | |
+
+8103 was stopped after its stall, so it has no final reading back. 8104's workers had 2 GB in place of 256 MiB, so that the other episodes could be seen past N380. That run says nothing for N380.
+
+Every promise was observed, but "held" means little for these:
+
+| observations | promises |
+| --- | --- |
+| 1 or 2 | P28, P36, P37, P41 |
+| 4 to 8 | P30, P48, P49, P56 |
+| 12 to 32 | P3, P5, P22, P24, P46, P51, P52, P53 (three old disks) |
+
+P50 had 1,328, P54 1,039 (one episode, with three power cuts), P55 532 and P57 123 (one restore). A doctored record was caught in each of 24 ways.
+
+**Not observed:** separate machines and TLS; a replicated ledger that loses an unmarked job; the conversion from SeaweedFS; rot in the folder store's files; reading beside a full store; a restore of the replicated layout.
+Each new episode ran once or twice, and not ten times. The first lost object of a dense table had one tile, so that trial got a larger table.
+
+The same model read [the witnesses' argument](witnesses.md) against the code, and found three histories in which an old disk was noticed later than before: a mark that was never made after its coordinator died,
+a job confirmed on a ledger that was only vouched for, and a ledger that was not yet migrated. It read their fixes, and ran none of the three.
+
 ## The 49 promises, at 3b406fc
 
 The independent check was run after the last fix of the second design, at commit **`3b406fc`**: six clusters on one machine, three of each layout, with **7,437 jobs, 486 faults**, 134 backups and 6 restores. All 13,633 reads that
