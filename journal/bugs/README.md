@@ -10,8 +10,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
 | N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
 | N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
-| N380 | [A sparse relationship matrix gets tiles of 8 x 8, and stalls other jobs](N380-a-sparse-matrix-gets-tiny-tiles.md) | the independent check |
-| N381 | [A gateway answers from an old ledger](N381-a-gateway-answers-from-an-old-ledger.md) | the independent check |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 
@@ -310,4 +308,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N369 | [A refusal leaves an unfinished filtered cohort in the quota](N369-a-refusal-leaves-a-half-filtered-cohort.md) | a tester |
 | N370 | [Beside a long job, a researcher's tiny jobs pay for another's batch](N370-tiny-jobs-pay-for-anothers-batch.md) | a tester |
 | N371 | [On MinIO uploads stay off, its quota is an outage, and a denial is a full store](N371-minios-answers-are-misread.md) | the review |
+| N380 | [A sparse relationship matrix gets tiles of 8 x 8, and stalls other jobs](N380-a-sparse-matrix-gets-tiny-tiles.md) | the independent check |
+| N381 | [A gateway answers from an old ledger](N381-a-gateway-answers-from-an-old-ledger.md) | the independent check |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |

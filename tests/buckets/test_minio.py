@@ -33,7 +33,7 @@ def said(settings):
     return " ".join(durability.problems(config_of(settings)))
 
 
-def test_a_cluster_runs_on_it_and_moves_to_another_bucket_once_this_one_has_versions(minio):
+def test_a_cluster_works_on_it_and_moves_to_another_bucket_once_this_one_has_versions(minio):
     settings, a = minio.bucket(lambda text: text.replace("BUCKET", "BUCKET*")), matrices.cohort(200, 3000, 1)
     old, new = settings["bucket"], f"{settings['bucket']}-new"
     with running(workers=2, settings=settings) as cluster:
