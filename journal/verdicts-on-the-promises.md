@@ -11,6 +11,8 @@ They had **3,398 jobs and 148 faults**. All 4,955 reads that were compared were 
   The checker flagged only the first, since its one trial of P36 uses other jobs. The second was read from the record.
 - **P7:** [a gateway answers from an old ledger](bugs/N381-a-gateway-answers-from-an-old-ledger.md).
 
+Both were fixed in 05638fe. A sixth, short run (seed 8106, 80 jobs, 7 faults) then broke nothing, and its gateway said 503. For N380 only the planner was asked again: 171 tiles in place of 38,781.
+
 N161 (P9, P49), N203 (P33, P35, P41) and N204 (P1, P35, P36) are still open, and these runs do not play their cases.
 
 | seed | commit | layout | threads | episodes | jobs | faults | broken |
