@@ -149,6 +149,25 @@ def above(cluster: Cluster) -> None:
     report("200000 x 200000 x 512 above", cluster, submit, read, 1)
 
 
+def passing(cluster: Cluster) -> None:
+    """Tiny jobs beside another researcher's long one, which has many entries and few multiply-adds."""
+    client, a = connect(cluster), genotypes(128, 1000)
+    other = kinmul.connect(cluster["url"], token=client.add_user("passer"))
+    small, narrow = other.upload(a), [client.upload(genotypes(200_000, 16)) for _ in range(2)]
+    job, read, times = client.above(*narrow, threshold=63.5), block_reader(a, a), []
+    with ThreadPoolExecutor(1) as thread:
+        ending = thread.submit(job.wait)
+        while not ending.done():
+            began = time.perf_counter()
+            read(other.submit(small, reuse=False).result())
+            times.append(time.perf_counter() - began)
+        ending.result()
+    print(
+        f"{len(times)} tiny jobs in {sum(times):.3g} s beside a narrow one: "
+        f"read {statistics.median(times):.3g} ({max(times):.3g})"
+    )
+
+
 def frozen_store(cluster: Cluster) -> None:
     client, a, b = connect(cluster), genotypes(2000), genotypes(2000)
     cohorts, read, times = (client.upload(a), client.upload(b)), block_reader(a, b), []
@@ -195,6 +214,7 @@ CASES: dict[str, Callable[[Cluster], None]] = {
     "kinship": kinship,
     "above": above,
     "tiny": tiny,
+    "passing": passing,
     "frozen-store": frozen_store,
 }
 

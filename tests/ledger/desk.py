@@ -151,7 +151,7 @@ class Desk:
             stripe_bands=(1, 1),
             pinned=pinned,
         )
-        work = Work(plan=plan, multiply_adds=2560, table_bytes=size, size_class=size_class, rank=rank)
+        work = Work(plan=plan, effort=2560, table_bytes=size, size_class=size_class, rank=rank)
         return await (through or self.ledger).jobs.accept(job_request(cohort, user, key), work)
 
     async def claim(self, owner: str = "one", through: Ledger | None = None, **limits: Any) -> list[Claim]:

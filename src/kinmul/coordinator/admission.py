@@ -172,14 +172,14 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     rate = pool.rate
     work = Work(
         plan=plan,
-        multiply_adds=cost.multiply_adds,
+        effort=cost.effort,
         table_bytes=room_for(plan),
-        size_class=bisect(SIZE_CLASSES_S, cost.multiply_adds / rate),
+        size_class=bisect(SIZE_CLASSES_S, cost.effort / rate),
         forecast_s=cost.cold_seconds,
         bearable_losses=service.runner.bearable_losses,
         rank=fairness.rank(
             time.time(),
-            cost.multiply_adds,
+            cost.effort,
             before.unfinished,
             rate,
             before.in_service,

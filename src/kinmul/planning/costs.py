@@ -48,6 +48,7 @@ class Forecast:
     table_bytes: int  # before compression
     multiply_adds: int
     cold_seconds: float = 0  # if they also have to fetch all their rows. Plans are not chosen by it
+    effort: float = 0  # the multiply-adds that take as long as making and checking all its tiles
 
 
 @dataclass(frozen=True)
@@ -232,4 +233,5 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     cpu_s = plan.groups * cpu_s + plan.slots * TASK_S + COLD_SHARE * moved / capacity.link_bytes_s
     table_bytes = plan.reducer.expected_bytes(plan.a.samples, plan.b.samples)
     cold_s = seconds + COLD_FETCHES * fetched / capacity.link_bytes_s
-    return Forecast(seconds, cpu_s, int(moved), table_bytes, work, cold_s)
+    effort = tiles * (times.product_s + times.check_s) * capacity.core_rate
+    return Forecast(seconds, cpu_s, int(moved), table_bytes, work, cold_s, effort)

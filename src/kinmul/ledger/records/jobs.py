@@ -53,7 +53,7 @@ class Work(msgspec.Struct, frozen=True, kw_only=True):
     """How a table is to be computed."""
 
     plan: Plan
-    multiply_adds: float
+    effort: float  # `Forecast.effort`
     table_bytes: int
     size_class: int
     rank: float
@@ -326,7 +326,7 @@ class Jobs:
             "grid_columns": plan.grid[1],
             "triangle": plan.symmetric,
             "needs": max(2, plan.needed) if plan.pinned else 2,
-            "work": work.multiply_adds,
+            "work": work.effort,
             "size_class": work.size_class,
             "rank": work.rank,
             "forecast_s": work.forecast_s,
