@@ -1,5 +1,6 @@
 """Which deaths of a coordinator's process are blamed on the job that it was running."""
 
+import mmap
 import resource
 import signal
 from pathlib import Path
@@ -53,3 +54,27 @@ def test_a_note_that_was_cut_short_does_not_keep_a_coordinator_from_starting(tmp
     for left in (b"", b'{"job_id":', bytes(80)):
         (tmp_path / "crash.json").write_bytes(left)
         assert watchdog.noted_crash(tmp_path) is None
+
+
+@pytest.mark.parametrize("beside", ["its time runs out", "a file's pages are taken back"])
+def test_a_step_that_takes_too_much_memory_is_told_so(tmp_path, monkeypatch, beside):
+    monkeypatch.setattr(watchdog, "STEP_BYTES", 20 << 20)
+    monkeypatch.setattr(watchdog, "SAMPLE_CPU_S", 1000)
+    (tmp_path / "library").write_bytes(bytes(64 << 20))
+    steps = watchdog.Watchdog()
+    with (
+        (tmp_path / "library").open("rb") as file,
+        mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ) as library,
+        steps.watching(tmp_path),
+        steps.step("job", 1),
+    ):
+        signal.raise_signal(signal.SIGPROF)
+        if beside == "its time runs out":
+            monkeypatch.setattr(watchdog, "STEP_CPU_S", 0)
+        else:
+            library.madvise(mmap.MADV_DONTNEED)
+        with (
+            mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE),
+            pytest.raises(watchdog.Runaway, match="bytes of memory"),
+        ):
+            signal.raise_signal(signal.SIGPROF)

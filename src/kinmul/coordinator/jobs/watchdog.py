@@ -89,16 +89,19 @@ class Watchdog:
         if not self._steps:
             return
         try:
-            cpu_s, resident = self._cpu_s, int(os.pread(self._memory, 256, 0).split()[1]) * mmap.PAGESIZE
+            pages, of_files = map(int, os.pread(self._memory, 256, 0).split()[1:3])
         except OSError:
             return
+        # The kernel takes files' pages back when memory is short, which would hide a step's growth.
+        cpu_s, resident = self._cpu_s, (pages - of_files) * mmap.PAGESIZE
         first_cpu_s, first_resident = cpu_s, resident
         for step in self._steps:
             first_cpu_s, first_resident = step.first_sample = step.first_sample or (cpu_s, resident)
-        if cpu_s - first_cpu_s > STEP_CPU_S:
-            raise Runaway(f"one step of the job took more than {STEP_CPU_S:g} s of CPU time")
+        # Memory comes first, since fresh pages cost CPU time too, and much of it on a crowded machine.
         if resident - first_resident > STEP_BYTES:
             raise Runaway(f"one step of the job took more than {STEP_BYTES:,} bytes of memory")
+        if cpu_s - first_cpu_s > STEP_CPU_S:
+            raise Runaway(f"one step of the job took more than {STEP_CPU_S:g} s of CPU time")
 
 
 def note_crash(folder: Path, returncode: int, *, out_of_memory: bool) -> Crash | None:
