@@ -6,8 +6,8 @@ Status: fixed. Found by the independent check, with seed 8103.
 waited over 75 s (P36), and the service did not settle in 120 s (P35). No entry was wrong.
 
 **Cause,** by reading. Since 5e0e004, `product_bytes` in `planning/memory.py` charges the kernel's copy for four whole input chunks too. That is 81 MB at this width, whatever the tile.
-`layouts` then takes the first number of threads at which any tile fits, however small. Why small jobs did not pass the large ones was not looked into.
+`layouts` then takes the first number of threads at which any tile fits, however small. That small jobs did not pass the large ones is [N382](N382-a-narrow-job-is-not-passed.md).
 
-**Fix.** The copy is charged for the stripe's own rows. `layouts` halves the threads before it takes a tile under 64 x 64. With very little memory, some plans still get tiles of that size.
+**Fix.** The copy is charged for the stripe's own rows. `layouts` halves the threads before it takes a tile under 64 x 64. With little memory for each core, plans still get tiles of that size, and two became worse: at 2 GiB, a worker of 32 cores had a side of 256, and one of 24 had 128.
 
 **Test.** `tests/planning/test_tiny_tiles.py`.

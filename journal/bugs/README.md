@@ -310,4 +310,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N371 | [On MinIO uploads stay off, its quota is an outage, and a denial is a full store](N371-minios-answers-are-misread.md) | the review |
 | N380 | [A sparse relationship matrix gets tiles of 8 x 8, and stalls other jobs](N380-a-sparse-matrix-gets-tiny-tiles.md) | the independent check |
 | N381 | [A gateway answers from an old ledger](N381-a-gateway-answers-from-an-old-ledger.md) | the independent check |
+| N382 | [Small jobs wait behind a long one that has few multiply-adds](N382-a-narrow-job-is-not-passed.md) | the independent check |
+| N383 | [The watchdog blames time for a step that runs away with memory](N383-the-watchdog-names-the-wrong-limit.md) | a test |
+| N384 | [A stopped Ceph node can crash as it exits](N384-a-stopped-ceph-node-crashes-as-it-exits.md) | a test |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |
