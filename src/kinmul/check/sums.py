@@ -18,16 +18,16 @@ _CELL = 16  # as in c/sums.c, which writes whole cells
 
 
 class Sums:
-    """Σ weight · coding(row) over the integers, for each trial and marker, a few rows at a time."""
+    """Σ weight · coding(row) over the integers, for each trial, coding and marker, a few rows at a time."""
 
-    def __init__(self, weights: NDArray[np.uint8], coding: Coding, markers: int) -> None:
-        if len(weights) != TRIALS or weights.shape[1] > MOST_ROWS or max(map(abs, coding)) > 2:
+    def __init__(self, weights: NDArray[np.uint8], coding: Coding | Sequence[Coding], markers: int) -> None:
+        if len(weights) != TRIALS or weights.shape[1] > MOST_ROWS or np.abs(coding).max() > 2:
             raise ValueError(f"sums of {coding} with weights of shape {weights.shape} could overflow")
         self._weights = weights
-        self._values = np.array(coding, np.int8)
+        self._values = np.array(coding, np.int8, ndmin=2)
         self._markers = markers
         self._width = -(-markers // 4)
-        self._sums = np.zeros((TRIALS, 4, -(-self._width // _CELL) * _CELL), np.int32)
+        self._sums = np.zeros((TRIALS, len(self._values), 4, -(-self._width // _CELL) * _CELL), np.int32)
 
     def add(self, first: int, parts: Sequence[NDArray[np.uint8]]) -> None:
         """Adds consecutive rows, of which the first has weight number `first`. Rows never added are zero."""
@@ -36,35 +36,41 @@ class Sums:
         weights = self._weights[:, first : first + height]
         if weights.shape[1] != height or any(part.shape[1] != self._width for part in parts):
             raise ValueError(f"rows {first} to {first + height} lack weights or are not {self._width} bytes")
-        if parts:
-            (self._add_in_numpy if path() == "numpy" else self._add_in_c)(weights, parts)
+        add = self._add_in_numpy if path() == "numpy" else self._add_in_c
+        for coding in range(len(self._values)) if parts else ():
+            add(coding, weights, parts)
 
     def sketch(self) -> Sketch:
-        """What fills up a row's last byte does not count, whatever it is."""
+        """The codings lie end to end. What fills up a row's last byte does not count."""
         for position in range(4):
-            self._sums[:, position, len(range(position, self._markers, 4)) :] = 0
+            self._sums[:, :, position, len(range(position, self._markers, 4)) :] = 0
         return Sketch(self._weights, self._sums.reshape(TRIALS, -1))
 
-    def _add_in_c(self, weights: NDArray[np.uint8], parts: Sequence[NDArray[np.uint8]]) -> None:
+    def _add_in_c(self, coding: int, weights: NDArray[np.uint8], parts: Sequence[NDArray[np.uint8]]) -> None:
         starts = row_starts(parts)
         # C takes four rows at a time, so the last row is repeated with a weight of zero.
         rows = np.concatenate([starts, np.repeat(starts[-1], -len(starts) % 4)], dtype=np.int64)
         padded = np.zeros((TRIALS, len(rows)), np.uint8)
         padded[:, : len(starts)] = weights
-        arguments = rows, len(rows), self._width, padded, self._values, self._sums, self._sums.shape[2]
+        into = self._sums[:, coding], self._sums.shape[3], self._sums[0].size
+        arguments = rows, len(rows), self._width, padded, self._values[coding], *into
         if call(f"add_rows_{path()}", *arguments):
             raise MemoryError("the check could not allocate its scratch space")
 
-    def _add_in_numpy(self, weights: NDArray[np.uint8], parts: Sequence[NDArray[np.uint8]]) -> None:
+    def _add_in_numpy(
+        self, coding: int, weights: NDArray[np.uint8], parts: Sequence[NDArray[np.uint8]]
+    ) -> None:
         every_byte = np.arange(256)
-        table = np.stack([self._values[every_byte // 4**position % 4] for position in range(4)], axis=1)
+        table = np.stack(
+            [self._values[coding, every_byte // 4**position % 4] for position in range(4)], axis=1
+        )
         table, rows = table.astype(np.float32), np.concatenate(parts)
         for top in range(0, len(rows), 256):  # 256 · 2 · 255 < 2²⁴, so float32 is exact
             factors = weights[:, top : top + 256].astype(np.float32)
             for left in range(0, self._width, 128):  # 512 KiB of floats, which stay in the cache
                 values = table.take(rows[top : top + 256, left : left + 128], axis=0)
                 sums = (factors @ values.reshape(len(values), -1)).astype(np.int32).reshape(TRIALS, -1, 4)
-                self._sums[:, :, left : left + sums.shape[1]] += sums.swapaxes(1, 2)
+                self._sums[:, coding, :, left : left + sums.shape[1]] += sums.swapaxes(1, 2)
 
 
 def row_starts(parts: Sequence[NDArray[np.uint8]]) -> NDArray[np.int64]:

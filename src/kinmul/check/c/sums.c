@@ -29,11 +29,11 @@ struct factors {
     int quartets;
 };
 
-/* Adds one cell to `sums`, which is [TRIALS][4 markers of a byte][stride]. */
-typedef void add_cell(const struct cell *, const struct factors *, int32_t *sums, int64_t stride);
+/* Adds one cell to `sums`, which is [4 markers of a byte][stride] for each trial, `apart` from the last. */
+typedef void add_cell(const struct cell *, const struct factors *, int32_t *sums, int64_t stride, int64_t apart);
 
 __attribute__((target("avx512bw,avx512vnni"))) static void
-add_cell_avx512(const struct cell *cell, const struct factors *by, int32_t *sums, int64_t stride) {
+add_cell_avx512(const struct cell *cell, const struct factors *by, int32_t *sums, int64_t stride, int64_t apart) {
     __m512i table = _mm512_broadcast_i32x4(_mm_loadu_si128((const __m128i *)by->values));
     __m512i two_bits = _mm512_set1_epi8(3);
     for (int marker = 0; marker < 4; marker += 2) {
@@ -53,14 +53,14 @@ add_cell_avx512(const struct cell *cell, const struct factors *by, int32_t *sums
         }
 #pragma GCC unroll 20
         for (int i = 0; i < 2 * TRIALS; i++) {
-            int32_t *to = sums + (4 * (i / 2) + marker + i % 2) * stride;
+            int32_t *to = sums + i / 2 * apart + (marker + i % 2) * stride;
             _mm512_storeu_si512(to, _mm512_add_epi32(_mm512_loadu_si512(to), totals[i / 2][i % 2]));
         }
     }
 }
 
 __attribute__((target("avx2"))) static void add_cell_avx2(const struct cell *cell, const struct factors *by,
-                                                          int32_t *sums, int64_t stride) {
+                                                          int32_t *sums, int64_t stride, int64_t apart) {
     __m256i table = _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)by->values));
     for (int marker = 0; marker < 4; marker++)
         for (int byte = 0; byte < CELL; byte += 8) {
@@ -79,7 +79,7 @@ __attribute__((target("avx2"))) static void add_cell_avx2(const struct cell *cel
             }
 #pragma GCC unroll 10
             for (int trial = 0; trial < TRIALS; trial++) {
-                __m256i *to = (__m256i *)(sums + (4 * trial + marker) * stride + byte);
+                __m256i *to = (__m256i *)(sums + trial * apart + marker * stride + byte);
                 __m256i whole = _mm256_madd_epi16(totals[trial], _mm256_set1_epi16(1));
                 _mm256_storeu_si256(to, _mm256_add_epi32(_mm256_loadu_si256(to), whole));
             }
@@ -108,7 +108,7 @@ static void interleave(const uint8_t *const four[4], int64_t first, int64_t end,
  *
  * `rows` has `height` addresses, a multiple of four. `stride` is at least `width` rounded up to CELL. */
 static int add_rows(add_cell *add, const uint8_t *const *rows, int64_t height, int64_t width,
-                    const uint8_t *weights, const int8_t values[4], int32_t *sums, int64_t stride) {
+                    const uint8_t *weights, const int8_t values[4], int32_t *sums, int64_t stride, int64_t apart) {
     struct cell *cells = aligned_alloc(64, STRIP_CELLS * sizeof *cells);
     if (!cells) return 1;
     struct factors by = {.values = {values[0], values[1], values[2], values[3]}};
@@ -122,7 +122,7 @@ static int add_rows(add_cell *add, const uint8_t *const *rows, int64_t height, i
                     memcpy(&by.weights[quartet][trial], weights + trial * height + top + 4 * quartet, 4);
             }
             for (int64_t byte = first; byte < end; byte += CELL)
-                add(cells + (byte - first) / CELL, &by, sums + byte, stride);
+                add(cells + (byte - first) / CELL, &by, sums + byte, stride, apart);
         }
     }
     free(cells);
@@ -130,13 +130,13 @@ static int add_rows(add_cell *add, const uint8_t *const *rows, int64_t height, i
 }
 
 int add_rows_avx512vnni(const uint8_t *const *rows, int64_t height, int64_t width, const uint8_t *weights,
-                        const int8_t values[4], int32_t *sums, int64_t stride) {
-    return add_rows(add_cell_avx512, rows, height, width, weights, values, sums, stride);
+                        const int8_t values[4], int32_t *sums, int64_t stride, int64_t apart) {
+    return add_rows(add_cell_avx512, rows, height, width, weights, values, sums, stride, apart);
 }
 
 int add_rows_avx2(const uint8_t *const *rows, int64_t height, int64_t width, const uint8_t *weights,
-                  const int8_t values[4], int32_t *sums, int64_t stride) {
-    return add_rows(add_cell_avx2, rows, height, width, weights, values, sums, stride);
+                  const int8_t values[4], int32_t *sums, int64_t stride, int64_t apart) {
+    return add_rows(add_cell_avx2, rows, height, width, weights, values, sums, stride, apart);
 }
 
 /* For each row, how many of its codes have the low bit set, the high bit, and both: `out` is [height][3]. */

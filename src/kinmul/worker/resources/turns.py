@@ -179,12 +179,13 @@ class Threads:
     async def run(self, effort: Effort, work: Callable[[], T]) -> T:
         """When cancelled, it stops the work and waits for that, so that its core is really free."""
         step, cpu_s, wall_s = Step(effort), 0.0, 0.0
+        handed = [work]  # the thread may keep `timed` after it has answered, and must not keep the inputs too
 
         def timed() -> T:
             nonlocal cpu_s, wall_s
             began, wall = time.thread_time(), time.monotonic()
             try:
-                return work()
+                return handed.pop()()
             finally:
                 cpu_s, wall_s = time.thread_time() - began, time.monotonic() - wall
 

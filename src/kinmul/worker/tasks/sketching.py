@@ -168,13 +168,10 @@ async def sketch(
     effort: Effort,
 ) -> Sketch:
     """The sums of these rows under each of the codings in `views`, end to end."""
-    each = [Sums(weights, coding, context.plan.a.markers) for coding in views]
+    sums = Sums(weights, views, context.plan.a.markers)
     async for samples, parts in read(context, side, span, effort):
-        for sums in each:
-            add = partial(sums.add, samples.start - span.start, parts)
-            await context.equipment.tile_threads.run(effort, add)
-    first, *others = (sums.sketch() for sums in each)
-    return Sketch(weights, np.hstack([one.sums for one in (first, *others)])) if others else first
+        await context.equipment.tile_threads.run(effort, partial(sums.add, samples.start - span.start, parts))
+    return sums.sketch()
 
 
 async def read(
