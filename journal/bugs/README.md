@@ -313,4 +313,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N382 | [Small jobs wait behind a long one that has few multiply-adds](N382-a-narrow-job-is-not-passed.md) | the independent check |
 | N383 | [The watchdog blames time for a step that runs away with memory](N383-the-watchdog-names-the-wrong-limit.md) | a test |
 | N384 | [A stopped Ceph node can crash as it exits](N384-a-stopped-ceph-node-crashes-as-it-exits.md) | a test |
+| N385 | [The check of a relationship matrix can take more memory than was planned](N385-a-check-passes-its-planned-memory.md) | a test |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |

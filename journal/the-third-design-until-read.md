@@ -1,0 +1,30 @@
+# The third design beside the second, until the answer is read
+
+**The question.** Segments, gateways, witnesses, the folder store, the kernel and the screens each have an entry with their own gain. What does a user gain from all of them, and where is the wait now?
+
+**Method.** 9484253 and the named commit ran alternately, three times each, on one rented machine of 32 cores with AVX2 and no AVX-512. Each run started a cluster of six workers, and drew new
+genotypes of common variants at 60,000 markers. Warm jobs are those of `benchmarks/until_read.py`, and each figure is one run's median. The machine's host was crowded at times, so single runs differ by up to half.
+
+| seconds | 9484253 | new | commit | aim on AVX2 |
+| --- | --- | --- | --- | --- |
+| 16,000², warm | 5.31, 5.32, 4.06 | 2.96, 3.03, 4.20 | 2dfe227 | 1.4 times: met by the medians (1.75), missed by the third pair |
+| the same, uncoded | 4.23, 4.51, 3.67 | 2.48, 2.64, 3.45 | 2dfe227 | |
+| the cluster's CPU for the coded one | 128, 133, 113 | 73, 74, 82 | 2dfe227 | |
+| kinship of 50,000 with 1% missing, warm | over the time limit, 57.5, 57.2 | 14.0, 12.2, 12.1 | 05b9cc6 | 2.7 times: met (4.7; worst 4.1) |
+| 16,000², two bed files to a .npy | 49.9, 50.3, 51.8 | 31.6, 29.0, 25.9 | 2414d06 | |
+| numpy beside those | 72.6, 34.7, 34.6 | 52.9, 32.8, 37.3 | | 3 times numpy: **missed** (1.1 to 1.7) |
+| 2,000², warm | 0.53, 0.59, 0.66 | 0.47, 0.80, 0.69 | c588650 | no slower: **not shown** |
+| the same, uncoded | 0.30, 0.64, 0.46 | 0.27, 0.34, 0.62 | c588650 | |
+| the same, coded, with the store frozen | not read in 15 | 0.70, 0.43, 0.47 | c588650 | within 0.25 of healthy: met by the medians. The worst job took 1.07 |
+| 200 x 50,000, warm | 0.76, 1.44, 1.62 | 1.12, 1.07, 0.98 | c588650 | |
+| tiny jobs a second | 30, 16, 13 | 24, 13, 20 | c588650 | 200: **missed** |
+
+c588650 lacks the new kernel. 2dfe227 was rebased, and is in the history as "Rank a job by all that its tiles cost". The old version's first kinship run, with its set-up and warming, was stopped at 230 s while the host was crowded.
+
+**What it says.**
+
+- The arithmetic gained what it should. But from file to file it is now 3 s of 29. Uploading takes 11 to 13 s, and is the next thing to mend.
+- Tiny jobs gained nothing. We had expected witnesses and fewer syncs to show here. Their path has not been profiled since.
+- The code still costs 15 to 22% over not coding when nobody is slow. The new kernel sped up raw tiles twofold and the spares' products hardly at all, so a parity now costs about four tiles.
+  The simulator still assumes two. At four, four of its tests would fail, among them the limit of 1.25 times for a stalled worker.
+- Nothing here was run on more than one machine.
