@@ -83,7 +83,7 @@ SAFEGUARDS = {
         "DID NOT RAISE",
     ),
     "two machines reduce": Sabotage(
-        "worker/tasks/tile_tasks.py",
+        "worker/tasks/finishing.py",
         "storage.expand(stored) == reduced.tobytes()",
         "True",
         "reducers/test_agreeing.py -k misreduce",

@@ -7,7 +7,7 @@ import pytest
 
 from kinmul.analyses.kinship import KinshipReducer
 from kinmul.protocol import bitpacking
-from kinmul.worker.tasks import gathering
+from kinmul.worker.tasks import packing
 from tests import needs
 
 
@@ -41,23 +41,23 @@ PLAN = SimpleNamespace(
     reducer=KinshipReducer(0.1), entry_type=np.dtype("<i4"), products=[0], most_products=5, tile_shape=(8, 72)
 )
 TILE = of_every_width(8 * 72).reshape(8, 72)
-SOUND = gathering.pack(PLAN, [TILE], b"")
+SOUND = packing.pack(PLAN, [TILE], b"")
 SPOILED = {
     "empty": b"",
     "cut": SOUND[:-1],
     "no bits": SOUND[:12] + bytes(4) + SOUND[16:],
     "too many bits": SOUND[:12] + bytes([33, 0, 0, 0]) + SOUND[16:],
     "fewer bits": SOUND[:12] + bytes([31, 0, 0, 0]) + SOUND[16:],
-    "two products": gathering.pack(PLAN, [TILE] * 2, b""),
-    "six products": gathering.pack(PLAN, [TILE] * 6, b""),
+    "two products": packing.pack(PLAN, [TILE] * 2, b""),
+    "six products": packing.pack(PLAN, [TILE] * 6, b""),
 }
 
 
 @pytest.mark.parametrize("fault", SPOILED)
 def test_a_piece_that_is_no_tile_is_unreadable(fault):
     def unpack(data):
-        return gathering.unpack(PLAN, SimpleNamespace(data=memoryview(data), tag=SimpleNamespace(point=0)))
+        return packing.unpack(PLAN, SimpleNamespace(data=memoryview(data), tag=SimpleNamespace(point=0)))
 
     assert np.array_equal(unpack(SOUND), [TILE])
-    with pytest.raises(gathering.Unreadable):
+    with pytest.raises(packing.Unreadable):
         unpack(SPOILED[fault])

@@ -18,9 +18,10 @@ from kinmul.planning.plan import Product
 from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Audit, Fault, Multiply
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.tasks import multiplying, reducing, sketching, tile_tasks
+from kinmul.worker.tasks import finishing, multiplying, reducing, sketching
 from kinmul.worker.tasks.context import JobContext
-from kinmul.worker.tasks.gathering import Gathered, Products, Unreadable, fetching, gather, pack, unpack
+from kinmul.worker.tasks.gathering import Gathered, fetching, gather
+from kinmul.worker.tasks.packing import Products, Unreadable, pack, unpack
 from kinmul.worker.tasks.tile_tasks import Ending
 
 _REMEDY = (
@@ -84,7 +85,7 @@ async def _compare(
 
     def is_right(piece: Piece) -> bool:
         try:
-            return np.array_equal(unpack(plan, piece), products) and tile_tasks.has_stored(
+            return np.array_equal(unpack(plan, piece), products) and finishing.has_stored(
                 plan, piece, reduced
             )
         except Unreadable:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from typing import NamedTuple, TypeVar
 
-from kinmul.protocol.replies import Piece, Tag, seal
+from kinmul.protocol.replies import Bytes, Piece, Tag, seal
 from kinmul.protocol.tasks import Decode, Multiply, Task
 from kinmul.protocol.vouchers import voucher
 from kinmul.worker.resources.turns import Effort
@@ -42,7 +42,7 @@ async def side_by_side(
 class Finished(NamedTuple):
     """A tile, or a reply that would be one if the table stored it."""
 
-    packed: bytes  # its products, for its checkers
+    packed: Bytes  # its products, for its checkers
     tile: int | None = None
     stored: bytes = b""  # what the reducer makes of them
     digest: str = ""

@@ -13,9 +13,10 @@ from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Multiply
 from kinmul.worker.inputs.rows import Input
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.tasks import gathering, marker_counts, tile_tasks
+from kinmul.worker.tasks import finishing, gathering, marker_counts
 from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
+from kinmul.worker.tasks.packing import Products
 from kinmul.worker.tasks.products import limbs_of, of_blocks, screen_of
 
 
@@ -79,7 +80,7 @@ async def _make(
         return await threads.run(effort, lambda: _pieces(*work))
     products = await threads.run(effort, lambda: _raw_products(*work))
     tile = plan.tile_at(task.stripe, task.point) if sync else None
-    return await tile_tasks.finish(context, tile, products, effort, threads)
+    return await finishing.finish(context, tile, products, effort, threads)
 
 
 def _raw_products(
@@ -89,7 +90,7 @@ def _raw_products(
     loaded: list[dict[int, Packed]],
     counts: bytes,
     stop: Stop,
-) -> gathering.Products:
+) -> Products:
     plan, stripe = context.plan, context.plan.stripes[task.stripe]
     left, right = (
         sides[side].rows(geometry.block_rows(plan, side, bands, block), loaded[side])

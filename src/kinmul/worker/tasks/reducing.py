@@ -15,7 +15,7 @@ from kinmul.errors import KinmulError
 from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts, screening, sketching
 from kinmul.worker.tasks.context import JobContext
-from kinmul.worker.tasks.gathering import Products
+from kinmul.worker.tasks.packing import Products
 
 
 async def make(

@@ -9,22 +9,18 @@ import contextlib
 from functools import partial
 from typing import TypedDict
 
-import numpy as np
-from numpy.typing import NDArray
-
-from kinmul.analyses import storage
 from kinmul.data.chunks import digest
 from kinmul.planning import costs
-from kinmul.planning.plan import Plan
 from kinmul.protocol.replies import Piece
 from kinmul.protocol.tasks import DECODED, Check, Decode, Fault, Status
 from kinmul.worker.resources.room import Claim
-from kinmul.worker.resources.turns import Effort, Threads
+from kinmul.worker.resources.turns import Effort
 from kinmul.worker.segments.writing import SegmentWriter
-from kinmul.worker.tasks import reducing, sketching
+from kinmul.worker.tasks import finishing, sketching
 from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
-from kinmul.worker.tasks.gathering import Products, Unreadable, fetching, gather, pack, stored_part, unpack
+from kinmul.worker.tasks.gathering import fetching, gather
+from kinmul.worker.tasks.packing import stored_part
 
 NOT_YET_S = 1.0  # for which a decoder holds back, since the tile's own reply has come after all
 
@@ -42,23 +38,6 @@ class Ending(TypedDict, total=False):
     detail: str
     voucher: str
     index: bytes
-
-
-async def finish(
-    context: JobContext, tile: int | None, products: Products, effort: Effort, threads: Threads | None = None
-) -> Finished:
-    plan, equipment = context.plan, context.equipment
-    if tile is None:
-        return Finished(await equipment.tile_threads.run(effort, lambda: pack(plan, products, b"")))
-    products[0] = equipment.drill.decoded(products[0])
-    products, reduced = await reducing.make(context, tile, products, effort, threads)
-
-    def store() -> Finished:
-        name = digest(stored := storage.compress(reduced))
-        stored = equipment.drill.stored(stored)
-        return Finished(pack(plan, products, stored), tile, stored, name, digest(reduced.data.cast("B")))
-
-    return await equipment.tile_threads.run(effort, store)
 
 
 async def decode(context: JobContext, task: Decode, effort: Effort) -> Ending:
@@ -102,7 +81,7 @@ async def _solve(
             await asyncio.sleep(NOT_YET_S * (task.tile in context.received))
             await stack.enter_async_context(context.tile_turn(effort))
         products = await equipment.tile_threads.run(effort, lambda: gathered.products(task.tile))
-        finished = await finish(context, task.tile, products, effort)
+        finished = await finishing.finish(context, task.tile, products, effort)
         await unsynced.take(finished.size)
     return Ending(status="done", used=gathered.used, faults=gathered.faults), finished
 
@@ -135,7 +114,7 @@ async def _verify_tile(context: JobContext, segment: SegmentWriter, task: Check,
                 return Ending(status="wrong", faults=(piece,))
             return Ending(status="short", faults=(piece,))
         async with context.tile_turn(effort):
-            entries = await _check(context, task.tile, piece, effort)
+            entries = await finishing.check(context, task.tile, piece, effort)
         stored = stored_part(context.plan, piece)
         if entries is None:
             # The digest travels beside the checksum, and so may have been damaged on the way.
@@ -158,44 +137,3 @@ async def _receive(context: JobContext, task: Check, claim: Claim, effort: Effor
         with context.equipment.demand.working(effort.rank):
             await sketching.prepare(context, task.tile, effort)
         return await asyncio.shield(arrival)
-
-
-async def _check(context: JobContext, tile: int, piece: Piece, effort: Effort) -> str | None:
-    """The hash of a sound tile's entries, or None. The expanded tile is freed when this returns."""
-    try:
-        products = await context.equipment.tile_threads.run(effort, lambda: unpack(context.plan, piece))
-    except Unreadable:
-        return None
-    passed = await sketching.passes(context, tile, products, effort)
-    entries = await _entries_hash(context, tile, products, piece, effort) if passed else None
-    return (entries or "") if context.equipment.drill.verdict(entries is not None) else None
-
-
-async def _entries_hash(
-    context: JobContext, tile: int, products: Products, piece: Piece, effort: Effort
-) -> str | None:
-    """None unless its maker has stored what this worker makes of the products.
-
-    Freivalds' test cannot cover a reducer, so this machine must come to the same bits by itself.
-    """
-    reduced = await reducing.reduce(context, tile, products, effort)
-
-    def compare() -> str | None:
-        return digest(reduced.data.cast("B")) if has_stored(context.plan, piece, reduced) else None
-
-    return await context.equipment.tile_threads.run(effort, compare)
-
-
-def has_stored(plan: Plan, piece: Piece, reduced: NDArray[np.generic]) -> bool:
-    """Whether the stored part of a piece has its digest and, if it is not the product itself, these bits.
-
-    It is expanded to be compared, since two versions of the compressor need not give the same bytes.
-    """
-    stored = stored_part(plan, piece)
-    try:
-        return digest(stored) == piece.digest and (
-            plan.reducer.stores_product
-            or (storage.holds(stored, reduced.nbytes) and storage.expand(stored) == reduced.tobytes())
-        )
-    except (RuntimeError, ValueError):
-        return False
