@@ -74,8 +74,8 @@ class StandIn:
         wanted = {(job.job, job.epoch, task.id): (job, task) for job in assignment.jobs for task in job.tasks}
         self._loads[caller] = [tasks.Load(job.rank, job.remaining_s) for job in assignment.jobs if job.tasks]
         for job in assignment.jobs:
-            if job.spec and job.job not in self._plans:
-                self._plans[job.job] = decode(job.spec, type=tasks.JobSpec).plan
+            if job.plan and job.job not in self._plans:
+                self._plans[job.job] = msgspec.json.decode(job.plan, type=Plan)
         for key in running.keys() - wanted.keys():
             running.pop(key).cancel()
             self._outcomes.pop(key, None)

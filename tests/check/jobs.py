@@ -27,7 +27,7 @@ from kinmul.data import chunks, packing
 from kinmul.ops import configure
 from kinmul.planning import planner
 from kinmul.planning.plan import CohortFacts, Plan, Request
-from kinmul.protocol.tasks import DECODED, Address, Audit, Check, Decode, JobSpec, Multiply, Source
+from kinmul.protocol.tasks import DECODED, Address, Audit, Check, Decode, Multiply, Source
 from kinmul.worker import service
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import auditing, multiplying, tile_tasks
@@ -143,8 +143,10 @@ class Rig:
         self.equipment = replace(service._equip(config, site), store=self.store)
         rounding = await self._round(keep_counts) if self.job.reducer == "grm" else None
         self.plan = _plan(self.job, *[await self._keep(codes) for codes in self.codes], rounding)
-        roster = (Address(node.name, node.host, node.port),) * self.plan.workers
-        self.context = JobContext("job", 1, JobSpec(self.plan, roster), self.equipment)
+        self.context = JobContext("job", 1, msgspec.json.encode(self.plan), self.equipment)
+        self.context.roster = dict.fromkeys(
+            range(self.plan.workers), Address(node.name, node.host, node.port)
+        )
 
     async def make_tiles(self) -> dict[int, str]:
         """Their digests. A tile is decoded unless it is a reply."""

@@ -25,7 +25,7 @@ def claim():
     workers = Mock(sessions=sessions, views=lambda *_: VIEWS, round_trip_s=0, lag_s=0, machines={"m0", "m1"})
     owner = OwnedJob(Claim("job", "ada", 1, PLAN, 0, {}), workers, AsyncMock(), Watchdog())
     owner.tick()
-    tasks = ((name, task) for name in sessions for task in owner.assignment_for(name)[0].tasks)
+    tasks = ((name, task) for name in sessions for task in owner.assignment_for(name).tasks)
     name, task = next((name, task) for name, task in tasks if isinstance(task, Multiply))
     return owner, name, task, sessions[name]
 

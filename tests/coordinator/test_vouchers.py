@@ -35,7 +35,7 @@ async def run(faulty, spoil, views=None, code=None, *, ends=True):
     job, made, struck = owner._scheduler, {}, 0
     for _ in range(200):
         for name in list(job.state.by_name):
-            assignment, _ = owner.assignment_for(name)
+            assignment = owner.assignment_for(name)
             for task in assignment.tasks:
                 done = Outcome("job", 1, task.id, "done")
                 if isinstance(task, Multiply):

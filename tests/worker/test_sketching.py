@@ -11,7 +11,7 @@ from kinmul.data import chunks, packing
 from kinmul.ops import configure
 from kinmul.planning import planner
 from kinmul.planning.plan import CohortFacts, Request
-from kinmul.protocol.tasks import Address, JobSpec
+from kinmul.protocol.tasks import Address
 from kinmul.worker import service
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import sketching
@@ -38,8 +38,10 @@ async def context(tmp_path, monkeypatch):
     a = CohortFacts(id="a", digest=chunks.digest(index), samples=len(A), markers=MARKERS, max_square_norm=800)
     plan = planner.plan(Request(a=a, b=a, p=1, q=2, workers=3), pool(3, 1))
     plan = msgspec.structs.replace(plan, block_shape=(BAND, BAND), symmetric=True)
-    roster = tuple(Address(name, node.host, node.port) for name in (node.name, "second", "third"))
-    return JobContext("job", 1, JobSpec(plan, roster), equipment)
+    made = JobContext("job", 1, msgspec.json.encode(plan), equipment)
+    for slot, name in enumerate((node.name, "second", "third")):
+        made.roster[slot] = Address(name, node.host, node.port)
+    return made
 
 
 async def passes(context, row, column, error=0):

@@ -13,14 +13,14 @@ LEAVE_S = 50  # the most that a worker takes to archive its tiles and leave; sys
 HEARTBEAT_S = 10  # either end closes a WebSocket whose ping goes unanswered for half as long
 
 
-class Call(msgspec.Struct, frozen=True, array_like=True):
+class Call(msgspec.Struct, frozen=True, omit_defaults=True):
     number: int
     actor: str
     method: str
     payload: bytes
 
 
-class Answer(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     number: int
     payload: bytes = b""
     error: str | None = None
@@ -40,7 +40,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True, tag=True):
         raise (Corrupt if self.corrupt else Unavailable)(self.error)
 
 
-class Roster(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class Roster(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     """One driver's workers. It is sent whole at every change, so a coordinator cannot miss one."""
 
     running: list[Member]

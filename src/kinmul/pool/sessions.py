@@ -57,12 +57,7 @@ class Tenant(Protocol):
     def load_on(self, name: str) -> Load | None:
         """None if that worker has finished all its tasks."""
 
-    def assignment_for(self, name: str) -> tuple[JobAssignment, int | None] | None:
-        """With the version of the job spec, if it includes one. It does until that is acknowledged."""
-
-    def spec_acknowledged(self, name: str, version: int) -> None: ...
-
-    def spec_lost(self, name: str) -> None: ...
+    def assignment_for(self, name: str, *, with_plan: bool = False) -> JobAssignment | None: ...
     def reported(self, name: str, outcome: Outcome) -> None: ...
     def worker_changed(self, name: str, *, up: bool, for_good: bool) -> None: ...
 
@@ -71,6 +66,7 @@ class Tenant(Protocol):
 class WorkerSession:
     member: Member
     tenants: dict[str, Tenant] = field(default_factory=dict)
+    planned: set[Tenant] = field(default_factory=set)  # those whose plans it has
     answering: bool = False
     live: bool = False  # it answers, and is neither quarantined nor draining
     tried: bool = False  # a first call has ended or is overdue
@@ -278,19 +274,20 @@ class Pool:
         session.stale = False
         session.sequence += 1
         name = session.member.name
-        specs = {tenant: own for tenant in session.tenants.values() if (own := tenant.assignment_for(name))}
-        jobs, releases = tuple(each for each, _ in specs.values()), tuple(session.releases)
+        tenants = tuple(session.tenants.values())
+        session.planned.intersection_update(tenants)
+        asked = (each.assignment_for(name, with_plan=each not in session.planned) for each in tenants)
+        jobs, releases = tuple(filter(None, asked)), tuple(session.releases)
         session.releases.clear()
         pool = b"" if session.pool is self._addresses else self._addresses
         absent = self._absent if jobs else ()
         assignment = Assignment(
             self._run_id, session.sequence, hold_s, jobs, releases, pool=pool, absent=absent
         )
-        versions = {tenant: version for tenant, (_, version) in specs.items() if version is not None}
-        session.calls.add(asyncio.create_task(self._exchange(session, assignment, versions)))
+        session.calls.add(asyncio.create_task(self._exchange(session, assignment, tenants)))
 
     async def _exchange(
-        self, session: WorkerSession, assignment: Assignment, specs: dict[Tenant, int]
+        self, session: WorkerSession, assignment: Assignment, tenants: tuple[Tenant, ...]
     ) -> None:
         try:
             actor, payload = session.member.actor, _encode(assignment)
@@ -309,7 +306,8 @@ class Pool:
                 self._timeout.observe(delay_s)
             session.due_at = time.monotonic() + self._hold_s
             session.pool = assignment.pool or session.pool
-            self._take_report(session, report, specs)
+            session.planned.update(tenants)
+            self._take_report(session, report)
         finally:
             session.tried = True
             session.calls.discard(asyncio.current_task())
@@ -320,16 +318,14 @@ class Pool:
         if self.sessions.get(session.member.name) is session:
             self._call_if_due(session)
 
-    def _take_report(self, session: WorkerSession, report: Report, specs: dict[Tenant, int]) -> None:
+    def _take_report(self, session: WorkerSession, report: Report) -> None:
         name = session.member.name
         session.answering, session.failures, session.leaving = True, 0, report.draining
         session.loads, session.connected = report.loads, True
         session.holdings = report.holdings
-        for tenant, version in specs.items():
-            tenant.spec_acknowledged(name, version)
-        for job in report.needs_spec:
+        for job in report.needs_plan:
             if job in session.tenants:
-                session.tenants[job].spec_lost(name)
+                session.planned.discard(session.tenants[job])
                 session.stale = True
         self._update_liveness(session)
         self._update_slowness(session, report)

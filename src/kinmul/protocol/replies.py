@@ -10,11 +10,11 @@ Bytes = bytes | bytearray | memoryview
 WHOLE = -1  # the tile of a systematic code's reply, which is a single piece
 
 
-class Tag(msgspec.Struct, frozen=True, array_like=True):
-    """Which piece some bytes are. The plan's digest fixes the primes, and their order in the piece."""
+class Tag(msgspec.Struct, frozen=True):
+    """Which piece some bytes are. The plan fixes the primes, and their order in the piece."""
 
     job: str
-    plan: str
+    plan: str  # the digest of the bytes that the owner sent, which workers of any version agree on
     epoch: int
     stripe: int
     tile: int  # or WHOLE
@@ -22,7 +22,7 @@ class Tag(msgspec.Struct, frozen=True, array_like=True):
     task: int
 
 
-class Piece(msgspec.Struct, frozen=True, array_like=True):
+class Piece(msgspec.Struct, frozen=True):
     """The part of a reply that belongs to one tile, or a decoded tile."""
 
     tag: Tag

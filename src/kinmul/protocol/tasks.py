@@ -4,9 +4,10 @@ An assignment states all that a coordinator wants of a worker now, and a report 
 Neither is a change to apply, so one that is lost, late or repeated does no harm.
 
 A task of a systematic code does the same in each stripe of a batch, and its tiles make one segment.
-Fields travel by name, so that a later version can add one.
+Fields travel by name and unknown ones are ignored, so that a later version can add one that has a default.
 """
 
+from collections.abc import Iterable
 from typing import Literal, Self
 
 import msgspec
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
-PROTOCOL = 14  # raised whenever nodes of two versions could misunderstand each other
+PROTOCOL = 15  # raised whenever nodes of two versions could misunderstand each other
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 COMING_S = 40.0  # after which a task stops waiting for a piece that its source says is coming
@@ -94,6 +95,20 @@ class Probe(Message, frozen=True, tag=True):
 
 Task = Multiply | Decode | Check | Audit
 
+
+def slots_named(tasks: Iterable[Task | Probe]) -> set[int]:
+    """Those of the workers that these tasks fetch from."""
+    slots: set[int] = set()
+    for task in tasks:
+        if isinstance(task, Probe):
+            slots.update(task.slots)
+        if isinstance(task, Check | Audit):
+            slots.add(task.source.slot)
+        if isinstance(task, Decode | Audit):
+            slots.update(each.slot for each in task.replies)
+    return slots
+
+
 Status = Literal[
     "done",
     "short",  # what it needed could not be had; `faults` says whose it was
@@ -134,13 +149,6 @@ class Address(Message, frozen=True):
     port: int
 
 
-class JobSpec(Message, frozen=True):
-    """What a worker is told once about a job, and again when its workers change."""
-
-    plan: Plan
-    roster: tuple[Address, ...]  # by slot
-
-
 class JobAssignment(Message, frozen=True):
     job: str
     epoch: int
@@ -149,8 +157,8 @@ class JobAssignment(Message, frozen=True):
     tasks: tuple[Task | Probe, ...]
     keep: tuple[int, ...]  # finished tasks whose results may still be asked for
     report_delay_s: float = 0  # for which it may gather outcomes before it reports them
-    spec: bytes | None = None
-    absent: tuple[int, ...] = ()  # the slots of workers that are down, which are not asked for inputs
+    plan: bytes = b""  # as JSON, until the worker has it. Reply tags have the digest of these very bytes
+    peers: dict[int, Address] = {}  # of the slots that the tasks name
     key: bytes = b""  # with which this worker vouches for the tiles that it makes
 
 
@@ -173,7 +181,7 @@ class Load(Message, frozen=True):
 
 class Report(Message, frozen=True):
     outcomes: tuple[Outcome, ...] = ()
-    needs_spec: tuple[str, ...] = ()  # jobs
+    needs_plan: tuple[str, ...] = ()  # jobs
     loads: tuple[Load, ...] = ()  # from other coordinators
     draining: bool = False
     stalled: float = 0  # the share of recent time in which it could not run

@@ -46,9 +46,21 @@ LONGEST_PIECE_S = 90.0  # of those timeouts, so that its sender is named before 
 # Of one sample, and of all that a worker fetches for a probe. A link that only trickles does not carry one.
 SAMPLE_BYTES, ALL_SAMPLES_BYTES = 1 << 20, 16 << 20
 MAX_PIECES = 4096  # asked for at once; the tasks that a worker has in hand bound them
-_PIECES = "Kinmul-Pieces"  # the tag, checksum and size of each piece in the body. A sound worker sends one
+_PIECES = "Kinmul-Pieces"  # a `_Label` for each piece in the body. A sound worker sends one
 
-_decode_pieces = msgspec.json.Decoder(list[tuple[Tag, int, int, str, float, str]]).decode
+
+class _Label(tasks.Message, frozen=True):
+    """A `Piece`, with the size of its data in place of that."""
+
+    tag: Tag
+    checksum: int
+    size: int
+    digest: str = ""
+    cpu_s: float = 0
+    voucher: str = ""
+
+
+_decode_labels = msgspec.json.Decoder(list[_Label]).decode
 
 
 class StillComing(KinmulError):
@@ -239,7 +251,7 @@ def routes(
 
 def _pack(pieces: list[Piece]) -> http.Reply:
     described = msgspec.json.encode(
-        [(p.tag, p.checksum, len(p.data), p.digest, p.cpu_s, p.voucher) for p in pieces]
+        [_Label(p.tag, p.checksum, len(p.data), p.digest, p.cpu_s, p.voucher) for p in pieces]
     )
     body = pieces[0].data if len(pieces) == 1 else b"".join(piece.data for piece in pieces)
     return http.Reply(HTTPStatus.OK, body, {_PIECES: described.decode()})
@@ -247,9 +259,9 @@ def _pack(pieces: list[Piece]) -> http.Reply:
 
 def _unpack(reply: http.Reply) -> list[Piece]:
     pieces, rest = [], memoryview(reply.body)
-    for tag, checksum, size, digest, cpu_s, voucher in _decode_pieces(
-        reply.headers.get(_PIECES, "").encode(errors="replace")
-    ):
-        pieces.append(Piece(tag, checksum, rest[:size], digest, cpu_s, voucher))
-        rest = rest[size:]
+    for each in _decode_labels(reply.headers.get(_PIECES, "").encode(errors="replace")):
+        pieces.append(
+            Piece(each.tag, each.checksum, rest[: each.size], each.digest, each.cpu_s, each.voucher)
+        )
+        rest = rest[each.size :]
     return pieces

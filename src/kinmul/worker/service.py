@@ -34,7 +34,6 @@ from kinmul.protocol.tasks import (
     CountCalls,
     Derive,
     JobAssignment,
-    JobSpec,
     Load,
     Report,
 )
@@ -210,19 +209,19 @@ class Worker:
         news = caller.news = asyncio.Event()
         for peer in assignment.absent:
             self._equipment.peers.cool_down(peer)
-        needs_spec = tuple(
+        needs_plan = tuple(
             each.job for each in assignment.jobs if not self._apply(assignment.coordinator, each)
         )
         for job in self._jobs_of(assignment.coordinator).keys() - {each.job for each in assignment.jobs}:
             self._jobs.pop(job).drop()
-        if not needs_spec:
+        if not needs_plan:
             await self._wait_for_news(assignment, news)
         outcomes = tuple(
             o for job in self._jobs_of(assignment.coordinator).values() for o in job.outcomes.values()
         )
         caller.told, holdings = self._condition(assignment.coordinator), self._equipment.tiles.holdings()
         holdings += self._former.holdings()
-        return replace(caller.told, outcomes=outcomes, needs_spec=needs_spec, holdings=holdings)
+        return replace(caller.told, outcomes=outcomes, needs_plan=needs_plan, holdings=holdings)
 
     def _condition(self, coordinator: str) -> Report:
         """What a report says beside the outcomes of that coordinator's own tasks."""
@@ -257,7 +256,7 @@ class Worker:
                     await news.wait()
 
     def _apply(self, coordinator: str, assignment: JobAssignment) -> bool:
-        """False if the job spec is needed first."""
+        """False if the plan is needed first."""
         job = self._jobs.get(assignment.job)
         if job and job.context.epoch > assignment.epoch:
             return True  # from an owner that has been replaced
@@ -265,16 +264,13 @@ class Worker:
         if job and (job.context.epoch, job.context.key) != (assignment.epoch, assignment.key):
             self._jobs.pop(assignment.job).drop()
             job = None
-        spec = msgspec.msgpack.decode(assignment.spec, type=JobSpec) if assignment.spec else None
         if job is None:
-            if spec is None:
+            if not assignment.plan:
                 return False
-            context = JobContext(assignment.job, assignment.epoch, spec, self._equipment)
+            context = JobContext(assignment.job, assignment.epoch, assignment.plan, self._equipment)
             job = JobTasks(context, coordinator, lambda: self._callers[coordinator].news.set())
             self._jobs[assignment.job] = job
             self._warn_outranked(coordinator, assignment)
-        elif spec:
-            job.context.roster = spec.roster
         job.apply(assignment)
         return True
 

@@ -20,7 +20,7 @@ from kinmul.planning import costs
 from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.pool.sessions import Pool, WorkerSession
 from kinmul.protocol import vouchers
-from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, JobSpec, Load, Outcome
+from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, Load, Outcome, slots_named
 from kinmul.protocol.tiles import Release, VerifiedTile
 from kinmul.scheduling.events import (
     Event,
@@ -96,14 +96,12 @@ class OwnedJob:
         self._rows_recorded = 0  # of the timeline
         self._stripes_recorded = 0
         self._roster: list[Address] = []
-        self._spec = (0, b"")  # the job spec's version, and its encoding
-        self._spec_versions: dict[str, int] = {}  # that each worker has acknowledged
+        self._plan = msgspec.json.encode(claim.plan)
         self._verified: list[VerifiedTile] = []
         self._on_holders: dict[int, VerifiedTile] = {}  # committed, and not yet seen to be archived
         self._accused: list[tuple[str, str]] = []
         self._urgent = asyncio.Event()
         self._events: list[Event] = []
-        self._absent: tuple[int, ...] = ()
         self._early_tick: asyncio.TimerHandle | None = None
         self._began = self._survey_at = self._next_scan_at = time.monotonic()
         self._over = False
@@ -173,37 +171,27 @@ class OwnedJob:
             )
 
     @_step
-    def assignment_for(self, name: str) -> tuple[JobAssignment, int | None]:
-        job, claim, (version, spec) = self._scheduler, self.claim, self._spec
-        slot, tasks = job.state.by_name[name], job.tasks_of(name)
-        known = self._spec_versions.get(name)
-        # A later version differs only in its roster, which a worker needs only to fetch replies and tiles.
-        needed = known is None or (known < version and bool(slot.tile_tasks or slot.probe))
-        assignment = JobAssignment(
+    def assignment_for(self, name: str, *, with_plan: bool = False) -> JobAssignment:
+        job, claim = self._scheduler, self.claim
+        tasks = job.tasks_of(name)
+        return JobAssignment(
             claim.job_id,
             claim.epoch,
             claim.rank,
             self.remaining_s,
             tasks,
-            tuple(slot.held),
+            tuple(job.state.by_name[name].held),
             job.report_delay_s(name),
-            spec if needed else None,
-            self._absent if tasks else (),
+            self._plan if with_plan else b"",
+            {slot: self._roster[slot] for slot in slots_named(tasks)},
             vouchers.key_for(self._secret, name),
         )
-        return assignment, version if needed else None
 
     def load_on(self, name: str) -> Load | None:
         slot = self._job and self._job.state.by_name.get(name)
         return (
             Load(self.claim.rank, self.remaining_s) if slot and (slot.products or slot.tile_tasks) else None
         )
-
-    def spec_acknowledged(self, name: str, version: int) -> None:
-        self._spec_versions[name] = version
-
-    def spec_lost(self, name: str) -> None:
-        self._spec_versions.pop(name, None)
 
     def reported(self, name: str, outcome: Outcome) -> None:
         self._queue_event(TaskEnded(name, outcome))
@@ -277,16 +265,10 @@ class OwnedJob:
                 session.tenants[self.claim.job_id] = self
             if not (session and session.live):  # it has gone since the job last saw the pool
                 self._queue_event(WorkerDown(name))
-        self._update_spec()
 
     def _note_address(self, name: str) -> None:
         member, slot = self._pool.sessions[name].member, self._scheduler.state.by_name[name].index
-        if self._roster[slot] != (address := Address(name, member.host, member.port)):
-            self._roster[slot] = address
-            self._update_spec()
-
-    def _update_spec(self) -> None:
-        self._spec = self._spec[0] + 1, msgspec.msgpack.encode(JobSpec(self.claim.plan, tuple(self._roster)))
+        self._roster[slot] = Address(name, member.host, member.port)
 
     def _queue_event(self, event: Event) -> None:
         """The events of one turn of the loop are handled together."""
@@ -308,8 +290,6 @@ class OwnedJob:
         self._verified += instructions.commit
         self._accused += instructions.quarantine
         self._abandon(instructions.abandon)
-        if not all(isinstance(event, TaskEnded) for event in events):
-            self._absent = tuple(slot.index for slot in job.state.slots if not slot.up)
         if instructions.enlist:
             self._enlist(instructions.enlist)
         if job.finished or job.failure or instructions.quarantine:

@@ -7,16 +7,18 @@ from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.centring import Centring
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Sketch
+from kinmul.data.chunks import digest
 from kinmul.planning.memory import MemoryBudget, product_bytes, tile_task_bytes
 from kinmul.planning.plan import Plan
 from kinmul.protocol.replies import WHOLE, Piece, Tag
-from kinmul.protocol.tasks import DECODED, Address, Fault, JobSpec
+from kinmul.protocol.tasks import DECODED, Address, Fault
 from kinmul.store.client import Store
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.cache import Recent
@@ -71,12 +73,12 @@ class Equipment:
 
 
 class JobContext:
-    def __init__(self, job: str, epoch: int, spec: JobSpec, equipment: Equipment) -> None:
+    def __init__(self, job: str, epoch: int, plan: bytes, equipment: Equipment) -> None:
         self.job = job
         self.epoch = epoch
-        self.plan: Plan = spec.plan
+        self.plan, self._plan_digest = msgspec.json.decode(plan, type=Plan), digest(plan)
         self.equipment = equipment
-        self.roster: tuple[Address, ...] = spec.roster
+        self.roster: dict[int, Address] = {}  # by slot, of the workers that its tasks have named
         self.rank = 0.0
         self.key = b""  # for vouchers
         # Checks that come together often want one sketch, which only the first should make.
@@ -100,7 +102,7 @@ class JobContext:
 
     def kept(self, name: int | str, make: Callable[[], NDArray[Any]]) -> NDArray[Any]:
         """An array that all of the job's tasks use. It is made again if the cache had no room for it."""
-        key, cache = LimbKey(self.job, self.plan.digest, name), self.equipment.sketches
+        key, cache = LimbKey(self.job, self._plan_digest, name), self.equipment.sketches
         if not isinstance(array := cache.get(key), np.ndarray):
             cache.put(key, array := make(), array.nbytes)
         return array
@@ -125,4 +127,4 @@ class JobContext:
 
     def tag(self, stripe: int, tile: int, point: int, task: int) -> Tag:
         whole = self.plan.systematic and point != DECODED
-        return Tag(self.job, self.plan.digest, self.epoch, stripe, WHOLE if whole else tile, point, task)
+        return Tag(self.job, self._plan_digest, self.epoch, stripe, WHOLE if whole else tile, point, task)

@@ -43,9 +43,7 @@ class JobTasks:
     def apply(self, assignment: JobAssignment) -> None:
         self.remaining_s, self._report_delay_s = assignment.remaining_s, assignment.report_delay_s
         self.context.rank, self.context.key = assignment.rank, assignment.key
-        for slot in assignment.absent:
-            for peer in self.context.roster[slot : slot + 1]:  # it may have joined since our job spec
-                self.context.equipment.peers.cool_down(peer)
+        self.context.roster |= assignment.peers
         wanted = {task.id: task for task in assignment.tasks}
         for number in self._running.keys() - wanted.keys():
             self._running.pop(number).cancel()
