@@ -26,15 +26,22 @@ def steps(side: int, markers: int) -> dict[str, Callable[[], object]]:
     a, b = (pack(each.sum(axis=0, dtype=np.uint8)) for each in alleles)
     entries, counts = raw_product([a], [b], (DOSAGE, DOSAGE), markers), list(map(sums.count_codes, (a, b)))
     tile = ExactTile([entries], range(side), range(side), markers, counts)
-    stored, packed = storage.compress(entries), memoryview(b"".join(bitpacking.pack(entries)))
+    stored, room = storage.compress(entries), np.empty(bitpacking.most_bytes(entries.shape), np.uint8).data
+    bitpacking.pack(entries, room)
+    packed, minimum = bitpacking.read(room, entries.shape), int(entries.max())
     left, right = freivalds.fresh_weights(side), freivalds.fresh_weights(side)
     return {
         "a read": entries.max,
         "a copy": entries.copy,
         f"compressing, to {len(stored) / entries.size:.2f} bytes": lambda: storage.compress(entries),
         "expanding": lambda: storage.expand(stored),
-        f"bit-packing, to {len(packed) / entries.size:.2f} bytes": lambda: b"".join(bitpacking.pack(entries)),
-        "unpacking": lambda: bitpacking.unpack(packed, entries.size),
+        f"packing and searching, to {packed.size / entries.size:.2f} bytes": lambda: bitpacking.pack(
+            entries, room, minimum, 999
+        ),
+        "Freivalds' pass and search, packed": lambda: freivalds.observed_packed(
+            packed, left, right, minimum, 999
+        ),
+        "unpacking": lambda: bitpacking.unpack(packed, entries.shape),
         "hashing the entries": lambda: digest(entries.data.cast("B")),
         "hashing the stored bytes": lambda: digest(stored),
         "Freivalds' pass": lambda: freivalds.observed(entries, left, right),
@@ -52,7 +59,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     Heap(4 << 30)  # so that memory is reused as in a worker
     for name, step in steps(options.side, options.markers).items():
         best_s = min(timeit.repeat(step, timer=time.process_time, number=1, repeat=15))
-        print(f"{name:32}{best_s * 1e9 / options.side**2:6.2f}")
+        print(f"{name:40}{best_s * 1e9 / options.side**2:6.2f}")
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ import numpy as np
 
 import kinmul
 from kinmul.analyses import storage, terms
+from kinmul.analyses.above import ENTRY
 from kinmul.analyses.grm import RELATIONSHIP
 from kinmul.analyses.kinds import BY_KIND
 from kinmul.analyses.kinship import PAIR
@@ -106,6 +107,8 @@ JOBS = {
     "crowded textbook": Job(
         "lagrange", 2, 2, range(2, 6), WORDS, 9001, reducer="kinship", minimum=0.2, copies=60
     ),
+    "above": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, 9001, reducer="above", minimum=9000, twins=True),
+    "above most": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, 9001, reducer="above", minimum=7200),
     "long parity": Job("grid", 2, 2, (0, 1, 2, 7), WORDS, markers=200_001),
 }
 
@@ -185,6 +188,11 @@ class Rig:
             if self.job.minimum:  # which only the copies reach
                 pairs = pairs[pairs["ibs0"] == 0]
             return np.array_equal(storage.expand_records(self._stored(digest), PAIR), pairs)
+        if self.job.reducer == "above":
+            table = matrices.product(a, b)
+            at = np.argwhere(table >= self.job.minimum)
+            wanted = [(top + row, left + column, table[row, column]) for row, column in at]
+            return bool(wanted) and storage.expand_records(self._stored(digest), ENTRY).tolist() == wanted
         padding = (0, TILE[0] - len(a)), (0, TILE[1] - len(b))
         if self.job.reducer == "grm" and self.job.minimum:
             values, markers = matrices.relationships(a, b, self.codes[0])

@@ -154,6 +154,11 @@ _BUGS = {
             "DOSAGE: GenotypeCoding = (0, 1, 1, 0)",
             "common",
         ),
+        "a packed product is too small to be searched": (
+            "DOSAGE: GenotypeCoding = (0, 1, 2, 0)",
+            "DOSAGE: GenotypeCoding = (0, 1, 1, 0)",
+            "above",
+        ),
         "filler counts": (
             "DOSAGE: GenotypeCoding = (0, 1, 2, 0)",
             "DOSAGE: GenotypeCoding = (0, 1, 2, 1)",
@@ -335,6 +340,9 @@ _BUGS = {
             "step) : span.stop - index * step][::-1])",
             "common",
         ),
+    },
+    "worker/tasks/packing.py": {
+        "the maker's search drops entries": (":], minimum, room)", ":], 2 * minimum, room)", "above"),
     },
     "worker/tasks/gathering.py": {
         "raw replies are not reduced": ("(entries % prime).astype(", "entries.astype(", "long parity"),

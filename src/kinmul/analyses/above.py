@@ -31,19 +31,26 @@ class AboveReducer(Reducer, frozen=True, tag="above"):
             raise Refused("bad-input", 'the reducer "above" needs a minimum: the smallest entry to keep')
         return cls(minimum)
 
+    @property
+    def least_entry(self) -> int:
+        return math.ceil(self.minimum or 0)
+
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         return [(DOSAGE, DOSAGE)]
 
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:
         """ENTRY records, ordered by row and then column."""
-        [entries] = tile.unpadded
-        least = math.ceil(self.minimum or 0)
-        reaching = np.flatnonzero(entries.max(axis=1) >= least)  # one pass that writes nothing
-        nth, columns = np.divmod(np.flatnonzero(entries[reaching] >= least), len(tile.columns))
-        rows = reaching[nth]
+        if tile.large is None:
+            [entries] = tile.unpadded
+            reaching = np.flatnonzero(entries.max(axis=1) >= self.least_entry)  # a pass that writes nothing
+            nth, columns = np.divmod(np.flatnonzero(entries[reaching] >= self.least_entry), len(tile.columns))
+            rows = reaching[nth]
+            values = entries[rows, columns]
+        else:  # which has none of the padding's zeros
+            rows, columns, values = tile.large[np.lexsort((tile.large[:, 1], tile.large[:, 0]))].T
         found = np.empty(len(rows), ENTRY)
         found["row"], found["column"] = rows + tile.rows.start, columns + tile.columns.start
-        found["value"] = entries[rows, columns]
+        found["value"] = values
         return found
 
     def describe_missing_calls(self) -> str:

@@ -43,6 +43,9 @@ class ExactTile:
     # If the reducer `screens`, in place of all products but the first: a line for each pair that may reach
     # the minimum, in order. It has the pair's row and column in this tile, and then its counts.
     recounted: NDArray[np.integer] | None = None
+    # If the reducer has a `least_entry`, perhaps in place of the product: the row and column in this tile and
+    # the value of each entry that reaches it, in any order.
+    large: NDArray[np.int32] | None = None
 
     @property
     def unpadded(self) -> list[Entries]:
@@ -78,6 +81,11 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     @property
     def kind(self) -> Kind:
         return cast(Kind, self.__struct_config__.tag)
+
+    @property
+    def least_entry(self) -> int:
+        """If positive: smaller entries of its only product do not matter, so tiles need not be expanded."""
+        return 0
 
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         """The genotype codings of A and of B in each product that `reduce` takes."""

@@ -6,7 +6,7 @@ come from the system's generator and never leave the machine that checks.
 """
 
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -60,7 +60,7 @@ def observed(entries: NDArray[np.integer], left: NDArray[np.uint8], right: NDArr
     if (left.shape, right.shape) != tuple((TRIALS, size) for size in entries.shape):
         raise ValueError(f"weights of {left.shape} and {right.shape} do not fit entries of {entries.shape}")
     if entries.dtype == np.int32 and path() != "numpy":
-        return _observed_in_c(entries, left, right)
+        return _weigh("entries", np.ascontiguousarray(entries), left, right)[0]
     if entries.dtype == np.int64:
         halves = (entries >> 32).astype(np.int32), entries.astype(np.uint32)
         upper, lower = (observed(half, left, right) for half in halves)
@@ -81,12 +81,35 @@ def observed(entries: NDArray[np.integer], left: NDArray[np.uint8], right: NDArr
     return list(totals)
 
 
-def _observed_in_c(
-    entries: NDArray[np.integer], left: NDArray[np.uint8], right: NDArray[np.uint8]
-) -> list[int]:
-    totals, weights = (
-        np.empty((TRIALS, 16), np.uint8),
-        (np.ascontiguousarray(each, np.uint8) for each in (left, right)),
-    )
-    call(f"weigh_entries_{path()}", np.ascontiguousarray(entries), *entries.shape, *weights, totals)
-    return [int.from_bytes(total.tobytes(), "little", signed=True) for total in totals]
+def observed_packed(
+    parts: Sequence[NDArray[np.integer]],
+    left: NDArray[np.uint8],
+    right: NDArray[np.uint8],
+    minimum: int,
+    room: int,
+) -> tuple[list[int], NDArray[np.int32]] | None:
+    """`observed` of a tile that is never expanded, and the row, column and value of its large entries.
+
+    `parts` come from `protocol.bitpacking.read`, for the weights' shape. It gives None if more than `room`
+    entries reach the minimum, or if this machine has no compiled path.
+    """
+    height, width = left.shape[1], right.shape[1]
+    if [len(part) for part in parts[:2]] != [height + -height % 32, width + -width % 16]:
+        raise ValueError(f"weights for {height} x {width} entries do not fit this tile")
+    if path() == "numpy" or not 0 < minimum < 1 << 31:
+        return None
+    found = np.empty((room, 3), np.int32)
+    packed = np.array([*(part.ctypes.data for part in parts), minimum, room, found.ctypes.data], np.int64)
+    totals, count = _weigh("packed", packed, left, right)
+    if count < 0:
+        raise MemoryError("the check could not allocate its scratch space")
+    return (totals, found[:count]) if count <= room else None
+
+
+def _weigh(
+    form: str, tile: NDArray[np.integer], left: NDArray[np.uint8], right: NDArray[np.uint8]
+) -> tuple[list[int], int]:
+    totals = np.empty((TRIALS, 16), np.uint8)
+    weights = (np.ascontiguousarray(each, np.uint8) for each in (left, right))
+    returned = call(f"weigh_{form}_{path()}", tile, left.shape[1], right.shape[1], *weights, totals)
+    return [int.from_bytes(total.tobytes(), "little", signed=True) for total in totals], returned

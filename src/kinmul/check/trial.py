@@ -4,7 +4,7 @@ import numpy as np
 
 from kinmul.check import pairs, terms
 from kinmul.check.codings import ALLELES_LESS_ONE
-from kinmul.check.freivalds import TRIALS, Sketch, observed
+from kinmul.check.freivalds import TRIALS, Sketch, observed, observed_packed
 from kinmul.check.library import path
 from kinmul.check.sums import Sums, count_codes
 
@@ -24,6 +24,7 @@ def prove() -> None:
     for what, is_right in (
         ("sums of terms", _weighs_terms),
         ("tiles", _weighs_entries),
+        ("packed tiles", _weighs_packed),
         ("pairs", _recounts),
     ):
         if not is_right():
@@ -38,6 +39,25 @@ def _weighs_entries() -> bool:
     entries = rng.integers(-(1 << 31), 1 << 31, (261, 37), np.int32)
     left, right = (rng.integers(0, 256, (TRIALS, size), np.uint8) for size in entries.shape)
     return observed(entries, left, right) == list((left @ entries.astype(np.int64) * right).sum(axis=1))
+
+
+def _weighs_packed() -> bool:
+    """Two patches of 11 bits, one above the other. Only the second has entries beyond 16 bits."""
+    rng, heads = np.random.default_rng(0), np.array([[0, 11], [1 << 20, 11]], np.int32)
+    excess, margins = rng.integers(0, 1 << 11, (64, 16)), rng.integers(0, 999, (2, 64), np.int32)
+    bits = (excess.T[:, :, None] >> np.arange(11) & 1).reshape(16, 22, 32)
+    parts = (
+        margins[0],
+        margins[1, :16],
+        heads,
+        np.ascontiguousarray((bits @ (1 << np.arange(32))).T, np.uint32),
+    )
+    entries = excess + (margins[0] + heads[:, 0].repeat(32))[:, None] + margins[1, :16]
+    left, right = (rng.integers(0, 256, (TRIALS, size), np.uint8) for size in entries.shape)
+    if not (seen := observed_packed(parts, left, right, int(entries.max()), 9)):
+        return path() == "numpy"
+    largest = [[*divmod(entries.argmax(), 16), entries.max()]]
+    return seen[0] == list((left @ entries * right).sum(axis=1)) and np.array_equal(seen[1], largest)
 
 
 def _recounts() -> bool:

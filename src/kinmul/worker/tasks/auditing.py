@@ -95,7 +95,10 @@ async def _compare(
         stored = storage.compress(first)
         return seal(disputed.tag, pack(plan, products, stored), digest(stored))
 
-    if not await threads.run(effort, lambda: is_right(own_piece())):
+    def repeats_itself() -> bool:
+        return is_right(own_piece()) and finishing.searches_agree(plan, disputed.tag, products)
+
+    if not await threads.run(effort, repeats_itself):
         return Ending(status="error", detail=f"tile {tile} changes when it is reduced and stored. {_REMEDY}")
     return Ending(status="done" if await threads.run(effort, partial(is_right, disputed)) else "wrong")
 

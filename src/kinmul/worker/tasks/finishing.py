@@ -1,17 +1,31 @@
 """What is done to one tile once it is multiplied: by its maker, and then by its checker."""
 
+import math
+from collections.abc import Callable
+from functools import partial
+
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses import storage
+from kinmul.check import freivalds
 from kinmul.data.chunks import digest
 from kinmul.planning.plan import Plan
-from kinmul.protocol.replies import Piece
+from kinmul.protocol.replies import Bytes, Piece, Tag
 from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import reducing, sketching
 from kinmul.worker.tasks.batches import Finished
 from kinmul.worker.tasks.context import JobContext
-from kinmul.worker.tasks.packing import Products, Unreadable, pack, stored_part, unpack
+from kinmul.worker.tasks.packing import (
+    Parcel,
+    Products,
+    Unreadable,
+    bit_packed,
+    most_large,
+    pack,
+    stored_part,
+    unpack,
+)
 
 
 async def finish(
@@ -21,40 +35,71 @@ async def finish(
     if tile is None:
         return Finished(await equipment.tile_threads.run(effort, lambda: pack(plan, products, b"")))
     products[0] = equipment.drill.decoded(products[0])
+    if plan.reducer.least_entry > 0:
+        return await (threads or equipment.tile_threads).run(effort, lambda: _select(context, tile, products))
     products, reduced = await reducing.make(context, tile, products, effort, threads)
+    return await equipment.tile_threads.run(
+        effort, lambda: _store(context, tile, reduced, partial(pack, plan, products))
+    )
 
-    def store() -> Finished:
-        name = digest(stored := storage.compress(reduced))
-        stored = equipment.drill.stored(stored)
-        return Finished(pack(plan, products, stored), tile, stored, name, digest(reduced.data.cast("B")))
 
-    return await equipment.tile_threads.run(effort, store)
+def _select(context: JobContext, tile: int, products: Products) -> Finished:
+    """One pass packs the product and finds its large entries."""
+    parcel = Parcel(products, context.plan.reducer.least_entry)
+    return _store(context, tile, reducing.of_large(context, tile, parcel.large, products), parcel.close)
+
+
+def _store(
+    context: JobContext, tile: int, reduced: NDArray[np.generic], pack_with: Callable[[bytes], Bytes]
+) -> Finished:
+    name = digest(stored := storage.compress(reduced))
+    stored = context.equipment.drill.stored(stored)
+    return Finished(pack_with(stored), tile, stored, name, digest(reduced.data.cast("B")))
 
 
 async def check(context: JobContext, tile: int, piece: Piece, effort: Effort) -> str | None:
-    """The hash of a sound tile's entries, or None. The expanded tile is freed when this returns."""
+    """The hash of a sound tile's entries, or None. An expanded tile is freed when this returns."""
     try:
-        products = await context.equipment.tile_threads.run(effort, lambda: unpack(context.plan, piece))
+        entries = await _check(context, tile, piece, effort)
     except Unreadable:
         return None
-    passed = await sketching.passes(context, tile, products, effort)
-    entries = await _entries_hash(context, tile, products, piece, effort) if passed else None
     return (entries or "") if context.equipment.drill.verdict(entries is not None) else None
 
 
-async def _entries_hash(
-    context: JobContext, tile: int, products: Products, piece: Piece, effort: Effort
-) -> str | None:
-    """None unless its maker has stored what this worker makes of the products.
+async def _check(context: JobContext, tile: int, piece: Piece, effort: Effort) -> str | None:
+    """Freivalds' test cannot cover a reducer, so this machine must come to the stored bits by itself."""
+    plan, threads = context.plan, context.equipment.tile_threads
 
-    Freivalds' test cannot cover a reducer, so this machine must come to the same bits by itself.
-    """
-    reduced = await reducing.reduce(context, tile, products, effort)
+    def compare(reduced: NDArray[np.generic]) -> str | None:
+        return digest(reduced.data.cast("B")) if has_stored(plan, piece, reduced) else None
 
-    def compare() -> str | None:
-        return digest(reduced.data.cast("B")) if has_stored(context.plan, piece, reduced) else None
+    if plan.reducer.least_entry > 0:
+        [packed], room = bit_packed(plan, piece), most_large(math.prod(plan.tile_shape))
+        if outcome := await sketching.passes_packed(context, tile, packed, room, effort):
+            if not outcome.passed:
+                return None
+            return await threads.run(effort, lambda: compare(reducing.of_large(context, tile, outcome.large)))
+    products = await threads.run(effort, lambda: unpack(plan, piece))
+    if not await sketching.passes(context, tile, products, effort):
+        return None
+    return await threads.run(effort, partial(compare, await reducing.reduce(context, tile, products, effort)))
 
-    return await context.equipment.tile_threads.run(effort, compare)
+
+def searches_agree(plan: Plan, tag: Tag, products: Products) -> bool:
+    """For an audit: whether a maker's pass and a checker's, run here, find what the product holds."""
+    if (minimum := plan.reducer.least_entry) <= 0:
+        return True
+    [entries], parcel = products, Parcel(products, minimum)
+    weights, room = [freivalds.fresh_weights(size) for size in entries.shape], most_large(entries.size)
+    [packed] = bit_packed(plan, Piece(tag, 0, parcel.close(b"")))
+    seen = freivalds.observed_packed(packed, weights[0], weights[1], minimum, room)
+    if seen and seen[0] != freivalds.observed(entries, *weights):
+        return False
+    lists = [sorted(each.tolist()) for each in (parcel.large, seen and seen[1]) if each is not None]
+    return all(
+        each == np.column_stack([np.argwhere(entries >= minimum), entries[entries >= minimum]]).tolist()
+        for each in lists
+    )
 
 
 def has_stored(plan: Plan, piece: Piece, reduced: NDArray[np.generic]) -> bool:

@@ -1,5 +1,6 @@
 """Running a job's reducer on one tile's products."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -10,6 +11,7 @@ from kinmul.analyses.centring import Centring
 from kinmul.analyses.interface import ExactTile
 from kinmul.analyses.terms import unpack_counts
 from kinmul.arithmetic import kernel
+from kinmul.arithmetic.kernel import Entries
 from kinmul.check.sums import count_codes
 from kinmul.errors import KinmulError
 from kinmul.worker.resources.turns import Effort, Threads
@@ -43,6 +45,15 @@ async def reduce(context: JobContext, tile: int, products: Products, effort: Eff
             exact, recounted=await sketching.recount(context, tile, products[0], exact.counts, effort)
         )
     return await _lay_out(context, exact, effort)
+
+
+def of_large(
+    context: JobContext, tile: int, large: NDArray[np.int32] | None, products: Sequence[Entries] = ()
+) -> NDArray[np.generic]:
+    """As `reduce`, for a reducer with a `least_entry`: from the large entries, or else from the products."""
+    plan = context.plan
+    exact = ExactTile(products, *plan.samples_of(tile), plan.markers, large=large)
+    return context.equipment.drill.reduced(plan.reducer.laid_out(exact))
 
 
 async def _exact(context: JobContext, tile: int, products: Products, effort: Effort) -> ExactTile:

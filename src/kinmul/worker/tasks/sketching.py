@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -90,6 +91,28 @@ async def passes(
             return False
         del left, right, test  # or they would still be held while the next are made
     return True
+
+
+class Searched(NamedTuple):
+    passed: bool
+    large: NDArray[np.int32]  # as in `ExactTile`
+
+
+async def passes_packed(
+    context: JobContext, tile: int, packed: Sequence[NDArray[np.integer]], room: int, effort: Effort
+) -> Searched | None:
+    """Freivalds' test of a tile's only product as it is packed. None if it must be expanded after all."""
+    [product] = await required(context, effort)
+    left, right = await _tile_sketches(context, tile, product, effort)
+
+    def test() -> Searched | None:
+        minimum = context.plan.reducer.least_entry
+        seen = freivalds.observed_packed(packed, left.weights, right.weights, minimum, room)
+        return seen and Searched(seen[0] == product.expected(left, right), seen[1])
+
+    if (outcome := await context.equipment.tile_threads.run(effort, test)) and not outcome.passed:
+        _forget_sketches(context)
+    return outcome
 
 
 async def recount(
