@@ -8,7 +8,6 @@ import random
 import selectors
 from dataclasses import dataclass, field
 from pathlib import Path
-from types import SimpleNamespace
 
 import msgspec
 
@@ -120,9 +119,9 @@ class Connection:
         if self.run != self.ledger.rows.run:
             raise Unavailable("the connection was lost")
 
-    async def execute(self, sql, values):
+    async def call(self, sql, values):
         await self.arrive()
-        return SimpleNamespace(rowcount=len(self.ledger.execute(sql, values)))
+        return self.ledger.execute(sql, values)
 
 
 class Store:

@@ -17,7 +17,7 @@ from kinmul.ledger import Ledger, connect, session
 from kinmul.ledger.access.audit import Audit
 from kinmul.ledger.access.sharing import Sharing
 from kinmul.ledger.access.users import User, Users
-from kinmul.ledger.database import Database
+from kinmul.ledger.database import PLAN_AFRESH, Database
 from kinmul.ledger.records import cohorts, garbage
 from kinmul.ledger.records.archive import Archive
 from kinmul.ledger.records.erasure import Erasure
@@ -39,20 +39,26 @@ _ROWS_READ = """SELECT sum(pg_stat_get_xact_tuples_returned(oid)) FROM pg_class
 class Meter:
     """Rehearses each call on another connection, and keeps the most rows that each method has read."""
 
-    def __init__(self, connection: psycopg.Connection[Any]) -> None:
+    def __init__(self, connection: session.AsyncConnection) -> None:
         self._connection = connection
         self.most: dict[str, int] = {}
 
-    def rehearse(self, sql: str, values: Any) -> None:
-        with self._connection.transaction(force_rollback=True):
-            [(before,)] = self._connection.execute(_ROWS_READ)
-            psycopg.ClientCursor(self._connection).execute(sql, values)
-            [(after,)] = self._connection.execute(_ROWS_READ)
+    async def _rows_read(self, sql: str, values: Any, planning: str) -> int:
+        [before] = await self._connection.call(f"BEGIN; {planning} {_ROWS_READ}")
+        await self._connection.call(sql, values)
+        [after] = await self._connection.call(_ROWS_READ)
+        await self._connection.call("ROLLBACK")
+        return int(after["sum"] - before["sum"])
+
+    async def rehearse(self, sql: str, values: Any) -> None:
+        """With the plans that a session keeps, and with those that are made afresh behind a pooler."""
+        await self._connection.message(sql, values)  # a failure to prepare it would end a transaction
+        rows = max([await self._rows_read(sql, values, planning) for planning in ("", PLAN_AFRESH)])
         frame = inspect.currentframe()
         while frame:
             name = frame.f_code.co_qualname
             if name in METHODS:
-                self.most[name] = max(self.most.get(name, 0), int(after - before))
+                self.most[name] = max(self.most.get(name, 0), rows)
             frame = frame.f_back
 
     def above(self, rows: int) -> dict[str, int]:
@@ -86,15 +92,15 @@ async def metered_history(desk: Desk, jobs: int) -> AsyncIterator[Meter]:
     run = Database.run
 
     async def metered(self: Database, sql: str, values: Any = None, **options: Any) -> Any:
-        meter.rehearse(sql, values)
+        await meter.rehearse(sql, values)
         return await run(self, sql, values, **options)
 
     cohort = await desk.cohort()
     job = await desk.finished(cohort)
     with psycopg.connect(connect.dsn(desk.server.config), autocommit=True) as connection:
         year_of_jobs.fill(connection, jobs, cohort.id, job)
-        connection.execute(session.BY_INDEX.replace(" LOCAL", ""))
-        meter = Meter(connection)
+    async with await session.AsyncConnection.open(connect.dsn(desk.server.config)) as link:
+        meter = Meter(link)
         with (
             mock.patch.object(Database, "run", metered),
             mock.patch.object(cohorts, "LISTED", 100),

@@ -4,13 +4,14 @@ import contextlib
 import os
 import socket
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from functools import cache
 from typing import Any
 
-from psycopg import AsyncConnection, AsyncCursor, Connection, Error, OperationalError, pq
+from psycopg import AsyncConnection, Connection, Error, OperationalError, pq
 from psycopg.conninfo import make_conninfo
 from psycopg.errors import Diagnostic
+from psycopg.pq.abc import PGresult
 
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
@@ -170,21 +171,21 @@ def _may_have_standbys(config: Config) -> bool:
 
 
 async def confirm(
-    config: Config, connection: AsyncConnection[Any], sql: str = "", values: Mapping[str, Any] | None = None
-) -> AsyncCursor[Any]:
-    """Runs `sql`. If there are standbys, one then holds all that `connection` has written or seen.
+    config: Config, connection: AsyncConnection[Any], message: bytes = b"", preamble: bytes = b""
+) -> PGresult:
+    """Runs `message` to its last result. If there are standbys, one then holds all that it wrote or saw.
 
     Use it before passing on any answer, a refusal included. A commit whose wait for the standbys was
     cancelled reports success and becomes visible, and a deposed primary goes on answering from its old rows;
     neither can get a new write acknowledged. The caller sets the deadline.
     """
     if not _may_have_standbys(config):
-        return await connection.execute(sql, values)
-    with _noting_notices(connection) as notices:
-        cursor = await connection.execute(f"{_BARRIER}; {sql}", values)  # one transaction, so one commit
-    row = await cursor.fetchone()
-    _require_waited(config, bool(row and next(iter(row.values() if isinstance(row, dict) else row))), notices)
-    return cursor
+        return (await session.exchange(connection, preamble + message))[-1]
+    with _noting_notices(connection) as notices:  # one transaction, so one commit
+        results = await session.exchange(connection, b"%s%s;%s" % (preamble, _BARRIER.encode(), message))
+    waited = next(each for each in results if each.nfields).get_value(0, 0) == b"t"
+    _require_waited(config, waited, notices)
+    return results[-1]
 
 
 @contextlib.contextmanager

@@ -23,13 +23,15 @@ DEADLINE_S = 5.0
 POLL_S = 0.05  # behind a pooler, in place of notifications
 
 T = TypeVar("T")
-Row = dict[str, Any]
+Row = session.Row
 Connection = session.AsyncConnection
 
 _OUTAGES = (psycopg.OperationalError, psycopg.InterfaceError, psycopg.errors.ReadOnlySqlTransaction)
 
 # Before a query for one page. PostgreSQL could otherwise expect few matches, and fetch them all to sort them.
 IN_INDEX_ORDER = "SET LOCAL enable_sort = off;"
+# Before a query whose best plan depends on its values. Any other is planned once, without seeing them.
+PLAN_AFRESH = "SET LOCAL plan_cache_mode = force_custom_plan;"
 
 
 def as_json(value: object) -> str:
@@ -64,7 +66,7 @@ class Database:
         try:
             # A call that got its connection only at the deadline would be cut, and the connection with it.
             async with asyncio.timeout(deadline_s), self._slots.held(0.8 * deadline_s):
-                return await self._detached(self._run(sql, values, confirm))
+                return await self._run(sql, values, confirm)
         except Crowded as error:
             raise Unavailable(str(error)) from None
         except TimeoutError:
@@ -92,8 +94,7 @@ class Database:
                 recent, known = f"SELECT * FROM recently_{channel}() AS payload", set[str]()
                 while connection.is_pooled:
                     async with asyncio.timeout(DEADLINE_S):
-                        cursor = await self._detached(connection.execute(recent))
-                    before, known = known, {row["payload"] for row in await cursor.fetchall()}
+                        before, known = known, {row["payload"] for row in await connection.call(recent)}
                     for payload in known - before:
                         yield payload
                     await asyncio.sleep(POLL_S)
@@ -110,21 +111,11 @@ class Database:
         while self._idle:
             self._idle.pop().pgconn.finish()
 
-    async def _detached(self, work: Coroutine[Any, Any, T]) -> T:
-        """Cancelled, psycopg waits for the server to agree. The caller must not wait with it."""
-        task = asyncio.create_task(work)
-        try:
-            return await asyncio.shield(task)
-        except asyncio.CancelledError:
-            task.cancel()
-            self._abandoned.add(task)
-            task.add_done_callback(self._abandoned.discard)
-            raise
-
     async def _run(self, sql: str, values: Mapping[str, Any] | None, confirm: bool) -> list[Row]:
         await self.guard(None)
         if self._idle:
-            with contextlib.suppress(*_OUTAGES):  # the server may have restarted since it was last used
+            # Since it was last used, the server may have restarted, or a migration have outdated its plans.
+            with contextlib.suppress(*_OUTAGES, psycopg.errors.FeatureNotSupported):
                 return await self._run_on(self._idle.pop(), sql, values, confirm)
             self.close()
         connection = await self._connect()
@@ -140,12 +131,15 @@ class Database:
     ) -> list[Row]:
         try:
             if confirm:
-                cursor = await connect.confirm(self._config, connection, sql, values)
+                message = await connection.message(sql, values)
+                last = await connect.confirm(self._config, connection, message, connection.preamble)
+                rows = connection.rows_of(last)
             else:
-                cursor = await connection.execute(sql, values)
-            while cursor.nextset():
-                pass
-            rows = await cursor.fetchall() if cursor.description else []
+                rows = await connection.call(sql, values)
+        except asyncio.CancelledError:  # the caller does not wait for the server to agree
+            self._abandoned.add(task := asyncio.create_task(_abandon(connection)))
+            task.add_done_callback(self._abandoned.discard)
+            raise
         except BaseException:
             await connection.close()
             raise
@@ -156,6 +150,14 @@ class Database:
         """Tries all hosts at once: in turn, each frozen one would cost two seconds."""
         dsn = connect.dsn(self._config)
         return await _first(_open(dsn, address) for address in connect.addresses(dsn))
+
+
+async def _abandon(connection: Connection) -> None:
+    try:
+        with contextlib.suppress(psycopg.Error):
+            await connection.cancel_safe(timeout=DEADLINE_S)
+    finally:
+        await connection.close()
 
 
 def _is_outage(error: psycopg.Error) -> bool:

@@ -36,22 +36,38 @@ class FairSlots:
     @contextlib.asynccontextmanager
     async def held(self, wait_s: float) -> AsyncIterator[None]:
         """The service's own calls wait without a limit."""
-        user, granted = _caller.get(), asyncio.get_running_loop().create_future()
+        user = _caller.get()
+        if not self._waiting and self._held.total() < self._per_user:  # so neither limit is reached
+            self._held[user] += 1
+        else:
+            await self._wait(user, wait_s)
+        try:
+            yield
+        finally:
+            self._release(user)
+
+    async def _wait(self, user: str, wait_s: float) -> None:
+        granted = asyncio.get_running_loop().create_future()
         self._waiting.setdefault(user, deque()).append(granted)
         self._grant()
         try:
-            try:
-                async with asyncio.timeout(None if user == _SERVICE else wait_s):
-                    await granted
-            except TimeoutError:
+            async with asyncio.timeout(None if user == _SERVICE else wait_s):
+                await granted
+        except BaseException as error:
+            if not granted.cancelled():
+                self._release(user)
+            if isinstance(error, TimeoutError):
                 raise Crowded(
                     f"the ledger did not answer, or is busy: this request waited {wait_s:g} s for one of "
                     f"{self._size} connections, of which your other requests hold {self._held[user]}"
                 ) from None
-            yield
-        finally:
-            if not granted.cancelled():
-                self._held -= Counter([user])
+            raise
+
+    def _release(self, user: str) -> None:
+        self._held[user] -= 1
+        if not self._held[user]:
+            del self._held[user]
+        if self._waiting:
             self._grant()
 
     def _grant(self) -> None:

@@ -285,7 +285,6 @@ def present_run(config: Config) -> str:
 async def _admits(connection: Connection, seen: Counter[str]) -> bool:
     """Whoever compared it may not have known what this coordinator has seen."""
     try:
-        cursor = await connection.execute(_ADMITS, {"seen": as_json(dict(seen))})
+        return bool(await connection.call(_ADMITS, {"seen": as_json(dict(seen))}))
     except UndefinedTable:
         return False
-    return bool(cursor.rowcount)

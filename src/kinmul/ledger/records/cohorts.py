@@ -10,7 +10,7 @@ from kinmul.data.endings import named_like_files
 from kinmul.errors import Refused
 from kinmul.ledger.access.audit import LOG, log_read
 from kinmul.ledger.access.sharing import is_shared, newest_shared, record_names, shared_with
-from kinmul.ledger.database import Database, as_json
+from kinmul.ledger.database import PLAN_AFRESH, Database, as_json
 from kinmul.ledger.records.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
 from kinmul.ledger.records.room import CAPACITY, FREE, RESERVING, UPLOAD_FITS, store_full
 from kinmul.planning.plan import CohortFacts
@@ -207,7 +207,7 @@ WITH RECURSIVE family AS (
 # The cohorts that each reference could mean, the user's own first. No name has the form of an ID.
 _CANDIDATES = f"""
 SELECT found.*, reference,
-    EXISTS (SELECT FROM used_names WHERE user_name = %(user)s AND name = reference) AS used,
+    EXISTS (SELECT FROM used_names WHERE user_name = %(user)s AND name = reference OFFSET 0) AS used,
     ARRAY(SELECT user_name FROM shared_names WHERE name = reference
         UNION SELECT owner FROM received_names WHERE user_name = %(user)s AND name = reference)
         AS first_sharers
@@ -386,7 +386,7 @@ class Cohorts:
                 {newest.format("shared AND user_name <> %(user)s")}
                 LIMIT {LISTED} - (SELECT count(*) FROM own) - (SELECT count(*) FROM given))
             ORDER BY created_at DESC"""
-        return await self._database.read(CohortRecord, sql, {"user": user})
+        return await self._database.read(CohortRecord, PLAN_AFRESH + sql, {"user": user})
 
     async def labels(self, user: str, cohort_id: str) -> PackedLabels | None:
         """The audit log records the read."""

@@ -11,7 +11,7 @@ from kinmul.config import PolicySettings
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.access.audit import LOG
 from kinmul.ledger.access.sharing import RESULT_IS_SHARED, newest_shared, shared_with
-from kinmul.ledger.database import IN_INDEX_ORDER, Database, as_json
+from kinmul.ledger.database import IN_INDEX_ORDER, PLAN_AFRESH, Database, as_json
 from kinmul.ledger.records.cohorts import VISIBLE
 from kinmul.ledger.records.limits import BACKLOG_BYTES, ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
 from kinmul.ledger.records.ownership import ABANDONED, JobProgress, Ownership
@@ -366,7 +366,7 @@ class Jobs:
         if search:
             sql = IN_INDEX_ORDER + _among(f"ARRAY({_search(listed, user is not None)})")
         values = {"user": user, "state": state, "id": before, "limit": limit, "search": search}
-        return await self._records(sql, values)
+        return await self._records(PLAN_AFRESH + sql, values)
 
     async def shared_with(self, user: str, before: str | None, limit: int) -> list[JobRecord]:
         """The jobs that are shared with the user or their groups, newest first."""
