@@ -1,4 +1,4 @@
-"""What a large pool costs its coordinators, and how many calls they ask of Ray.
+"""What a large pool costs its coordinators, and how many calls they make.
 
 The coordinators, the ledger and the store are real. The driver and its workers are stand-ins in this process,
 which take as long over a task as the cost model says, and compute nothing. So no table can be read, and
@@ -13,7 +13,7 @@ import statistics
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 
 import aiohttp
@@ -25,8 +25,8 @@ from benchmarks import nodes, options, workload
 from benchmarks.on_kinmul import Kinmul, open_kinmul
 from kinmul.config import GIB, Config, load
 from kinmul.data.chunks import chunk_count
-from kinmul.engine.messages import Answer, Call, Roster, encode
-from kinmul.net import tls
+from kinmul.engine.messages import RosterChanges, encode
+from kinmul.net import calls, tls
 from kinmul.planning import costs
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import VNNI, WorkerView
@@ -46,6 +46,12 @@ decode = msgspec.msgpack.decode
 Key = tuple[str, int, int]  # a job, its epoch and one of its tasks
 
 
+class _Version(msgspec.Struct):
+    """All that a stand-in reads of the pool's changes."""
+
+    version: int
+
+
 class StandIn:
     """A worker with one thread. `made` is shared by all, and says which tasks have ended.
 
@@ -58,6 +64,7 @@ class StandIn:
         self._running: dict[str, dict[Key, asyncio.Task[None]]] = defaultdict(dict)  # by coordinator
         self._loads: dict[str, list[tasks.Load]] = {}  # by coordinator
         self._outcomes: dict[Key, tasks.Outcome] = {}
+        self._pool_versions: Counter[str] = Counter()  # by coordinator
         self._due: dict[str, asyncio.Event] = defaultdict(asyncio.Event)
 
     async def handle(self, method: str, payload: bytes) -> object:
@@ -69,6 +76,8 @@ class StandIn:
 
     async def _sync(self, assignment: tasks.Assignment) -> tasks.Report:
         caller, running = assignment.coordinator, self._running[assignment.coordinator]
+        if assignment.pool:
+            self._pool_versions[caller] = decode(assignment.pool, type=_Version).version
         self._due[caller].set()
         due = self._due[caller] = asyncio.Event()
         wanted = {(job.job, job.epoch, task.id): (job, task) for job in assignment.jobs for task in job.tasks}
@@ -85,9 +94,8 @@ class StandIn:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(due.wait(), min([assignment.hold_s, *delays]))
         loads = tuple(load for name, own in self._loads.items() if name != caller for load in own)
-        return tasks.Report(
-            tuple(self._outcomes[key] for key in running if key in self._outcomes), loads=loads
-        )
+        outcomes = tuple(self._outcomes[key] for key in running if key in self._outcomes)
+        return tasks.Report(outcomes, loads=loads, pool_version=self._pool_versions[caller])
 
     async def _run(self, caller: str, job: tasks.JobAssignment, task: tasks.Task) -> None:
         used: tuple[int, ...] = ()
@@ -124,26 +132,31 @@ class StandIn:
 
 
 class StandInDriver:
-    def __init__(self, workers: int) -> None:
+    """It lists its workers, and answers for all of them at its own port."""
+
+    def __init__(self, workers: int, port: int) -> None:
         self.counts: Counter[str] = Counter()
         made: dict[Key, asyncio.Event] = defaultdict(asyncio.Event)
         keys: dict[Key, bytes] = {}
-        self._members = [_member(number) for number in range(workers)]
-        self._workers = {member.actor: StandIn(made, keys) for member in self._members}
+        self._members = [_member(number, port) for number in range(workers)]
+        self._answerers = {
+            each.actor: calls.Answerer(each.actor, partial(self._answer, StandIn(made, keys)))
+            for each in self._members
+        }
 
-    async def serve(self, request: web.Request) -> web.StreamResponse:
+    async def serve_roster(self, request: web.Request) -> web.StreamResponse:
         await (socket := web.WebSocketResponse()).prepare(request)
-        await socket.send_bytes(encode(Roster(self._members, [])))
-        async with asyncio.TaskGroup() as calls:
-            async for message in socket:
-                calls.create_task(self._answer(socket, decode(message.data, type=Call)))
+        await socket.send_bytes(encode(RosterChanges(self._members)))
+        async for _ in socket:
+            pass
         return socket
 
-    async def _answer(self, socket: web.WebSocketResponse, call: Call) -> None:
-        self.counts.update({"calls": 1, call.method: 1, "bytes": len(call.payload)})
-        answer = encode(await self._workers[call.actor].handle(call.method, call.payload))
-        with contextlib.suppress(ConnectionError):
-            await socket.send_bytes(encode(Answer(call.number, answer)))
+    async def serve_calls(self, request: web.Request) -> web.StreamResponse:
+        return await self._answerers[request.match_info["actor"]].serve(request)
+
+    async def _answer(self, worker: StandIn, method: str, payload: bytes) -> bytes:
+        self.counts.update({"calls": 1, method: 1, "bytes": len(payload)})
+        return encode(await worker.handle(method, payload))
 
 
 @cache
@@ -151,12 +164,12 @@ def _product_s(plan: Plan) -> float:
     return costs.timing(plan, [TYPICAL]).product_s
 
 
-def _member(number: int) -> Member:
-    name, host = f"worker-{number:04d}", f"192.0.{number // 250}.{number % 250}"  # nothing is sent there
+def _member(number: int, port: int) -> Member:
+    name = f"worker-{number:04d}"
     return Member(
         **dict.fromkeys(("name", "machine", "actor", "node_start", "version"), name),
-        host=host,
-        port=7500,
+        host="127.0.0.1",
+        port=port,
         pid=1,
         protocol=tasks.PROTOCOL,
         kernel=VNNI,
@@ -235,11 +248,14 @@ def _meter(service: Kinmul, driver: StandInDriver) -> Callable[[str, int], None]
 
 
 async def measure(service: Kinmul, config: Config, asked: argparse.Namespace) -> None:
-    driver, application = StandInDriver(asked.stand_ins), web.Application()
-    application.router.add_get("/calls", driver.serve)
-    await (runner := web.AppRunner(application, shutdown_timeout=0.1)).setup()
     port = config.nodes_of("head")[0].driver_ports[0]
-    await web.TCPSite(runner, "127.0.0.1", port, ssl_context=tls.driver_context(config, server=True)).start()
+    driver, application = StandInDriver(asked.stand_ins, port), web.Application()
+    application.add_routes(
+        [web.get("/roster", driver.serve_roster), web.get(calls.ROUTE, driver.serve_calls)]
+    )
+    await (runner := web.AppRunner(application, shutdown_timeout=0.1)).setup()
+    trust = tls.control_context(config, server=True)
+    await web.TCPSite(runner, "127.0.0.1", port, ssl_context=trust, backlog=asked.stand_ins).start()
     small = _small_jobs(round(20 * asked.seconds), asked.seconds)
     jobs = round(asked.jobs_an_hour * asked.stand_ins * asked.seconds / 3600)
     mix = workload.requests(workload.Traffic(1, jobs, asked.seconds))

@@ -64,7 +64,7 @@ class Node(Section, frozen=True, kw_only=True):
     host: str
     port: Annotated[int, Range(1, 65535)]
     workers: Annotated[int, Range(1, _MOST_WORKERS)] = 1  # that a node of the role "worker" hosts
-    drivers: Annotated[int, Range(1, 100)] = 1  # that a head runs; each calls its own share of the workers
+    drivers: Annotated[int, Range(1, 100)] = 1  # that a head runs; each keeps its own share of the workers
 
     @property
     def ports(self) -> range:

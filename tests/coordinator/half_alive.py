@@ -8,7 +8,7 @@ import subprocess
 import numpy as np
 
 from tests import matrices
-from tests.cluster import running
+from tests.cluster import command_line, running
 
 GROUP = 4242  # by which the firewall knows the sick machine's sockets
 EACH = 2  # workers on a machine
@@ -22,13 +22,18 @@ os.fsync = fsync
 """
 
 
-def cut(sick, others):
+def cut(sick, others, coordinator):
+    """The connections that the coordinator keeps for its calls are spared, but not its gateway's."""
+    api = next(each for each in coordinator.processes() if command_line(each)[-1] == "coordinator")
+    spared = ", ".join(str(each.laddr.port) for each in api.net_connections("tcp4"))
+
     def ports(nodes):
         return ", ".join(str(port) for node in nodes for port in node.ports[:EACH])
 
     rules = f"""table inet cut {{
         chain out {{
             type filter hook output priority 0;
+            tcp sport {{ {spared} }} accept
             meta skgid {GROUP} tcp dport {{ {ports(others)} }} drop
             meta skgid != {GROUP} tcp dport {{ {ports([sick])} }} drop
         }}
@@ -54,7 +59,7 @@ def main():
             for job in [client.submit(*cohorts, reuse=False, **code) for code in (*codes, {})]:
                 assert np.array_equal(job.result(300)[:], matrices.product(a, b))
 
-        cut(sick, others)
+        cut(sick, others, cluster["coordinator-0"])
         try:
             jobs_end()
         finally:

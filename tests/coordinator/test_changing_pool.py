@@ -1,17 +1,17 @@
 """Workers that differ, and that come and go while a job runs."""
 
 import contextlib
+import itertools
+import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 import kinmul
 from kinmul.ops import doctor
 from kinmul.supervision import ports
-from kinmul.supervision.private_files import save_config
 from tests.cluster import wait_until
 from tests.coordinator.long_job import cohorts, exact, uploaded
 from tests.links import link
@@ -86,31 +86,39 @@ def test_workers_that_join_take_over_from_those_that_drain(service, cluster):
     assert worked(job) >= {worker.name for worker in late}
 
 
+DETOURS = """
+import json, os, sys
+if sys.orig_argv[-2:] == ["kinmul.ops.nodes.programs", "coordinator"]:
+    from kinmul.net import calls
+    def init(self, client, key, endpoint, *rest, real=calls.Line.__init__):
+        real(self, client, key, json.loads(os.environ["DETOURS"])[endpoint], *rest)
+    calls.Line.__init__ = init
+"""
+
+
 @contextlib.contextmanager
-def links_to_the_head(cluster):
-    """Restarts each coordinator with a link of its own to the driver. Gives what cuts each link."""
-    config, path = cluster.config, cluster.dir / "cluster.toml"
-    (head,) = config.nodes_of("head")
+def links_to_the_workers(cluster, folder):
+    """Restarts each coordinator with links of its own to the workers. Gives what cuts each one's links."""
+    (folder / "sitecustomize.py").write_text(DETOURS)
+    served = [port for node in cluster.workers for port in node.ports[: len(node.workers)]]
     with contextlib.ExitStack() as stack:
         cuts = {}
         for node in cluster.role("coordinator"):
-            moved = replace(head, port=next(ports.free_blocks()))
-            cuts[node.name] = stack.enter_context(link(moved.port + 1, head.port + 1))
-            own = cluster.dir / f"{node.name}.toml"
-            save_config(replace(config, nodes=tuple(moved if n == head else n for n in config.nodes)), own)
+            moved = dict(zip(served, itertools.count(next(ports.free_blocks(len(served)))), strict=False))
+            cuts[node.name] = [stack.enter_context(link(moved[port], port)) for port in served]
+            detours = {f"127.0.0.1:{port}": f"127.0.0.1:{moved[port]}" for port in served}
             stack.callback(node.restart)
-            stack.callback(setattr, node, "argv", node.argv)
-            node.argv = [str(own) if word == str(path) else word for word in node.argv]
-            node.restart()
+            node.restart({"PYTHONPATH": str(folder), "DETOURS": json.dumps(detours)})
         for coordinator in (0, 1):
             cluster.wait_for_state("live", coordinator=coordinator)
         yield cuts
 
 
-def test_a_coordinator_that_reaches_no_worker_leaves_its_job_to_another(service, cluster):
-    with links_to_the_head(cluster) as cuts, held_job(service) as job:
+def test_a_coordinator_that_reaches_no_worker_leaves_its_job_to_another(service, cluster, tmp_path):
+    with links_to_the_workers(cluster, tmp_path) as cuts, held_job(service) as job:
         before = job.report()
-        cuts[before["owner"]].set()
+        for cut in cuts[before["owner"]]:
+            cut.set()
         wait_until(lambda: job.report()["owner"] != before["owner"], "a takeover")
         assert job.report()["epoch"] == before["epoch"] + 1
 

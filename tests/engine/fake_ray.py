@@ -4,10 +4,9 @@ import asyncio
 import threading
 from types import SimpleNamespace
 
-import msgspec
 from msgspec.structs import fields
 
-from kinmul.engine.messages import Answer, Call, encode
+from kinmul.engine.messages import encode
 from kinmul.engine.placement import RayNode
 from kinmul.ops.configure import fresh, with_settings
 from kinmul.protocol.members import Member
@@ -39,16 +38,12 @@ class FakeRay:
         self.may_create.wait()
         self.living, self.created = self.living + 1, self.created + 1
         calls = {"describe": self._describe, "archive": self._archive, "drain": self._drain}
-        calls |= {"drained": self._drained.wait, "call": self._echo}
+        calls |= {"drained": self._drained.wait}
         return SimpleNamespace(**{name: SimpleNamespace(remote=call) for name, call in calls.items()})
 
     async def _describe(self) -> bytes:
         self.described.set()
         return encode(MEMBER)
-
-    async def _echo(self, message: bytes) -> bytes:
-        call = msgspec.msgpack.decode(message, type=Call)
-        return encode(Answer(call.number, call.payload))
 
     async def _archive(self) -> bool:
         await self.archived.wait()

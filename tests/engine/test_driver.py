@@ -3,17 +3,10 @@
 import asyncio
 import itertools
 import threading
-from types import SimpleNamespace
-from unittest.mock import AsyncMock
-
-import msgspec
-import pytest
 
 from kinmul.config import Node
-from kinmul.engine import driver, messages
-from kinmul.engine.client import Engine
-from kinmul.engine.messages import LEAVE_S, Answer, Call, encode
-from kinmul.errors import Unavailable
+from kinmul.engine import driver
+from kinmul.engine.messages import LEAVE_S
 from kinmul.ops.nodes import ray_node
 from kinmul.supervision.children import Children
 from tests.engine.fake_ray import CONFIG
@@ -82,44 +75,3 @@ async def test_the_head_is_asked_again_if_its_list_of_nodes_never_comes(ray, mon
         ended.set()
     await asyncio.wait_for(ray.described.wait(), 60)
     await running.remove_workers()
-
-
-async def test_a_message_that_would_close_the_connection_fails_only_its_own_call(monkeypatch, ray):
-    monkeypatch.setattr(messages, "LARGEST_MESSAGE", 1000)
-    running, socket = driver.Driver(CONFIG, None), AsyncMock()
-    monkeypatch.setattr(running, "_call", AsyncMock(return_value=encode(Answer(7, bytes(1000)))))
-    await running._forward(socket, encode(Call(7, "actor", "count", b"")))
-    with pytest.raises(Unavailable, match="answer has 1,0"):
-        msgspec.msgpack.decode(socket.send_bytes.call_args.args[0], type=Answer).result()
-
-    engine = Engine(CONFIG, Node(name="coordinator-0", role="coordinator", host="127.0.0.1", port=0))
-    engine._routes["actor"] = SimpleNamespace(socket=socket, waiting={})
-    with pytest.raises(Unavailable, match="call to a worker has 1,0"):
-        await engine.call("actor", "derive", bytes(1000))
-
-
-async def test_calls_that_hang_on_a_worker_do_not_keep_its_assignments_from_it(ray):
-    """A coordinator that gives up on a slow count cannot take it back."""
-
-    async def remote(message: bytes) -> bytes:
-        if msgspec.msgpack.decode(message, type=Call).method == "confirm":
-            await asyncio.Event().wait()
-        return encode(Answer(0, b"answered"))
-
-    def forward(method: str):
-        return running._forward(socket, encode(Call(0, "actor", method, b"")))
-
-    def answer() -> bytes:
-        return msgspec.msgpack.decode(socket.send_bytes.call_args.args[0], type=Answer).result()
-
-    running, socket = driver.Driver(CONFIG, None), AsyncMock()
-    running._running["actor"] = driver._Actor(None, SimpleNamespace(call=SimpleNamespace(remote=remote)))
-    hanging = [asyncio.create_task(forward("confirm")) for _ in range(driver.UNANSWERED_CALLS)]
-    await asyncio.sleep(0)
-    await forward("confirm")
-    with pytest.raises(Unavailable, match="unanswered"):
-        answer()
-    await forward("sync")
-    for task in hanging:
-        task.cancel()
-    assert answer() == b"answered"

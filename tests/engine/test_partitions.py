@@ -9,9 +9,8 @@ from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from kinmul.config import MIB, Node
-from kinmul.engine import client, driver, messages
-from kinmul.errors import Unavailable
-from kinmul.net import tls
+from kinmul.engine import client, driver
+from kinmul.net import calls, tls
 from tests.engine.fake_ray import CONFIG, MEMBER, FakeRay
 
 
@@ -60,7 +59,7 @@ async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> No
 async def connected(running: driver.Driver) -> AsyncIterator[tuple[client.Engine, Cable]]:
     async with contextlib.AsyncExitStack() as stack:
         server = TestServer(running.application())
-        await server.start_server(ssl=tls.driver_context(CONFIG, server=True))
+        await server.start_server(ssl=tls.control_context(CONFIG, server=True))
         stack.push_async_callback(server.close)
         cable = Cable(server.port)
         async with await asyncio.start_server(cable.connect, "127.0.0.1") as listener:
@@ -81,31 +80,17 @@ async def until(condition: Callable[[], object]) -> None:
             await asyncio.sleep(0.01)
 
 
-async def echo(engine: client.Engine, payload: bytes) -> bytes:
-    """It tries until it is answered, since a busy machine can miss so quick a heartbeat too."""
-    async with asyncio.timeout(60):
-        while True:
-            with contextlib.suppress(Unavailable):
-                return await engine.call(MEMBER.actor, "echo", payload)
-            await asyncio.sleep(0.01)
-
-
-@pytest.mark.parametrize("unsent_bytes", [0, 32 * MIB])
 async def test_a_coordinator_reconnects_after_a_silent_partition(
-    ray: FakeRay, monkeypatch: pytest.MonkeyPatch, unsent_bytes: int
+    ray: FakeRay, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """With the larger call, the socket's buffers are full, and not even a ping can leave."""
-    monkeypatch.setattr(messages, "HEARTBEAT_S", 1)
-    monkeypatch.setattr(client, "CONNECT_S", 1)
-    monkeypatch.setattr(client, "CALL_S", 3)
+    monkeypatch.setattr(calls, "HEARTBEAT_S", 1)
+    monkeypatch.setattr(calls, "CONNECT_S", 1)
     ray.may_create.set()
     await (running := driver.Driver(CONFIG, None)).reconcile()
     async with connected(running) as (engine, cable):
         await until(lambda: engine.members)
         cable.cut()
         before = cable.connections
-        with pytest.raises(Unavailable):
-            await engine.call(MEMBER.actor, "echo", bytes(unsent_bytes))
         await until(lambda: not engine.members and cable.connections > before)  # that attempt hangs too
         cable.heal()
-        assert await echo(engine, b"again") == b"again"
+        await until(lambda: engine.members == {MEMBER.name: MEMBER})

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from kinmul.config import External, Node
 from kinmul.engine import client
-from kinmul.engine.messages import Roster
+from kinmul.engine.messages import RosterChanges
 from kinmul.ops import configure
 from kinmul.protocol.members import Member
 
@@ -16,6 +16,11 @@ NODE = Node(name="coordinator-0", role="coordinator", host="127.0.0.1", port=700
 def member(name: str) -> Member:
     texts = dict.fromkeys(("name", "machine", "host", "actor", "node_start", "version", "kernel"), name)
     return Member(**texts, **dict.fromkeys(("port", "pid", "protocol", "cores", "rate", "memory_bytes"), 1))
+
+
+def hear(engine: client.Engine, driver: str, changes: RosterChanges) -> None:
+    engine._rosters.setdefault(driver, client._Roster()).apply(changes)
+    engine._note_change()
 
 
 def test_a_lost_worker_is_forgotten_only_after_a_driver_has_missed_it_for_long(monkeypatch):
@@ -30,8 +35,7 @@ def test_a_lost_worker_is_forgotten_only_after_a_driver_has_missed_it_for_long(m
 
     assert departed_after(0) == departed_after(10 * client.FORGET_S) == []  # the head is away
 
-    engine._connections["driver"] = SimpleNamespace(roster=Roster([running], []))
-    engine._merge_rosters()
+    hear(engine, "driver", RosterChanges([running]))
     assert departed_after(0) == departed_after(client.FORGET_S - 1) == []
     assert departed_after(1) == [lost]
 
@@ -40,7 +44,16 @@ def test_a_head_that_was_cut_off_does_not_bring_back_workers_that_have_moved():
     engine = client.Engine(configure.fresh([]), NODE)
     former, moved = (replace(member("worker"), actor=actor) for actor in ("former", "moved"))
     for head, worker, age_s in ("standby", moved, 30), ("cut off", former, 3600):
-        roster = SimpleNamespace(running=[worker], ages_s={worker.actor: age_s})
-        engine._connections[head] = SimpleNamespace(roster=roster)
-        engine._merge_rosters()
+        hear(engine, head, RosterChanges([worker], {worker.actor: age_s}))
     assert engine.members == {"worker": moved}
+
+
+def test_a_worker_outlasts_its_driver_for_as_long_as_its_connection_is_open():
+    """The ledger may still list its earlier process."""
+    engine, workers = client.Engine(configure.fresh([]), NODE), list(map(member, ("open", "shut", "left")))
+    hear(engine, "driver", RosterChanges(workers))
+    assert list(engine.members.values()) == workers
+    engine._lines = {each.actor: SimpleNamespace(is_open=each.name != "shut") for each in workers}
+    del engine._rosters["driver"]
+    hear(engine, "standby", RosterChanges(departed=["left"]))
+    assert list(engine.members) == ["open"]

@@ -140,7 +140,7 @@ async def test_a_frozen_reader_loses_its_place(monkeypatch):
 
     async with serving(PLAIN, {("GET", "/"): huge}) as port, asking(PLAIN) as client, asyncio.timeout(30):
         with socket.create_connection(("127.0.0.1", port)) as frozen:
-            signature = http._signature("key", "GET", "/")
+            signature = http.signature("key", "GET", "/")
             frozen.sendall(f"GET / HTTP/1.1\r\nHost: x\r\nAuthorization: {signature}\r\n\r\n".encode())
             await began.wait()
             while (await get(client, port)).status == 503:

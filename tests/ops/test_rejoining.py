@@ -160,17 +160,14 @@ def test_the_head_replaces_a_process_that_dies_and_the_api_outlives_it(cluster, 
     assert alive(api)
 
 
-def test_jobs_are_accepted_while_the_head_is_frozen_and_its_thaw_disturbs_nobody(cluster):
-    head, client, before = cluster["head-0"], cluster.connect(), actors(cluster)
-    a = matrices.cohort(50, 700, 2)
-    cohort = client.upload(a)
+def test_jobs_run_while_the_head_is_frozen_and_its_thaw_disturbs_nobody(cluster):
+    head, before = cluster["head-0"], actors(cluster)
     head.freeze()
     try:
-        cluster.wait_for_state("down")
-        job = client.submit(cohort, reuse=False)
+        assert multiplies(cluster, p=1, q=3, workers=3)
     finally:
         head.thaw()
-    assert (job.result(timeout=100)[:] == matrices.product(a, a)).all()
+    assert multiplies(cluster, p=1, q=3, workers=3)
     assert actors(cluster) == before
 
 
@@ -179,8 +176,10 @@ def test_the_api_serves_while_the_head_is_dead_and_all_join_it_when_it_returns_e
     a = matrices.cohort(50, 700, 3)
     cohort, exact = client.upload(a), matrices.product(a, a)
     finished = client.submit(cohort)
-    finished.wait(100, archived=True)  # archiving needs the head
+    finished.wait(100, archived=True)
     head.wipe()
+    for worker in cluster.workers:  # only a head can start them again
+        worker.actor().kill()
     cluster.wait_for_state("down")
     assert (client.job(finished.id).result()[:] == exact).all()
     waiting = client.submit(cohort, reuse=False)
@@ -210,13 +209,16 @@ def test_a_job_outlives_a_head_wiped_in_mid_job(cluster):
     assert (job.result(timeout=150)[:] == matrices.product(a, a)).all()
 
 
-def test_a_coordinator_serves_while_there_is_no_head(cluster):
+def test_a_coordinator_that_starts_while_there_is_no_head_finds_the_workers(cluster):
+    before = actors(cluster)
     cluster["head-0"].kill()
     cluster["coordinator-0"].wipe()
     cluster["coordinator-0"].restart()
-    wait_until(lambda: set(cluster.states().values()) == {"down"}, "the API")
-    cluster["head-0"].restart()
     cluster.wait_for_state("live")
+    assert multiplies(cluster, p=1, q=3, workers=3)
+    cluster["head-0"].restart()
+    for worker in cluster.workers:
+        comes_back(cluster, worker, before[worker.name])
     assert multiplies(cluster)
 
 

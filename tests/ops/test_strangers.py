@@ -145,7 +145,7 @@ def test_half_sent_requests_leave_descriptors_for_jobs_and_users(cluster, role):
     node = cluster.config.nodes_of(role)[0]
     port = node.driver_ports[0] if role == "head" else node.port
     url = f"{'https' if role == 'head' else 'http'}://{node.host}:{port}/v1/jobs"
-    server, trust = listener_of(cluster, port), tls.driver_context(cluster.config)
+    server, trust = listener_of(cluster, port), tls.control_context(cluster.config)
     limits = server.rlimit(resource.RLIMIT_NOFILE)
     with contextlib.ExitStack() as held:
         held.callback(server.rlimit, resource.RLIMIT_NOFILE, limits)

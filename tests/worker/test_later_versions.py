@@ -15,7 +15,14 @@ from kinmul.worker import peers
 from kinmul.worker.tasks.context import JobContext
 from tests.coordinator.test_owned import PLAN
 
-MODULES = "protocol.tasks", "protocol.tiles", "protocol.members", "protocol.replies", "engine.messages"
+MODULES = (
+    "protocol.tasks",
+    "protocol.tiles",
+    "protocol.members",
+    "protocol.replies",
+    "engine.messages",
+    "net.calls",
+)
 
 
 def with_news(message):

@@ -15,7 +15,7 @@ Settings = Annotated[
     list[str] | None,
     typer.Option("--set", metavar="SECTION.KEY=VALUE", help="A setting, such as policy.quota_bytes=1e12."),
 ]
-_DRIVERS = "Processes on each head that call the workers; one serves about 250."
+_DRIVERS = "Processes on each head that start the workers; one is enough."
 
 
 def _hosts(what: str) -> object:

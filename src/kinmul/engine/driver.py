@@ -1,7 +1,6 @@
-"""Ray's driver: it keeps an actor for each worker, and makes the coordinators' calls to them.
+"""Ray's driver: it keeps an actor for each worker, and tells the coordinators which of them run.
 
-One process makes only so many calls a second. So a head may run several drivers, which share its nodes out
-by a hash and need not know of each other.
+A head may run several drivers, which share its nodes out by a hash and need not know of each other.
 """
 
 import asyncio
@@ -10,14 +9,14 @@ import hmac
 import logging
 import signal
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Awaitable
 from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 import ray
-from aiohttp import ClientError, ClientSession, WSMsgType, web
+from aiohttp import ClientError, ClientSession, web
 from aiohttp.typedefs import Handler
 from ray.exceptions import ActorDiedError, RayError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -25,25 +24,20 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 from kinmul.config import Config, Node
 from kinmul.engine import messages, stock
 from kinmul.engine.actor import StartWorker, WorkerActor
-from kinmul.engine.messages import Answer, Call, Roster, Status, encode
+from kinmul.engine.messages import RosterChanges, Status, encode
 from kinmul.engine.placement import Placement, RayNode, placements, start_of
-from kinmul.errors import Unavailable
-from kinmul.net import tls
+from kinmul.net import calls, tls
 from kinmul.net.listener import Listener
 from kinmul.protocol.members import Member
 
 log = logging.getLogger(__name__)
 
-# Ray queues calls to a frozen actor without bound, and the actor works through them all when it thaws.
-# Each method has so many, or counts that hang on a slow disk would cut a worker off from its jobs.
-UNANSWERED_CALLS = 64
 DRAIN_S = 7  # for each step of leaving; a worker gives itself a little less
 DESCRIBE_S = 5
 RETRY_S = 0.5
 PEER_S = 5  # for another driver to say whether it stays
 FAILED_START_S = 30  # until the next try, which gives its node time to hear of the failure
 
-_decode_call = msgspec.msgpack.Decoder(Call).decode
 _decode_description = msgspec.msgpack.Decoder(Member | str).decode
 
 
@@ -54,7 +48,6 @@ class _Actor:
     member: Member | None = None  # while its process is known to run
     running_since: float = 0
     failure: str | None = None
-    unanswered: Counter[str] = field(default_factory=Counter)  # by method
     creating: asyncio.Lock = field(default_factory=asyncio.Lock)
     task: asyncio.Task[None] = field(init=False)
 
@@ -71,9 +64,8 @@ class Driver:
         self._actors: dict[str, _Actor] = {}  # by their names in Ray
         self._running: dict[str, _Actor] = {}  # by `Member.actor`, in the order in which they answered
         self._nodes = 0
-        self._departed: deque[str] = deque(maxlen=2000)  # the whole of the largest pool, twice
+        self._departed: deque[str] = deque(maxlen=messages.DEPARTURES)
         self._coordinators: set[asyncio.Event] = set()  # each is set when its roster is out of date
-        self._calls: set[asyncio.Future[None]] = set()
         self._removals: set[asyncio.Future[None]] = set()
 
     def application(self) -> web.Application:
@@ -88,7 +80,7 @@ class Driver:
             return await handler(request)
 
         application = web.Application(middlewares=[authenticate])
-        application.router.add_get("/calls", self._serve_coordinator)
+        application.router.add_get("/roster", self._serve_coordinator)
         application.router.add_get("/nodes/{start}", self._serve_status)
         application.router.add_delete("/nodes/{start}", self._drain_node)
         return application
@@ -207,49 +199,34 @@ class Driver:
             out_of_date.set()
 
     async def _serve_coordinator(self, request: web.Request) -> web.StreamResponse:
-        socket = web.WebSocketResponse(heartbeat=messages.HEARTBEAT_S, max_msg_size=messages.LARGEST_MESSAGE)
+        socket = web.WebSocketResponse(heartbeat=calls.HEARTBEAT_S)
         await socket.prepare(request)
         self._coordinators.add(out_of_date := asyncio.Event())
-        sending = asyncio.create_task(self._send_rosters(socket, out_of_date))
+        sending = asyncio.create_task(self._send_changes(socket, out_of_date))
         try:
-            async for message in socket:
-                if message.type == WSMsgType.BINARY:
-                    _in_background(self._forward(socket, message.data), self._calls)
+            async for _ in socket:  # which answers pings
+                pass
         finally:
             self._coordinators.remove(out_of_date)
             sending.cancel()
         return socket
 
-    async def _send_rosters(self, socket: web.WebSocketResponse, out_of_date: asyncio.Event) -> None:
+    async def _send_changes(self, socket: web.WebSocketResponse, out_of_date: asyncio.Event) -> None:
+        running, departed = set[str](), set[str]()  # as this coordinator has been told
         while True:
             out_of_date.clear()
-            running = [actor.member for actor in self._running.values() if actor.member]
-            ages_s = {name: time.monotonic() - actor.running_since for name, actor in self._running.items()}
-            await _send(socket, encode(Roster(running, list(self._departed), ages_s)))
+            new = {name: actor for name, actor in self._running.items() if name not in running}
+            changes = RosterChanges(
+                [actor.member for actor in new.values() if actor.member],
+                {name: time.monotonic() - actor.running_since for name, actor in new.items()},
+                list(running.difference(self._running)),
+                [each for each in self._departed if each not in departed],
+            )
+            running, departed = set(self._running), set(self._departed)
+            with contextlib.suppress(ConnectionError):  # the coordinator has gone
+                await socket.send_bytes(encode(changes))
             await asyncio.sleep(len(running) / 2000)  # changes to a large pool go out together
             await out_of_date.wait()
-
-    async def _forward(self, socket: web.WebSocketResponse, message: bytes) -> None:
-        call = _decode_call(message)
-        try:
-            answer = messages.require_small(await self._call(call, message), "a worker's answer")
-        except Unavailable as error:
-            answer = encode(Answer.failed(call.number, error))
-        await _send(socket, answer)
-
-    async def _call(self, call: Call, message: bytes) -> bytes:
-        name, method = call.actor, call.method
-        if (actor := self._running.get(name)) is None:
-            raise Unavailable(f"{name} is not running")
-        if actor.unanswered[method] >= UNANSWERED_CALLS:
-            raise Unavailable(f"{name} has left {UNANSWERED_CALLS} calls of {method!r} unanswered")
-        actor.unanswered[method] += 1
-        try:
-            return bytes(await actor.handle.call.remote(message))
-        except RayError as error:
-            raise Unavailable(f"{name} is out of reach: {type(error).__name__}") from None
-        finally:
-            actor.unanswered[method] -= 1
 
     def _actors_of(self, request: web.Request) -> list[_Actor]:
         return [each for each in self._actors.values() if each.placement.start == request.match_info["start"]]
@@ -281,7 +258,7 @@ async def _keeps_running(config: Config, node: Node, index: int) -> bool:
     url = f"{messages.driver_urls(node)[index % node.drivers]}/nodes/none"
     with contextlib.suppress(TimeoutError, ClientError, msgspec.DecodeError):
         async with asyncio.timeout(PEER_S), ClientSession(headers=messages.authorization(config)) as http:
-            answer = await http.get(url, ssl=tls.driver_context(config))
+            answer = await http.get(url, ssl=tls.control_context(config))
             return not msgspec.json.decode(await answer.read(), type=Status).leaving
     return False
 
@@ -312,11 +289,6 @@ async def _describe(handle: Any) -> bytes:
         patience_s = min(2 * patience_s, 12 * DESCRIBE_S)  # the calls queue at a frozen worker
 
 
-async def _send(socket: web.WebSocketResponse, message: bytes) -> None:
-    with contextlib.suppress(ConnectionError):  # the coordinator has gone, and knows that its calls failed
-        await socket.send_bytes(message)
-
-
 async def run(config: Config, node: Node, index: int, start_worker: StartWorker) -> None:
     """Serves until SIGTERM. It must run on a machine that is one of Ray's nodes."""
     address = config.external.ray_address or stock.head_address(node)
@@ -330,7 +302,7 @@ async def run(config: Config, node: Node, index: int, start_worker: StartWorker)
     await runner.setup()
     port = node.driver_ports[index]
     assert runner.server
-    driver.listener.start(node.host, port, runner.server, tls.driver_context(config, server=True))
+    driver.listener.start(node.host, port, runner.server, tls.control_context(config, server=True))
     with contextlib.suppress(asyncio.CancelledError):
         await following
     if config.external.ray_address:

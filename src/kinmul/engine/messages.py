@@ -5,47 +5,19 @@ import zlib
 import msgspec
 
 from kinmul.config import Config, Node
-from kinmul.errors import Corrupt, KinmulError, Reason, Refused, Unavailable
 from kinmul.protocol.members import Member
 
-LARGEST_MESSAGE = 64 << 20
 LEAVE_S = 50  # the most that a worker takes to archive its tiles and leave; systemd and Slurm allow it 60
-HEARTBEAT_S = 10  # either end closes a WebSocket whose ping goes unanswered for half as long
+DEPARTURES = 2000  # that are remembered: the whole of the largest pool, twice
 
 
-class Call(msgspec.Struct, frozen=True, omit_defaults=True):
-    number: int
-    actor: str
-    method: str
-    payload: bytes
+class RosterChanges(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What has changed among one driver's workers. On each connection the first lists them all."""
 
-
-class Answer(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
-    number: int
-    payload: bytes = b""
-    error: str | None = None
-    refusal: Reason | None = None
-    corrupt: bool = False
-
-    @classmethod
-    def failed(cls, number: int, error: KinmulError) -> "Answer":
-        refusal = error.reason if isinstance(error, Refused) else None
-        return cls(number, error=str(error), refusal=refusal, corrupt=isinstance(error, Corrupt))
-
-    def result(self) -> bytes:
-        if self.error is None:
-            return self.payload
-        if self.refusal:
-            raise Refused(self.refusal, self.error)
-        raise (Corrupt if self.corrupt else Unavailable)(self.error)
-
-
-class Roster(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
-    """One driver's workers. It is sent whole at every change, so a coordinator cannot miss one."""
-
-    running: list[Member]
-    departed: list[str]  # the `actor` or `node_start` of the latest workers that left on purpose
+    running: list[Member] = []
     ages_s: dict[str, float] = {}  # for how long each `actor` has run; the heads' clocks need not agree
+    ended: list[str] = []  # actors
+    departed: list[str] = []  # the `actor` or `node_start` of workers that left on purpose
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -75,13 +47,6 @@ def driver_for(start: str, drivers: int) -> int:
 
 def authorization(config: Config) -> dict[str, str]:
     return {"Authorization": f"Bearer {config.secrets.pool_key}"}
-
-
-def require_small(message: bytes, what: str) -> bytes:
-    """The other end would close the connection, which all calls to all workers share."""
-    if len(message) >= LARGEST_MESSAGE:
-        raise Unavailable(f"{what} has {len(message):,} bytes, and must have under {LARGEST_MESSAGE:,}")
-    return message
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -37,7 +37,7 @@ class Reply(NamedTuple):
 Handler = Callable[[web.Request], Awaitable[Reply]]
 
 
-def _signature(key: str, method: str, target: str) -> str:
+def signature(key: str, method: str, target: str) -> str:
     return "HMAC " + hmac.digest(key.encode(), f"{method} {target}".encode(errors="replace"), "sha256").hex()
 
 
@@ -48,15 +48,21 @@ def app_runner(app: web.Application) -> web.AppRunner:
 
 
 class HttpServer:
-    """`routes` has a handler for each method and path pattern."""
+    """`routes` has a handler for each method and path pattern, and `sockets` for each WebSocket's path."""
 
     def __init__(
-        self, key: str, tls: ssl.SSLContext | None, routes: Mapping[tuple[str, str], Handler]
+        self,
+        key: str,
+        tls: ssl.SSLContext | None,
+        routes: Mapping[tuple[str, str], Handler],
+        sockets: Mapping[str, typedefs.Handler] = {},
+        optional_tls: ssl.SSLContext | None = None,
     ) -> None:
         self._key, self._tls, self._serving = key, tls, 0
-        self._listener = Listener()
+        self._listener = Listener(optional_tls)
         app = web.Application(middlewares=[self._authenticate])
         app.add_routes(web.route(*route, partial(self._serve, handler)) for route, handler in routes.items())
+        app.add_routes(web.get(*each) for each in sockets.items())
         self._runner = app_runner(app)
 
     async def start(self, host: str, port: int) -> int:
@@ -72,7 +78,7 @@ class HttpServer:
     @web.middleware
     async def _authenticate(self, request: web.Request, handler: typedefs.Handler) -> web.StreamResponse:
         offered = request.headers.get("Authorization", "").encode(errors="replace")
-        if not hmac.compare_digest(offered, _signature(self._key, request.method, request.raw_path).encode()):
+        if not hmac.compare_digest(offered, signature(self._key, request.method, request.raw_path).encode()):
             return web.Response(status=HTTPStatus.UNAUTHORIZED)
         self._listener.vouch_for(request.get_extra_info("peername"))
         return await handler(request)
@@ -152,7 +158,7 @@ class HttpClient:
         the size of a 200's body, that is left unread, and the status is 507.
         """
         url = URL(f"{'https' if self._tls else 'http'}://{attempt.endpoint}{target}", encoded=True)
-        headers = {"Authorization": _signature(self._key, method, target)}
+        headers = {"Authorization": signature(self._key, method, target)}
         timeout = aiohttp.ClientTimeout(sock_connect=silence_s, sock_read=silence_s)
         try:
             async with self._session.request(

@@ -18,6 +18,7 @@ from typing import Any
 from kinmul.errors import Unavailable
 
 BACKLOG = 2048
+_TLS_HANDSHAKE = b"\x16"  # its first byte, with which no HTTP request begins
 # Connections that have shown no credential yet. Each holds up to 64 kB of headers, and TLS's buffers.
 MOST_ANONYMOUS = 2048
 MOST_PER_USER = 4096  # twice the requests that a user may have open
@@ -32,7 +33,9 @@ _POLL_S, _LONGEST_TURN_S = (
 class Listener:
     """When there are too many anonymous connections, the oldest gives way to the newest."""
 
-    def __init__(self) -> None:
+    def __init__(self, optional_tls: ssl.SSLContext | None = None) -> None:
+        """On a port without TLS, `optional_tls` serves the callers that begin with a handshake."""
+        self._optional_tls = optional_tls
         self._anonymous: dict[tuple[Any, ...], tuple[socket.socket, float]] = {}  # by peer, oldest first
         self._idle: defaultdict[str, dict[tuple[Any, ...], socket.socket]] = defaultdict(dict)  # by user too
         self._busy: Counter[str] = Counter()
@@ -110,24 +113,35 @@ class Listener:
     async def _accept(
         self, server: socket.socket, protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None
     ) -> None:
-        loop, pending = asyncio.get_running_loop(), asyncio.Event()
         while True:
             await self._make_room()
             try:
                 connection, peer = server.accept()
             except BlockingIOError:
-                pending.clear()
-                loop.add_reader(server.fileno(), pending.set)
-                try:
-                    await pending.wait()
-                finally:
-                    loop.remove_reader(server.fileno())
+                await _readable(server)
             except OSError:  # no descriptor or no memory is left, or the caller has gone
                 await asyncio.sleep(0.05)
             else:
                 self.vouch_for(peer)  # an earlier connection from this address, which has ended
                 self._anonymous[peer[:2]] = connection, self._now()
-                self._keep(asyncio.create_task(_hand_over(connection, protocol, tls)))
+                self._keep(asyncio.create_task(self._hand_over(connection, protocol, tls)))
+
+    async def _hand_over(
+        self, connection: socket.socket, protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None
+    ) -> None:
+        try:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if self._optional_tls and not tls:
+                await _readable(connection)
+                first = connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+                tls = self._optional_tls if first == _TLS_HANDSHAKE else None
+        except OSError:
+            connection.close()
+            return
+        with contextlib.suppress(
+            OSError
+        ):  # the handshake failed, and the transport has closed the connection
+            await asyncio.get_running_loop().connect_accepted_socket(protocol, connection, ssl=tls)
 
     async def _make_room(self) -> None:
         most = _bound(MOST_ANONYMOUS)
@@ -158,9 +172,10 @@ def _hang_up(connection: socket.socket) -> None:
         connection.shutdown(socket.SHUT_RDWR)  # its transport then closes it
 
 
-async def _hand_over(
-    connection: socket.socket, protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None
-) -> None:
-    with contextlib.suppress(OSError):  # the handshake failed, and the transport has closed the connection
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        await asyncio.get_running_loop().connect_accepted_socket(protocol, connection, ssl=tls)
+async def _readable(connection: socket.socket) -> None:
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(connection.fileno(), ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(connection.fileno())

@@ -17,18 +17,19 @@ def client_context(config: Config) -> ssl.SSLContext | None:
 
 
 def for_ray(config: Config, host: str = "127.0.0.1") -> Tls:
-    """For Ray and the drivers, which always use TLS: their callers would tell any listener their secret.
+    """For Ray, the drivers and calls to workers, which use TLS even in a cluster that otherwise has none.
 
-    In a cluster without TLS, each node issues its own certificate from the pool's key.
+    There each node issues its own certificate from the pool's key.
     """
     if config.pool_tls:
         return config.pool_tls
-    from kinmul.net.certificates import from_secret  # 10 MB that a worker does not need
+    from kinmul.net.certificates import from_secret  # 10 MB that a node with a certificate does not need
 
     return from_secret(config.secrets.pool_key, host)
 
 
-def driver_context(config: Config, *, server: bool = False) -> ssl.SSLContext:
+def control_context(config: Config, *, server: bool = False) -> ssl.SSLContext:
+    """For a driver's port, and for the coordinators' calls to workers."""
     return _mutual(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT, for_ray(config))
 
 

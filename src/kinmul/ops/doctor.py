@@ -176,7 +176,7 @@ def _copies(config: Config) -> Iterator[str]:
 def _head(config: Config) -> Iterator[str]:
     for node in driver_nodes(config):
         if not Drivers(self_certified(config, node)).all_answer(node):
-            yield f"the driver on {node.name} does not answer, so its workers are out of reach; restart it"
+            yield f"the driver on {node.name} does not answer, so no worker can start under it; restart it"
 
 
 def _coordinators(config: Config) -> Iterator[str]:

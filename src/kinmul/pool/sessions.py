@@ -6,6 +6,8 @@ calls that worker to see for itself.
 """
 
 import asyncio
+import heapq
+import itertools
 import logging
 import math
 import random
@@ -15,7 +17,6 @@ import time
 from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import islice
 from typing import Protocol
 
 import msgspec
@@ -25,6 +26,7 @@ from kinmul.errors import Unavailable
 from kinmul.planning.census import Census
 from kinmul.planning.pool import WorkerView
 from kinmul.pool import ring
+from kinmul.pool.membership import Membership
 from kinmul.pool.spreading import Homes
 from kinmul.pool.timeouts import AdaptiveTimeout
 from kinmul.protocol.members import Member
@@ -81,7 +83,8 @@ class WorkerSession:
     slow_until: float = 0
     loads: tuple[Load, ...] = ()  # of other coordinators' jobs
     silent: tuple[tuple[str, float], ...] = ()  # the workers that did not answer its probes
-    pool: bytes = b""  # the list of addresses that it has acknowledged
+    pool_version: int = 0  # of the list of addresses that it has
+    look_at: float = math.inf  # when `Pool.tick` next looks at it
     holdings: tuple[Holding, ...] = ()
     releases: list[Release] = field(default_factory=list)  # to go with its next assignment
 
@@ -99,8 +102,10 @@ class Pool:
         self.misheard: dict[str, list[str]] = {}  # which the jobs' schedulers keep between them
         self.homes = Homes(())
         self.lag_s = 0.0  # how far behind this coordinator's event loop has lately been
-        self._addresses = b""  # those of `homes`, encoded
-        self._absent: tuple[Address, ...] = ()
+        self._membership = Membership()  # the addresses of `homes`
+        self._absent: dict[str, Address] = {}  # the workers that were called and do not answer
+        self._looks: list[tuple[float, int, WorkerSession]] = []  # a heap, by `look_at`
+        self._look_numbers = itertools.count()
         self._sides: dict[str, str] = {}  # of the workers that seem cut off from most others
         self._sides_changed = False
         self._run_id = f"{name}/{secrets.token_hex(4)}"
@@ -109,6 +114,10 @@ class Pool:
         self._banned: dict[str, float] = {}  # quarantines that the ledger does not show yet
         self._ticked_at = self._heard_at = time.monotonic()
         self._live: set[str] = set()
+        self._live_names: list[str] | None = None  # the same, to draw from, until they change
+        self._live_machines: Counter[str] = Counter()  # their workers
+        # How many workers may be lost, whichever they are, and leave two that may check each other.
+        self.bearable_losses = 0
         self._census: Census | None = None  # until a worker comes or goes
         self._machines_apart: list[str] = []  # workers on two machines, if the pool has two
         self._timeout = AdaptiveTimeout()
@@ -122,16 +131,7 @@ class Pool:
     @property
     def lacks_second_machine(self) -> bool:
         """Whether the live workers may not check each other's tiles, since the pool has other machines."""
-        live = {each.member.machine for each in self.sessions.values() if each.live}
-        return len(live) < min(2, len(self.machines))
-
-    @property
-    def bearable_losses(self) -> int:
-        """How many workers may be lost, whichever they are, and leave two that may check each other."""
-        members = (each.member for each in self.sessions.values() if each.member.protocol == PROTOCOL)
-        sizes = Counter(each.machine for each in members if each.quarantined is None and not each.draining)
-        alike = max(sizes.values(), default=0) if len(self.machines) > 1 else 1
-        return max(0, sizes.total() - alike - 1)
+        return len(self._live_machines) < min(2, len(self.machines))
 
     @property
     def round_trip_s(self) -> float:
@@ -156,12 +156,16 @@ class Pool:
         """
         usual = [each.name for each in self.homes.of(cohort_digest, max(SHORTLIST, 3 * wanted))]
         lacking = wanted - sum(name in self._live and not self._backlog_s(name) for name in usual)
-        others = _at_random(SHORTLIST + wanted, self._live - {*usual}) if lacking > 0 else ()
+        others = {*self._at_random(len(usual) + SHORTLIST + wanted)} - {*usual} if lacking > 0 else ()
         return sorted({*usual, *sorted(others, key=self._backlog_s)[:lacking], *self._machines_apart})
 
     def sample(self) -> list[str]:
         """Live workers at random, or all of a small pool's. It shows whether there are several machines."""
-        return sorted({*_at_random(SHORTLIST, self._live), *self._machines_apart})
+        return sorted({*self._at_random(SHORTLIST), *self._machines_apart})
+
+    def _at_random(self, count: int) -> list[str]:
+        self._live_names = names = self._live_names or list(self._live)
+        return random.sample(names, count) if count < len(names) else names
 
     def _backlog_s(self, name: str) -> float:
         return self.sessions[name].backlog_s()
@@ -200,6 +204,7 @@ class Pool:
         self.machines = frozenset({*remembered, *(member.machine for member in listed.values())})
         now, recorded = time.monotonic(), {name for name in listed if listed[name].quarantined is not None}
         self._banned = {name: at for name, at in self._banned.items() if at > now and name not in recorded}
+        self._engine.route_to(listed.values())
         for name in self.sessions.keys() - listed.keys():
             self._end_session(self.sessions.pop(name))
         for name, member in listed.items():
@@ -208,16 +213,18 @@ class Pool:
                 self.sessions[name] = WorkerSession(member, tenants=session.tenants if session else {})
                 if session:
                     self._end_session(session)
-            else:
+                self._look_by(self.sessions[name], now)
+            elif session.member != member or session.answering != session.live:  # a ban may have ended
                 session.member = member
                 self._update_liveness(session)
         self._census = None
-        current = (each for each in listed.values() if each.protocol == PROTOCOL)
+        current = [each for _, each in sorted(listed.items()) if each.protocol == PROTOCOL]
+        sizes = Counter(each.machine for each in current if each.quarantined is None and not each.draining)
+        alike = max(sizes.values(), default=0) if len(self.machines) > 1 else 1
+        self.bearable_losses = max(0, sizes.total() - alike - 1)
         self._machines_apart = list({each.machine: each.name for each in current}.values())[:2]
-        addresses = [_address(listed[name]) for name in sorted(listed) if listed[name].protocol == PROTOCOL]
-        if addresses != self.homes.pool:
-            self.homes, self._addresses = Homes(addresses), _encode(addresses)
-            self._sides_changed = True
+        if self._membership.update(addresses := list(map(_address, current))):
+            self.homes, self._sides_changed = Homes(addresses), True
 
     def ban(self, name: str) -> None:
         self._banned[name] = time.monotonic() + 10
@@ -234,8 +241,6 @@ class Pool:
         now = time.monotonic()
         stalled_s = max(0.0, now - self._ticked_at - 0.3)  # for so long this process did not run
         self.lag_s, self._ticked_at = max(now - self._ticked_at - TICK_S, LAG_MEMORY * self.lag_s), now
-        silent = (each for each in self.sessions.values() if each.tried and not each.answering)
-        self._absent = tuple(_address(each.member) for each in islice(silent, MOST_ABSENT))
         if self._sides_changed:
             on_ring = (self.sessions[each.name] for each in self.homes.pool)
             missed = {each.member.name: dict(each.silent) for each in on_ring}
@@ -246,22 +251,36 @@ class Pool:
             self._heard_at = now
             for name in list(self._live):
                 self.send(name)
-        for session in self.sessions.values():
-            if not session.calls:
-                self._call_if_due(session)
-            elif stalled_s:
-                session.due_at += stalled_s + 0.2
-            elif now > session.due_at + grace_s and (session.answering or not session.tried):
+        for session in self.sessions.values() if stalled_s else ():
+            session.due_at += stalled_s + 0.2
+        while self._looks and self._looks[0][0] < now:
+            look_at, _, session = heapq.heappop(self._looks)
+            if look_at == session.look_at and self.sessions.get(session.member.name) is session:
+                session.look_at = math.inf
+                self._look(session, now, grace_s)
+
+    def _look(self, session: WorkerSession, now: float, grace_s: float) -> None:
+        """Calls a worker that is due a call, and takes one whose answer is overdue to be down."""
+        self._call_if_due(session)
+        if session.calls and (session.answering or not session.tried):
+            if now > session.due_at + grace_s:
                 session.answering, session.tried = False, True
                 self._update_liveness(session)
+            else:  # the grace may shrink meanwhile, but not below this
+                self._look_by(session, max(now, session.due_at + GRACE_S))
+
+    def _look_by(self, session: WorkerSession, when: float) -> None:
+        """So that a tick need not go through the whole pool."""
+        if when < session.look_at:
+            session.look_at = when
+            heapq.heappush(self._looks, (when, next(self._look_numbers), session))
 
     def _call_if_due(self, session: WorkerSession) -> None:
         now = time.monotonic()
-        if (
-            len(session.calls) >= MOST_CALLS
-            or (session.calls and not session.stale)
-            or now < session.retry_at
-        ):
+        if len(session.calls) >= MOST_CALLS or (session.calls and not session.stale):
+            return
+        if now < session.retry_at:
+            self._look_by(session, session.retry_at)
             return
         if session.member.protocol != PROTOCOL:
             session.tried = True
@@ -271,6 +290,7 @@ class Pool:
         if session.slow_until > now:  # so that it is soon seen to have recovered
             hold_s = min(hold_s / 4, SHORTEST_HOLD_S)
         session.due_at = min(session.due_at, now) if session.calls else now + hold_s
+        self._look_by(session, session.due_at + GRACE_S)
         session.stale = False
         session.sequence += 1
         name = session.member.name
@@ -279,8 +299,8 @@ class Pool:
         asked = (each.assignment_for(name, with_plan=each not in session.planned) for each in tenants)
         jobs, releases = tuple(filter(None, asked)), tuple(session.releases)
         session.releases.clear()
-        pool = b"" if session.pool is self._addresses else self._addresses
-        absent = self._absent if jobs else ()
+        pool = self._membership.changes_since(session.pool_version)
+        absent = tuple(itertools.islice(self._absent.values(), MOST_ABSENT)) if jobs else ()
         assignment = Assignment(
             self._run_id, session.sequence, hold_s, jobs, releases, pool=pool, absent=absent
         )
@@ -305,7 +325,6 @@ class Pool:
             if delay_s > 0 and session.connected:  # a report that came early says nothing about delays
                 self._timeout.observe(delay_s)
             session.due_at = time.monotonic() + self._hold_s
-            session.pool = assignment.pool or session.pool
             session.planned.update(tenants)
             self._take_report(session, report)
         finally:
@@ -317,12 +336,13 @@ class Pool:
     def _call_again(self, session: WorkerSession) -> None:
         if self.sessions.get(session.member.name) is session:
             self._call_if_due(session)
+            self._look_by(session, session.due_at + GRACE_S)
 
     def _take_report(self, session: WorkerSession, report: Report) -> None:
         name = session.member.name
         session.answering, session.failures, session.leaving = True, 0, report.draining
         session.loads, session.connected = report.loads, True
-        session.holdings = report.holdings
+        session.holdings, session.pool_version = report.holdings, report.pool_version
         for job in report.needs_plan:
             if job in session.tenants:
                 session.planned.discard(session.tenants[job])
@@ -356,26 +376,34 @@ class Pool:
         member = session.member
         banned = member.quarantined is not None or member.name in self._banned
         live = session.answering and not (banned or member.draining or session.leaving)
+        if session.answering:
+            self._absent.pop(member.name, None)
+        elif session.tried or session.failures:
+            self._absent[member.name] = _address(member)
         if live != session.live:
-            session.live, self._census = live, None
-            (self._live.add if live else self._live.discard)(member.name)
+            self._set_live(session, live)
             if live and session.tried:  # back from a silence, which may well come again
                 session.slow_until = time.monotonic() + SHORTEST_HOLD_S
             log.info("%s is %s", member.name, "live" if live else "not live")
             for tenant in list(session.tenants.values()):
                 tenant.worker_changed(member.name, up=live, for_good=banned)
 
+    def _set_live(self, session: WorkerSession, live: bool) -> None:
+        session.live, self._census, self._live_names = live, None, None
+        (self._live.add if live else self._live.discard)(session.member.name)
+        self._live_machines[machine := session.member.machine] += 1 if live else -1
+        if not self._live_machines[machine]:
+            del self._live_machines[machine]
+
     def _end_session(self, session: WorkerSession) -> None:
         """This run of the worker is over, and all that it held has gone with it."""
-        self._live.discard(session.member.name)
+        if session.live:
+            self._set_live(session, False)
+        self._absent.pop(session.member.name, None)
         for call in session.calls:
             call.cancel()
         for tenant in list(session.tenants.values()):
             tenant.worker_changed(session.member.name, up=False, for_good=True)
-
-
-def _at_random(count: int, names: set[str]) -> list[str]:
-    return random.sample(list(names), min(count, len(names)))
 
 
 def _address(member: Member) -> Address:

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from kinmul.protocol.tasks import Address, Message
+
 
 class Member(msgspec.Struct, frozen=True, kw_only=True):
     name: str
@@ -20,3 +22,12 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     # Only the ledger's record counts for these two, never the worker's own.
     quarantined: str | None = None  # the reason
     draining: bool = False
+
+
+class PoolChanges(Message, frozen=True):
+    """Brings a list of the pool's addresses up to `version`, from `since` or any version in between."""
+
+    since: int  # 0 if this is the whole list
+    version: int
+    joined: tuple[Address, ...] = ()  # or moved
+    left: tuple[str, ...] = ()

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
-PROTOCOL = 15  # raised whenever nodes of two versions could misunderstand each other
+PROTOCOL = 17  # raised whenever nodes of two versions could misunderstand each other
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 COMING_S = 40.0  # after which a task stops waiting for a piece that its source says is coming
@@ -168,7 +168,7 @@ class Assignment(Message, frozen=True):
     hold_s: float  # the longest that the worker may hold its report back
     jobs: tuple[JobAssignment, ...]
     releases: tuple[Release, ...] = ()  # if these are lost, the tiles go when the whole table is archived
-    pool: bytes = b""  # every worker's address, until this one has acknowledged it; it decides chunks' homes
+    pool: bytes = b""  # encoded `PoolChanges`, if this worker's list is behind; it decides chunks' homes
     absent: tuple[Address, ...] = ()  # workers that do not answer, which are not asked for inputs
 
 
@@ -187,6 +187,7 @@ class Report(Message, frozen=True):
     stalled: float = 0  # the share of recent time in which it could not run
     holdings: tuple[Holding, ...] = ()
     silent: tuple[tuple[str, float], ...] = ()  # workers that did not answer its probes, and when
+    pool_version: int = 0  # of its copy of this coordinator's list of workers
 
 
 class Confirm(Message, frozen=True):

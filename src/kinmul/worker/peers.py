@@ -14,6 +14,8 @@ GET /sample/SIZE
     200 with so many bytes, to test a link.
 GET /store-traffic
     The bytes that this worker has sent to the store, and those that the store has confirmed.
+
+The coordinators' calls come to the same port (`net/calls.py`).
 """
 
 import asyncio

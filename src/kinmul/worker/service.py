@@ -20,14 +20,14 @@ from kinmul.arithmetic import kernel
 from kinmul.check import trial
 from kinmul.config import Config
 from kinmul.data import chunks
-from kinmul.net import http, tls
+from kinmul.net import calls, http, tls
 from kinmul.planning.memory import MemoryBudget
 from kinmul.planning.pool import threads_for
+from kinmul.pool.membership import MembershipCopy
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import (
     PROTOCOL,
-    Address,
     Adopt,
     Assignment,
     Confirm,
@@ -68,7 +68,6 @@ SHORT_JOB_S = 5.0  # archiving yields to jobs with less work left. A longer one 
 STORE_DEADLINE_S = 45.0  # the bundled store takes 27 s to call an object rotten
 
 _decode_assignment = msgspec.msgpack.Decoder(Assignment).decode
-_decode_pool = msgspec.msgpack.Decoder(list[Address]).decode
 
 
 @dataclass
@@ -80,6 +79,7 @@ class Caller:
     report_by: float = 0  # even if no outcome is due
     told: Report = field(default_factory=Report)  # the last that it was sent
     news: asyncio.Event = field(default_factory=asyncio.Event)
+    pool: MembershipCopy = field(default_factory=MembershipCopy)
 
     def report_now(self) -> None:
         self.report_by = 0
@@ -123,9 +123,10 @@ class Worker:
         self._confirmations = confirming.Confirmations(self._equipment, self._config.worker.memory_bytes)
         self._derivations = Derivations(self._equipment)
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
-        self._server = _server(self._config, self._equipment)
-        port = await self._server.start(site.host, site.port)
         self._watch = watching.Watch(site.name, self._equipment.peers.probe)
+        actor = f"{site.name}/{secrets.token_hex(6)}"
+        self._server = _server(self._config, self._equipment, calls.Answerer(actor, self.handle))
+        port = await self._server.start(site.host, site.port)
         self._watching = asyncio.create_task(self._look_for_news())
         self._beating = asyncio.create_task(self._pulse.beat())
         self._expiry = asyncio.create_task(self._expire())
@@ -135,7 +136,7 @@ class Worker:
             host=site.host,
             port=port,
             pid=os.getpid(),
-            actor=f"{site.name}/{secrets.token_hex(6)}",
+            actor=actor,
             node_start=site.node_start,
             version=__version__,
             protocol=PROTOCOL,
@@ -194,15 +195,16 @@ class Worker:
 
     async def _sync(self, assignment: Assignment) -> Report:
         """Returns when there is an outcome to report, when a newer assignment comes, or after `hold_s`."""
-        caller = self._callers.setdefault(assignment.coordinator, Caller())
-        if assignment.pool:
-            self._equipment.inputs.homes = Homes(pool := _decode_pool(assignment.pool))
+        if (caller := self._callers.get(assignment.coordinator)) is None:
+            caller = self._callers[assignment.coordinator] = Caller()
+        if assignment.pool and caller.pool.apply(assignment.pool):
+            self._equipment.inputs.homes = Homes(pool := caller.pool.addresses)
             self._watch.see_pool(pool)
         for release in assignment.releases:  # also of an assignment that was overtaken
             self._equipment.tiles.release(release)
             self._former.release(release)
         if assignment.sequence <= caller.sequence:
-            return Report(draining=self._draining)
+            return Report(draining=self._draining, pool_version=caller.pool.version)
         caller.sequence, caller.called_at = assignment.sequence, time.monotonic()
         caller.report_by = caller.called_at + assignment.hold_s
         caller.news.set()
@@ -214,14 +216,15 @@ class Worker:
         )
         for job in self._jobs_of(assignment.coordinator).keys() - {each.job for each in assignment.jobs}:
             self._jobs.pop(job).drop()
-        if not needs_plan:
+        if not needs_plan and caller.pool.version:  # or it says at once what it lacks
             await self._wait_for_news(assignment, news)
         outcomes = tuple(
             o for job in self._jobs_of(assignment.coordinator).values() for o in job.outcomes.values()
         )
         caller.told, holdings = self._condition(assignment.coordinator), self._equipment.tiles.holdings()
         holdings += self._former.holdings()
-        return replace(caller.told, outcomes=outcomes, needs_plan=needs_plan, holdings=holdings)
+        own = {"outcomes": outcomes, "needs_plan": needs_plan, "pool_version": caller.pool.version}
+        return replace(caller.told, holdings=holdings, **own)
 
     def _condition(self, coordinator: str) -> Report:
         """What a report says beside the outcomes of that coordinator's own tasks."""
@@ -303,10 +306,11 @@ def _caches_beside(directory: Path) -> list[Path]:
     return [cache for cache in directory.parents[1].glob("*/*/cache") if cache.parent != directory]
 
 
-def _server(config: Config, equipment: Equipment) -> http.HttpServer:
+def _server(config: Config, equipment: Equipment, answerer: calls.Answerer) -> http.HttpServer:
     routes = peers.routes(equipment.inputs.answer, partial(gathering.own_answer, equipment), equipment.store)
     routes |= serving.routes(equipment.tiles)
-    return http.HttpServer(config.secrets.pool_key, tls.server_context(config), routes)
+    for_all, for_calls = tls.server_context(config), tls.control_context(config, server=True)
+    return http.HttpServer(config.secrets.pool_key, for_all, routes, {calls.ROUTE: answerer.serve}, for_calls)
 
 
 def _equip(config: Config, site: Site) -> Equipment:
