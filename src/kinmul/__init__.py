@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from kinmul.client.cohorts.cohort import Cohort
     from kinmul.client.connection import Client, connect
     from kinmul.client.job import Job
+    from kinmul.client.quality import Quality, qc
     from kinmul.client.records import JobReport, Provenance
     from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
     from kinmul.client.results.pairs import Pairs
@@ -28,6 +29,7 @@ __all__ = [
     "KinmulError",
     "Pairs",
     "Provenance",
+    "Quality",
     "Refused",
     "RelationshipMatrix",
     "SparseRelationshipMatrix",
@@ -39,6 +41,7 @@ __all__ = [
     "grm",
     "kinship",
     "multiply",
+    "qc",
     "verify",
 ]
 
@@ -50,6 +53,7 @@ _MODULES = {
     "JobReport": "records",
     "Pairs": "results.pairs",
     "Provenance": "records",
+    "Quality": "quality",
     "RelationshipMatrix": "results.grm",
     "SparseTable": "results.sparse",
     "SparseRelationshipMatrix": "results.grm",
@@ -59,6 +63,7 @@ _MODULES = {
     "grm": "analyses",
     "kinship": "analyses",
     "multiply": "analyses",
+    "qc": "quality",
     "verify": "verify.verification",
 }
 

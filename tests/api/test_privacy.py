@@ -185,6 +185,7 @@ def reads(cohort: str, job: str) -> list[tuple[str, str, dict[str, object]]]:
         ("POST", "/plans", {"a": cohort}),
         *(("GET", f"/jobs/{job}{part}", {}) for part in ("", "/timeline", "/manifest")),
         ("POST", f"/cohorts/{cohort}/counts", {"rows": None}),
+        ("POST", f"/cohorts/{cohort}/tallies", {"rows": None}),
         *(("POST", f"/jobs/{job}/{part}", {"chunks": [0]}) for part in ("urls", "bundle-urls", "tiles")),
         ("POST", f"/jobs/{job}/above", {"chunks": [0], "minimum": 0}),
     ]
@@ -349,6 +350,7 @@ def test_a_read_that_cannot_be_logged_is_not_served(cluster: Cluster, ann: Calle
         ("GET", f"/cohorts/{cohort}/labels", {}),
         ("GET", f"/jobs/{job}/manifest", {}),
         ("POST", f"/cohorts/{cohort}/counts", {"rows": None}),
+        ("POST", f"/cohorts/{cohort}/tallies", {"rows": None}),
         *(("POST", f"/jobs/{job}/{part}", {"chunks": [0]}) for part in ("urls", "bundle-urls", "tiles")),
         ("POST", f"/jobs/{job}/above", {"chunks": [0], "minimum": 0}),
         ("GET", f"/jobs/{job}/pairs", {}),

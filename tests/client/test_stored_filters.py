@@ -14,6 +14,7 @@ from kinmul.protocol import numbers
 from tests import matrices
 from tests.client.support import run
 from tests.cluster import running, wait_until
+from tests.genotypes import families
 from tests.genotypes.writers import study, variant_sites, write
 
 # Two input chunks, which the filters make into one.
@@ -68,6 +69,7 @@ def inputs(result):
     [
         {"keep": A.samples[3::2], "extract": [m.name for m in A.markers[::3]], "maf": 0.2, "geno": 0.03},
         {"keep": ["s149"], "geno": 0, "autosomes": True},
+        {"remove": A.samples[::7], "exclude": ["rs5"], "chr": "1,3-X", "mind": 0.02, "hwe": 0.1},
     ],
 )
 def test_a_stored_cohort_and_its_files_give_the_same_cohort_and_no_genotype_travels(
@@ -82,6 +84,49 @@ def test_a_stored_cohort_and_its_files_give_the_same_cohort_and_no_genotype_trav
     assert ours.model_dump(exclude={"steps"}) == theirs.model_dump(exclude={"steps"})
     assert [step for step in ours.steps if step.step != "stored"] == theirs.steps
     assert stored.filter(**options).id == derived.id, "the same choice takes no more room"
+
+
+def test_quality_control_of_a_colleagues_cohort_is_that_of_its_files_and_no_genotype_travels(
+    user, tmp_path, monkeypatch
+):
+    ann, bob, path = user("ann"), user("bob"), families.write(tmp_path / "a.bed", samples=2500, markers=700)
+    cohort = ann.upload(path, missing="pairwise")
+    with pytest.raises(kinmul.Refused, match="neither a file nor a stored cohort"):
+        kinmul.qc(cohort.id, bob)
+    cohort.share()
+    monkeypatch.delattr(Transfer, "_request")
+    options = {"remove": ["s3"], "mind": 0.05, "geno": 0.04, "hwe": 0.01}
+    ours = kinmul.qc(cohort.id, bob, **options).save(tmp_path / "stored")
+    theirs = kinmul.qc(path, **options).save(tmp_path / "files")
+    assert len(ours) == 7 and [each.read_text() for each in ours[:-1]] == [
+        each.read_text() for each in theirs[:-1]
+    ]
+    assert cohort.info.digest in ours[-1].read_text()
+    run(bob.env, "qc", cohort.id, "-o", tmp_path / "command", "--chr", "X")
+    assert [each.id for each in bob.cohorts() if each.info.user == bob.me().name] == [], "nothing is stored"
+
+    assert set(cohort.labels().pedigree) == set("MFUmfu")
+    assert set(cohort.filter(autosomes=True).labels().pedigree) == set("Uu"), (
+        "sexes are kept only for X and Y"
+    )
+    table = kinmul.multiply(cohort, mind=0.05, hwe=0.01, chr=1, missing="pairwise", client=bob)
+    assert "Samples with a missing call rate above 0.05" in table.provenance["methods"]
+    assert "Hardy-Weinberg P below 0.01" in table.provenance["methods"]
+
+
+def test_tallies_over_http(user, files, cluster):
+    client = user("ann")
+    cohort = client.upload(files[0], missing="pairwise")
+    url = f"{cluster.env['KINMUL_URL'].split(',')[0]}/v1/cohorts/{cohort.id}/tallies"
+
+    def post(**body):
+        return httpx.post(url, json=body, headers={"Authorization": f"Bearer {client.env['KINMUL_TOKEN']}"})
+
+    for name, code in (("heterozygous", 1), ("missing", 3)):
+        assert np.array_equal(numbers.from_text(post().json()[name], 150), (A.calls == code).sum(axis=1))
+    for weights in ([0], [-2] * 36_000, [2**30 + 1] * 36_000):
+        assert "each of the 36,000 markers" in post(weights=[numbers.to_text(weights)]).json()["message"]
+    assert post(rows=numbers.to_text([150])).status_code == 400
 
 
 def test_every_mix_of_files_and_a_colleagues_cohorts_aligns_alike_and_records_each_step(user, files):

@@ -46,7 +46,8 @@ def packed(path):
 def stored(path):
     text, size = labels.as_json(packed(path)), open_source(path).markers
     service = SimpleNamespace(call=lambda model, *_, **__: model.model_validate_json(text))
-    info = SimpleNamespace(id="c", name="flock", digest="", samples=4, markers=size, label_digests={})
+    info = SimpleNamespace(id="c", name="flock", digest="", samples=4, markers=size)
+    info.label_digests = packed(path).label_digests
     return open_stored(service, info, "refuse")
 
 

@@ -151,7 +151,8 @@ def test_a_stored_cohort_remembers_the_declaration(tmp_path):
     packed = labels.pack(labels_of(open_source(path)), 4, 10)
     assert labels.not_autosomal(packed) == 2
     service = SimpleNamespace(call=lambda model, *_, **__: model.model_validate_json(labels.as_json(packed)))
-    info = SimpleNamespace(id="c", name="pigs", digest="", samples=4, markers=10, label_digests={})
+    info = SimpleNamespace(id="c", name="pigs", digest="", samples=4, markers=10)
+    info.label_digests = packed.label_digests
     stored = open_stored(service, info, "refuse")
     assert read_source(stored, Reading(extract=["rs1", "rs2"])).markers == 2
     for option in "autosomes", "autosomes_if_known":

@@ -20,6 +20,7 @@ def for_data(job: str, cohort: str) -> list[Request]:
         ("GET", f"jobs/{job}/pairs", None),
         ("GET", f"cohorts/{cohort}/labels", None),
         ("POST", f"cohorts/{cohort}/counts", {"rows": None}),
+        ("POST", f"cohorts/{cohort}/tallies", {"rows": None}),
         ("PATCH", f"cohorts/{cohort}", {"shared": True}),
         ("POST", f"uploads/{cohort}/urls", {"chunks": [0]}),
         ("POST", "jobs", {"a": cohort, "b": cohort}),

@@ -9,9 +9,10 @@ from kinmul.cli import access, options
 from kinmul.cli.display import Terminal, bar, confirm, print_json, print_rows, remark
 from kinmul.client import facts
 from kinmul.client.connection import connect
+from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.patterns import in_pattern_order
 from kinmul.data.cohorts.reading import OPTIONS, Filters, Reading
-from kinmul.data.cohorts.sources import mostly_not_found, read_source
+from kinmul.data.cohorts.sources import read_source
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
 
@@ -31,7 +32,7 @@ def upload(
     client.me()
     with terminal.reading():
         source = read_source(in_pattern_order(files), reading)
-    if reading.keep is not None and (note := mostly_not_found([source])):
+    for note in mostly_not_found([source], reading):
         terminal.note(note)
     with terminal.uploading(source) as progress:
         cohort = client.upload(source, name, shared, progress=progress)

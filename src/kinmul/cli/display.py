@@ -1,15 +1,17 @@
 """Data goes to stdout; progress and remarks go to stderr."""
 
-import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 import rich.progress
 import typer
-from pydantic_core import to_json
 from rich.console import Console
 
+from kinmul.cli.messages import confirm as confirm
+from kinmul.cli.messages import print_json as print_json
+from kinmul.cli.messages import printable
+from kinmul.cli.messages import remark as remark
 from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.job import Job
 from kinmul.client.requests import Monitor
@@ -22,28 +24,13 @@ INTERRUPTED = 130
 _console = Console(stderr=True)
 
 
-def remark(text: str) -> None:
-    print(*map(_printable, text.split("\n")), sep="\n", file=sys.stderr)
-
-
-def print_json(answer: object) -> None:
-    print(to_json(answer, indent=2).decode())
-
-
-def confirm(text: str, answer: object, json: bool) -> None:
-    """Ends a command that prints no data: a message on stderr, and with --json the answer on stdout."""
-    remark(text)
-    if json:
-        print_json(answer)
-
-
 def print_facts(facts: Mapping[str, str]) -> None:
     print_rows([(f"{name}:", value) for name, value in facts.items()])
 
 
 def print_rows(rows: Iterable[Sequence[object]]) -> None:
     """Plain aligned columns, never wrapped or cut, so that IDs can be copied and piped."""
-    cells = [["-" if cell is None else _printable(str(cell)) for cell in row] for row in rows]
+    cells = [["-" if cell is None else printable(str(cell)) for cell in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
     for row in cells:
         print("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
@@ -116,8 +103,3 @@ def _bars() -> rich.progress.Progress:
         console=_console,
         redirect_stdout=False,
     )
-
-
-def _printable(text: str) -> str:
-    """Removes control characters, since names that other users chose could hold terminal escapes."""
-    return "".join(letter if letter.isprintable() else " " for letter in text)

@@ -49,7 +49,7 @@ def grm(
     paths = matrices.files(out, sparse=sparse is not None, format=format) if out else []
     if not (out or dry_run):
         raise typer.BadParameter("give the prefix of the files to write", param_hint="--out")
-    check_apart(paths, [files, reading.keep, reading.extract])
+    check_apart(paths, [files, *reading.list_files])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     request = request_grm(
         connect(),

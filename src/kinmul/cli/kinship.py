@@ -52,7 +52,7 @@ def kinship(
         check_unrelated(unrelated, one_cohort=b is None)
         if unrelated == out:
             raise typer.BadParameter("it names the same file as --out", param_hint="--unrelated")
-    check_apart([out, out and sidecar(out), unrelated], [a, b, reading.keep, reading.extract])
+    check_apart([out, out and sidecar(out), unrelated], [a, b, *reading.list_files])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     request = request_kinship(
         connect(), a, b, reading, computing, Terminal(), minimum=minimum, all_chromosomes=all_chromosomes

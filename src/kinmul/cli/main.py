@@ -18,6 +18,7 @@ from kinmul.errors import KinmulError, Refused
 
 # Each is a function or a `typer.Typer` in this folder, under the heading that --help shows it with.
 COMMANDS = {
+    "qc": ("qc:qc", "From files to results"),
     "kinship": ("kinship:kinship", "From files to results"),
     "grm": ("grm:grm", "From files to results"),
     "multiply": ("tables:multiply", "From files to results"),

@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal
 
 from typer import Argument, BadParameter, CallbackParam, Option
 
-from kinmul.data.cohorts.reading import OPTIONS, Reading
+from kinmul.data.cohorts.reading import LISTS, OPTIONS, Reading
 
 _READING = "Choosing samples and markers"
 _ALLOWING = "Allowing what is usually a mistake"
@@ -76,21 +76,21 @@ def keywords(reading: Reading) -> dict[str, Any]:
 
 
 def _parameter(name: str) -> inspect.Parameter:
-    declared, is_list = OPTIONS[name], "NameList" in str(OPTIONS[name].type)
+    declared, as_text = OPTIONS[name], dict.fromkeys(LISTS, Path | None) | {"chr": str | None}
     option = Option(
         f"--{name.replace('_', '-')}",
         help=declared.metadata["description"],
-        callback=_only_once if is_list else None,
+        callback=_only_once if name in as_text else None,
         rich_help_panel=_ALLOWING if name.startswith("allow_") else _READING,
     )
-    kind = Annotated[Path | None if is_list else declared.type, option]  # type: ignore[valid-type]
+    kind = Annotated[as_text.get(name, declared.type), option]  # type: ignore[valid-type]
     return inspect.Parameter(
         name, inspect.Parameter.POSITIONAL_OR_KEYWORD, default=declared.default, annotation=kind
     )
 
 
-def _only_once(param: CallbackParam, value: Path | None) -> Path | None:
+def _only_once(param: CallbackParam, value: Path | str | None) -> Path | str | None:
     """The parser would keep the last list, and drop the others without a word."""
     if sum(word.partition("=")[0] in param.opts for word in sys.argv[1:]) > 1:
-        raise BadParameter("it is given more than once; join the lists in one file")
+        raise BadParameter("it is given more than once; join the lists in one")
     return value

@@ -49,7 +49,7 @@ def multiply(
     elif not dry_run:
         raise typer.BadParameter("give the .zarr or .npy file to write", param_hint="--out")
     a, b = a_and_b(files, align=reading.align)
-    destinations.check_apart([out, out and destinations.sidecar(out)], [a, b, reading.keep, reading.extract])
+    destinations.check_apart([out, out and destinations.sidecar(out)], [a, b, *reading.list_files])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     asked = connect(), a, b, reading, computing, Terminal()
     request = request_table(*asked) if above is None else request_above(*asked, threshold=above)

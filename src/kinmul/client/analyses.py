@@ -138,10 +138,7 @@ def kinship(
     reading = Reading(missing=missing or Reading.missing, align=align, **options)
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
-        check_apart(
-            [Path(unrelated)],
-            [a, *(each for each in (reading.keep, reading.extract) if isinstance(each, str | os.PathLike))],
-        )
+        check_apart([Path(unrelated)], [a, *reading.list_files])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     request = request_kinship(
         client or connect(), a, b, reading, computing, Monitor(), minimum=min, all_chromosomes=all_chromosomes

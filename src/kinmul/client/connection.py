@@ -18,8 +18,9 @@ from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.client.transport.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, path_of, validated
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
-from kinmul.data.cohorts.sources import Genotypes, mostly_not_found, read_source
+from kinmul.data.cohorts.sources import Genotypes, read_source
 from kinmul.errors import Refused, Unavailable
 from kinmul.planning.plan import Scheme
 from kinmul.protocol import models
@@ -74,7 +75,7 @@ class Client:
         """
         reading = Reading(missing=missing or Reading.missing, autosomes=autosomes, **options)
         source = read_source(source, reading)
-        if reading.keep is not None and (note := mostly_not_found([source])):
+        for note in mostly_not_found([source], reading):
             warnings.warn(note, stacklevel=3)
         if isinstance(source, StoredSource):
             info = derive(self._service, source, name=name, shared=shared, progress=progress)

@@ -22,9 +22,9 @@ from kinmul.client.transport.service import validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data.chunks import chunk_count
 from kinmul.data.cohorts import files
+from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
-from kinmul.data.cohorts.sources import mostly_not_found
 from kinmul.errors import KinmulError, Refused
 from kinmul.planning.plan import Scheme
 from kinmul.protocol import models
@@ -161,13 +161,13 @@ def _request(
 
 def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor: Monitor) -> _Stored:
     client.me()  # a wrong address or token should show before the files are read
-    a, b = _resolve(client, a), None if b is None else _resolve(client, b)
+    a, b = resolve(client, a), None if b is None else resolve(client, b)
     given = [a] if b is None else [a, b]
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
     if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
         with monitor.reading():
             sources = read_inputs(a, b, reading)
-        if reading.keep is not None and (note := mostly_not_found(sources)):
+        for note in mostly_not_found(sources, reading):
             monitor.note(note)
         sides = [_unchanged(client, source) or source for source in sources]
     uploaded: list[Cohort] = []
@@ -237,7 +237,7 @@ def _upload(
             helper.shutdown(wait=bool(failures) and isinstance(failures[0], Refused))
 
 
-def _resolve(client: Client, named: Input) -> Input:
+def resolve(client: Client, named: Input) -> Input:
     """A string without a slash may name files or a stored cohort. One that names both is refused."""
     if isinstance(named, list | tuple) and len(named) == 1 and isinstance(named[0], str):
         named = named[0]

@@ -14,6 +14,8 @@ UNNAMED = "."  # as VCF writes it
 DECLARED = "chr-set"  # the step that records how many autosomes a file declares
 ABSENT = "absent"  # the step that records what --absent said of a file that has only variant sites
 COUNTS_FIRST = "counted-allele"  # the step that records that a frame names the allele which it counts
+# A pedigree's letters: M, F or U for a sample's sex, in lower case if a parent of it is listed.
+MALES, FEMALES, FOUNDERS = "Mm", "Ff", "MFU"
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
 HUMAN_AUTOSOMES = 22
 _AFTER_AUTOSOMES = {1: "X", 2: "Y", 3: "XY", 4: "MT"}  # PLINK 1 numbers them on from the last autosome
@@ -47,7 +49,7 @@ class Marker(NamedTuple):
     @property
     def place(self) -> tuple[str, int | str]:
         """The normalised chromosome, and the position. A marker without a position has its name there."""
-        return _normalised(self.chromosome), self.position or self.name
+        return normalised(self.chromosome), self.position or self.name
 
     @property
     def alleles(self) -> tuple[str, str]:
@@ -64,6 +66,12 @@ class SourceLabels:
     samples: list[str] | None = None
     families: list[str] | None = None
     markers: list[Marker] | None = None
+    pedigree: str | None = None  # a letter for each sample, unless all would be U
+
+    def of_samples(self, rows: Sequence[int]) -> "SourceLabels":
+        samples, families = (ids and [ids[row] for row in rows] for ids in (self.samples, self.families))
+        pedigree = self.pedigree and pedigree_of(map(self.pedigree.__getitem__, rows))
+        return SourceLabels(samples, families, self.markers, pedigree)
 
 
 class Step(NamedTuple):
@@ -74,6 +82,11 @@ class Step(NamedTuple):
     samples: int
     markers: int
     counts: dict[str, int]  # of what it left out or corrected
+
+
+def pedigree_of(letters: Iterable[str]) -> str | None:
+    text = "".join(letters)
+    return text if text.strip("U") else None
 
 
 def label_text(label: object) -> str:
@@ -105,7 +118,7 @@ def is_autosome(chromosome: str, autosomes: int | None = None) -> bool:
 
     As in plink2, the pseudo-autosomal XY, the unplaced 0 and contigs with other names count.
     """
-    name = _normalised(chromosome, autosomes)
+    name = normalised(chromosome, autosomes)
     other = name in ("X", "Y", "MT", "Z", "W") or name.partition(".")[0] in _OTHER_ACCESSIONS
     return not (other or is_beyond(name, autosomes))
 
@@ -212,8 +225,8 @@ def numbered_past_22(chromosomes: Iterable[str]) -> bool:
 def spelling(markers: Iterable[Marker], autosomes: int | None) -> Callable[[str], str]:
     """What normalises one cohort's chromosomes. 23 beside X is X, unless the cohort cannot be of people."""
     if autosomes:
-        return partial(_normalised, autosomes=autosomes)
-    return bare_name if any(map(is_not_human, {marker.chromosome for marker in markers})) else _normalised
+        return partial(normalised, autosomes=autosomes)
+    return bare_name if any(map(is_not_human, {marker.chromosome for marker in markers})) else normalised
 
 
 def places(*sides: Sequence[Marker], autosomes: int | None) -> list[list[tuple[str, int | str]]]:
@@ -225,13 +238,14 @@ def places(*sides: Sequence[Marker], autosomes: int | None) -> list[list[tuple[s
 def naming(sides: Iterable[Sequence[Marker]], autosomes: int | None) -> Callable[[str], str]:
     """As `spelling`, for several cohorts. Nor is 23 taken for X if one of them has both."""
     if autosomes:
-        return partial(_normalised, autosomes=autosomes)
+        return partial(normalised, autosomes=autosomes)
     written = [set(map(bare_name, {marker.chromosome for marker in side})) for side in sides]
-    twice = any(len(set(map(_normalised, side))) < len(side) for side in written)
-    return bare_name if twice or any(map(is_not_human, chain(*written))) else _normalised
+    twice = any(len(set(map(normalised, side))) < len(side) for side in written)
+    return bare_name if twice or any(map(is_not_human, chain(*written))) else normalised
 
 
-def _normalised(chromosome: str, autosomes: int | None = None) -> str:
+def normalised(chromosome: str, autosomes: int | None = None) -> str:
+    """Its bare name, with letters for the numbers that PLINK gives X, Y, XY and MT."""
     bare, last = bare_name(chromosome), autosomes or HUMAN_AUTOSOMES
     return _AFTER_AUTOSOMES.get(int(bare) - last, bare) if bare.isdecimal() and len(bare) < 10 else bare
 
@@ -246,5 +260,5 @@ def bare_name(chromosome: str) -> str:
 
 def _same(a: Marker, b: Marker, autosomes: int | None) -> bool:
     same_name = a.name == b.name or UNNAMED in (a.name, b.name)
-    here, there = ((_normalised(each.chromosome, autosomes), each.position or each.name) for each in (a, b))
+    here, there = ((normalised(each.chromosome, autosomes), each.position or each.name) for each in (a, b))
     return same_name and here == there and same_alleles(a.alleles, b.alleles)

@@ -15,10 +15,10 @@ from kinmul.errors import Refused
 
 SLAB_BYTES = 4 << 20
 
-# Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele, or are not to be read:
-# in PLINK, a negative position excludes a marker.
 NO_MARKERS = "has no markers, as a failed step may leave it; make it again, or leave it out"
 
+# Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele, or are not to be read:
+# in PLINK, a negative position excludes a marker.
 Flaw = Literal["multi_allelic", "fractional", "polyploid", "unscaled", "negative_position"]
 
 
@@ -44,6 +44,7 @@ class Panel:
     samples: list[str]
     families: list[str] | None
     slabs: Generator[Slab, None, None]
+    pedigree: str | None = None  # as in `SourceLabels`
 
 
 class Versions:

@@ -51,11 +51,11 @@ class Census:
 
     def require_human(self, name: str) -> None:
         """Refuses a cohort whose chromosomes are unlike people's."""
-        if sign := self._sign_of_another_species():
+        if sign := self.sign_of_another_species():
             why = f"{name} declares no species and {sign}, so kinmul cannot tell which are its autosomes"
             raise Refused("bad-input", f"{why}. {_REMEDY}")
 
-    def _sign_of_another_species(self) -> str | None:
+    def sign_of_another_species(self) -> str | None:
         counts, ends = self.counts, self._ends
         if strange := sorted(filter(is_not_human, counts)):
             return f"has a chromosome {strange[0]}"

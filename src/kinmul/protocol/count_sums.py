@@ -31,6 +31,21 @@ def checksum(cohort: str, counts: NDArray[np.integer], rows: NDArray[np.int64], 
     return total([*samples, _weighed(f"counts of {cohort}", counts.ravel(), 4 * marker)])
 
 
+def of_tallies(
+    cohort: str, weights: NDArray[np.int64], rows: NDArray[np.int64], tallies: NDArray[np.int64]
+) -> int:
+    """Of these samples' tallies, which are (lists, rows, 3). It depends on the weights that were used."""
+    seed = f"tallies of {cohort} by {blake3(weights.astype('<i4').tobytes()).hexdigest()}"
+    # Each sample has a last number 1, so that none can be left out. A weight's sum may have 53 bits.
+    values = np.column_stack([*(tallies & 0xFFFFFFFF), *(tallies >> 32), np.ones(len(rows), np.int64)])
+    ends, found = np.flatnonzero(np.diff(rows // _SLAB)) + 1, []
+    for some, own in zip(np.split(rows, ends), np.split(values, ends), strict=True):
+        spread = np.zeros((some[-1] + 1 - some[0], values.shape[1]), np.int64)
+        spread[some - some[0]] = own
+        found.append(_weighed(seed, spread.ravel(), int(some[0]) * values.shape[1]))
+    return total(found)
+
+
 def total(checksums: Iterable[int]) -> int:
     return sum(checksums) % (1 << 8 * BYTES)
 

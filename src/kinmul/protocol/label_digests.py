@@ -15,4 +15,6 @@ def of_labels(labels: models.Labels, markers_json: bytes | None = None) -> dict[
     digests = {"samples": of_ids(labels.samples, labels.families)}
     if labels.markers != models.Markers():
         digests["markers"] = digest(markers_json or labels.markers.model_dump_json().encode())
+    if labels.pedigree:
+        digests["pedigree"] = digest(labels.pedigree.encode())
     return digests

@@ -13,6 +13,7 @@ An error is a `Problem`, with the status that `STATUS` gives for its reason.
     GET    /v1/cohorts/{id or name}                    -> CohortInfo
     GET    /v1/cohorts/{id or name}/labels             -> Labels
     POST   /v1/cohorts/{id or name}/counts CountRequest -> Counts      of each marker's calls
+    POST   /v1/cohorts/{id or name}/tallies TallyRequest -> Tallies    of each sample's calls
     PATCH  /v1/cohorts/{id or name}       CohortChange -> CohortInfo
     DELETE /v1/cohorts/{id}                            -> 204
     POST   /v1/plans                      Submission   -> DryRun       accepts nothing
@@ -71,6 +72,7 @@ from kinmul.errors import Reason
 
 MAX_BATCH = 1024  # chunks in one request for URLs
 MAX_BUNDLE = 128  # tiles in one request for their contents
+MAX_TALLIED = 1 << 19  # samples in one request for their tallies
 MAX_WAIT_S = 30  # of one long poll
 ATTEMPT_HEADER = "Kinmul-Attempt"  # the same on all copies of one submission
 QUEUED_HEADER = "Kinmul-Queued"  # on a 503: the user's earlier requests are being served, so do not give up
@@ -187,6 +189,12 @@ class Step(RequestBody):
 class Labels(RequestBody):
     samples: Texts | None = None
     families: Texts | None = None
+    pedigree: str | None = Field(
+        default=None,
+        pattern="^[MFUmfu]*$",
+        exclude_if=lambda letters: letters is None,
+        description="A letter for each sample: M, F or U for its sex, in lower case if it is no founder.",
+    )
     markers: Markers = Markers()
     alignment: dict[str, object] | None = None  # what was matched, corrected and dropped
     sources: list[str] = Field(default=[], max_length=1000, fail_fast=True)  # file names
@@ -281,6 +289,22 @@ class CountRequest(RequestBody):
 class Counts(ResponseBody):
     counts: NumberList  # every marker's calls of 0 copies, then those of 1, of 2, and the missing ones
     checksum: str  # the workers', in hexadecimal; `protocol/count_sums.py` defines it
+
+
+class TallyRequest(RequestBody):
+    rows: NumberList | None = None  # up to MAX_TALLIED samples, in ascending order; None is all
+    # Each list has a weight from 0 to 2³⁰ for every marker, or -1 to skip it. By default one list of zeros.
+    weights: Annotated[list[NumberList], Field(min_length=1, max_length=3)] | None = None
+
+
+class Tallies(ResponseBody):
+    """Each has a number for every sample under the first list of weights, and then under each other."""
+
+    heterozygous: NumberList
+    missing: NumberList
+    weight_high: NumberList  # the weights of a sample's missing calls add up to 2³⁰ · high + low
+    weight_low: NumberList
+    checksum: str  # as in `Counts`
 
 
 class Derivation(RequestBody):

@@ -216,6 +216,7 @@ class CountCalls(Message, frozen=True):
     cohort: CohortFacts
     rows: bytes
     span: tuple[int, int] | None = None  # the first marker, a multiple of 4, and the one after the last
+    weights: tuple[bytes, ...] = ()  # with these, tally each sample instead (`data/tallies.py`)
 
 
 class Derive(Message, frozen=True):

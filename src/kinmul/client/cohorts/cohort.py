@@ -10,8 +10,9 @@ from kinmul.client import facts
 from kinmul.client.cohorts import deriving
 from kinmul.client.transport.service import ServiceConnection, path_of, validated
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.reading import Filters, Missing, Reading, with_options
-from kinmul.data.cohorts.sources import mostly_not_found, read_source
+from kinmul.data.cohorts.sources import read_source
 from kinmul.errors import Unavailable
 from kinmul.protocol import models
 
@@ -75,7 +76,7 @@ class Cohort:
         """
         reading = Reading(autosomes=autosomes, **options)
         chosen = cast(deriving.StoredSource, read_source(self._open("pairwise"), reading))
-        if reading.keep is not None and (note := mostly_not_found([chosen])):
+        for note in mostly_not_found([chosen], reading):
             warnings.warn(note, stacklevel=3)
         info = deriving.derive(self._service, chosen, name=name, shared=False, progress=progress)
         return Cohort(self._service, info)

@@ -5,21 +5,20 @@ into a new cohort, which is stored as an upload is.
 """
 
 import uuid
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
-from functools import cache, partial
+from dataclasses import dataclass
 
 import numpy as np
 
-from kinmul.arithmetic.kernel import Packed
 from kinmul.client.cohorts.upload import CONFIRMED_BYTES_S, abandon, has_labels, labels_of, with_labels
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, earlier_version, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing
-from kinmul.data.cohorts.source import Source, refuse_missing
+from kinmul.data.cohorts.source import refuse_missing
+from kinmul.data.cohorts.view import View
 from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
-from kinmul.data.packing import MISSING, ZEROS
+from kinmul.data.packing import MISSING
+from kinmul.data.tallies import WEIGHT_BITS, Weights
 from kinmul.errors import Corrupt, Refused
 from kinmul.protocol import count_sums, models, numbers, receipts
 from kinmul.protocol.numbers import Numbers
@@ -29,37 +28,34 @@ TRIES = 3  # at an upload whose staged chunks turn out to be lost or damaged
 
 
 @dataclass(frozen=True, kw_only=True)
-class StoredSource(Source):
-    """Some samples and markers of a stored cohort. It can be filtered, aligned and counted, but not read."""
+class StoredSource(View):
+    """Some samples and markers of a stored cohort."""
 
     parent: models.CohortInfo
-    rows: Numbers
-    columns: Numbers
-    swapped: Numbers  # 1 for each of `columns` that counts its other allele
-    counter: Callable[[Numbers], Numbers]  # counts all the parent's markers over these rows
-    parent_counts: Callable[[], Numbers]  # the same over `rows`, and only once
 
     @property
     def changed(self) -> bool:
         return self.steps[-1].step != "stored"
 
-    def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> "StoredSource":
-        added = np.array(columns) == ZEROS
-        turned = np.where(added, 0, self.swapped[list(columns)])
-        turned[np.flatnonzero(swapped)] ^= 1
-        chosen = np.where(added, ZEROS, self.columns[list(columns)])
-        return replace(super().take(columns), columns=chosen, swapped=turned)
 
-    def take_samples(self, rows: Sequence[int]) -> "StoredSource":
-        chosen = self.rows[list(rows)]
-        return replace(
-            super().take_samples(rows), rows=chosen, parent_counts=cache(partial(self.counter, chosen))
+class _Counted:
+    """A stored cohort, which workers count."""
+
+    def __init__(self, service: ServiceConnection, cohort: models.CohortInfo) -> None:
+        self._service, self._cohort, self.markers = service, cohort, cohort.markers
+        self._counts: dict[bytes, Numbers] = {}  # of all markers, by the rows that were counted
+
+    def count_codes(self, rows: Numbers, columns: Numbers) -> Numbers:
+        if (key := rows.tobytes()) not in self._counts:
+            some = None if len(rows) == self._cohort.samples else rows
+            self._counts[key] = count_calls(self._service, self._cohort, some)
+        return self._counts[key][columns]
+
+    def tally(self, rows: Numbers, weights: Weights) -> Numbers:
+        batches = np.split(rows, range(models.MAX_TALLIED, len(rows), models.MAX_TALLIED))
+        return np.concatenate(
+            [tally_calls(self._service, self._cohort, each, weights) for each in batches], 1
         )
-
-    def count_codes(self) -> Numbers:
-        counts = self.parent_counts()[self.columns]
-        counts[self.columns == ZEROS] = self.samples, 0, 0, 0
-        return np.where(self.swapped[:, None], counts[:, [2, 1, 0, MISSING]], counts)
 
 
 def fetch_labels(service: ServiceConnection, cohort: models.CohortInfo) -> models.Labels:
@@ -74,23 +70,18 @@ def open_stored(service: ServiceConnection, cohort: models.CohortInfo, missing: 
     labels = fetch_labels(service, cohort)
     earlier = (Step(**dict(step)) for step in labels.steps)
     stored = Step("stored", f"{cohort.id} (BLAKE3 {cohort.digest})", cohort.samples, cohort.markers, {})
-    counter = partial(count_calls, service, cohort)
-    return StoredSource(
+    return StoredSource.of(
+        _Counted(service, cohort),
+        np.arange(cohort.samples),
         name=f"cohort {cohort.name or cohort.id!r}",
-        samples=cohort.samples,
-        markers=cohort.markers,
-        read=_unreadable,
         missing=missing,
-        labels=SourceLabels(labels.samples, labels.families, _markers(labels.markers, cohort.markers)),
+        labels=SourceLabels(
+            labels.samples, labels.families, _markers(labels.markers, cohort.markers), labels.pedigree
+        ),
         files=tuple(labels.sources),
         report={what: count for what, count in (labels.alignment or {}).items() if isinstance(count, int)},
         steps=(*earlier, stored),
         parent=cohort,
-        rows=np.arange(cohort.samples),
-        columns=np.arange(cohort.markers),
-        swapped=np.zeros(cohort.markers, np.int64),
-        counter=counter,
-        parent_counts=cache(counter),
     )
 
 
@@ -104,11 +95,32 @@ def count_calls(
     answer = service.call(models.Counts, "POST", f"/cohorts/{cohort.id}/counts", asked, work_s=work_s)
     counts = numbers.from_text(answer.counts, 4 * cohort.markers).reshape(4, -1).T
     if f"{count_sums.checksum(cohort.digest, counts, rows):016x}" != answer.checksum:
-        raise Corrupt(
-            f"the counts of cohort {cohort.id} are not what the workers counted; try again, and tell the "
-            "operator, since a coordinator's memory may be faulty"
-        )
+        raise _miscounted(cohort)
     return counts
+
+
+def tally_calls(
+    service: ServiceConnection, cohort: models.CohortInfo, rows: Numbers, weights: Weights
+) -> Numbers:
+    """(lists, rows, 3), as workers have tallied these samples."""
+    asked = models.TallyRequest(rows=numbers.to_text(rows), weights=list(map(numbers.to_text, weights)))
+    path, work_s = f"/cohorts/{cohort.id}/tallies", _work_s(cohort, rows)
+    answer = service.call(models.Tallies, "POST", path, asked, work_s=work_s)
+    hets, missed, high, low = (
+        numbers.from_text(each, len(weights) * len(rows)).reshape(len(weights), len(rows))
+        for each in (answer.heterozygous, answer.missing, answer.weight_high, answer.weight_low)
+    )
+    tallies = np.stack([hets, missed, (high << WEIGHT_BITS) + low], axis=2)
+    if f"{count_sums.of_tallies(cohort.digest, weights, rows, tallies):016x}" != answer.checksum:
+        raise _miscounted(cohort)
+    return tallies
+
+
+def _miscounted(cohort: models.CohortInfo) -> Corrupt:
+    return Corrupt(
+        f"the counts of cohort {cohort.id} are not what the workers counted; try again, and tell the "
+        "operator, since a coordinator's memory may be faulty"
+    )
 
 
 def derive(
@@ -229,7 +241,3 @@ def _markers(lists: models.Markers, count: int) -> list[Marker] | None:
         alleles = [[allele or UNKNOWN_ALLELE for allele in given] for given in alleles]
     places = lists.chromosomes or blank, lists.positions or [0] * count
     return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))
-
-
-def _unreadable(lo: int, hi: int) -> Packed:
-    raise Refused("bad-input", "a stored cohort's genotypes stay in the service; name its files instead")

@@ -6,10 +6,11 @@ from dataclasses import replace
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.data.cohorts import absent, files
 from kinmul.data.cohorts.alignment import match
+from kinmul.data.cohorts.frequencies import filter_by_calls
+from kinmul.data.cohorts.name_lists import read_lists, refuse_borrowed_lines
 from kinmul.data.cohorts.reading import Reading
-from kinmul.data.cohorts.selection import read_lists, refuse_borrowed_lines
 from kinmul.data.cohorts.source import Source
-from kinmul.data.cohorts.sources import Genotypes, filter_markers, read_source
+from kinmul.data.cohorts.sources import Genotypes, read_source
 
 Input = Genotypes | Cohort
 
@@ -17,7 +18,7 @@ Input = Genotypes | Cohort
 def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
     """Filters and matches files and stored cohorts alike. Those that do not match are refused unsent."""
     sides = [a] if b is None or _same(a, b) else [a, b]
-    each = replace(read_lists(reading), align=reading.align and len(sides) == 2, geno=None, maf=None)
+    each = replace(read_lists(reading).by_calls(), align=reading.align and len(sides) == 2)
 
     def open_side(side: Input) -> Source:
         if isinstance(side, Cohort):
@@ -32,7 +33,7 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
         if each.align:
             opened = list(absent.settle_sites(opened[0], opened[1], each))
         opened = list(match(*opened, align=each.align, allow_marker_loss=reading.allow_marker_loss))
-    return filter_markers(opened, reading)
+    return filter_by_calls(opened, reading)
 
 
 def _same(a: Input, b: Input) -> bool:

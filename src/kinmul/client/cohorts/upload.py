@@ -14,6 +14,7 @@ from pathlib import Path
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress, Transfer, in_parallel
 from kinmul.data import chunks
+from kinmul.data.cohorts.chromosomes import needed_pedigree
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, models
@@ -36,8 +37,7 @@ def upload(
 
 
 def has_labels(cohort: models.CohortInfo, labels: models.Labels) -> bool:
-    """An earlier service gives no digests."""
-    return not cohort.label_digests or cohort.label_digests == label_digests.of_labels(labels)
+    return cohort.label_digests == label_digests.of_labels(labels)
 
 
 def with_labels(
@@ -199,6 +199,7 @@ def labels_of(source: Source) -> models.Labels:
         models.Labels,
         samples=labels.samples,
         families=labels.families,
+        pedigree=needed_pedigree(source),
         markers=markers,
         alignment=source.report or None,
         sources=list(source.files),

@@ -15,12 +15,13 @@ from typing import BinaryIO, TextIO
 import numpy as np
 
 from kinmul import disks
-from kinmul.client.transport.transfer import in_parallel
 from kinmul.data.cohorts import files
+from kinmul.data.threads import in_order
 from kinmul.errors import Refused
 
 ZARR_METADATA = "zarr.json"
 GZIP_LEVEL = 1
+_SYNCS = 16  # files that are synced at once
 _MOST_LINKS = 40  # that Linux follows
 _MATRIX_PARTS = (".grm.bin", ".grm.N.bin", ".grm.sp", ".grm.txt", ".grm.txt.gz", ".grm.id", ".grm.json")
 
@@ -129,7 +130,8 @@ def together(*paths: Path, finish: Callable[[], None] = lambda: None) -> Iterato
         yield drafts
         with _turn(paths[-1]):
             finish()
-            list(in_parallel(disks.sync, [each for draft in drafts for each in (*draft.rglob("*"), draft)]))
+            written = [each for draft in drafts for each in (*draft.rglob("*"), draft)]
+            list(in_order(disks.sync, written, _SYNCS))
             main, draft = paths[0], drafts[0]
             if (paths[1:] and main.is_file()) or (draft.is_dir() and main.is_dir()):
                 main.rename(draft.with_name("replaced"))

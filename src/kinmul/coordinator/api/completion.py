@@ -37,6 +37,7 @@ class _Markers(msgspec.Struct, forbid_unknown_fields=True):
 class _Labels(msgspec.Struct, forbid_unknown_fields=True):
     samples: list[str] | None = None
     families: list[str] | None = None
+    pedigree: str | None = None
     markers: _Markers = msgspec.field(default_factory=_Markers)
     alignment: msgspec.Raw = msgspec.field(default_factory=lambda: msgspec.Raw(b"null"))
     sources: list[str] = []

@@ -8,6 +8,7 @@ from kinmul.coordinator.cohorts.deriving import refuse_too_many_markers
 from kinmul.coordinator.service import Caller, Reference, Served
 from kinmul.data.chunks import chunk_count, chunk_rows
 from kinmul.data.packing import ZEROS
+from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED, WEIGHT_BITS
 from kinmul.errors import Refused
 from kinmul.ledger.records.cohorts import UploadRecord
 from kinmul.planning.plan import CohortFacts
@@ -31,6 +32,48 @@ async def count_calls(
     counts = await service.runner.deriver.count(user.name, cohort, rows, checksums=checksums)
     text = await service.aside(numbers.to_text, counts.T)
     return models.Counts(counts=text, checksum=f"{count_sums.total(checksums):016x}")
+
+
+@router.post("/cohorts/{reference}/tallies")
+async def tally_calls(
+    reference: Reference, asked: models.TallyRequest, user: Caller, service: Served
+) -> models.Tallies:
+    """Counts each sample's heterozygous calls and its missing calls. Two machines must agree."""
+    cohort = (await read_cohort(service, user.name, reference)).facts
+    refuse_too_many_markers(cohort)
+    rows, weights = await service.aside(_to_tally, asked, cohort)
+    return await service.aside(
+        _tallies, *await service.runner.deriver.tally(user.name, cohort, rows, weights)
+    )
+
+
+def _to_tally(asked: models.TallyRequest, cohort: CohortFacts) -> tuple[Numbers, tuple[bytes, ...]]:
+    rows = None if asked.rows is None else _rows(asked.rows, cohort)
+    if (count := cohort.samples if rows is None else len(rows)) > models.MAX_TALLIED:
+        raise Refused(
+            "bad-input",
+            f"one request tallies at most {models.MAX_TALLIED:,} samples, not {count:,}; list fewer `rows`",
+        )
+    lists = [numbers.from_text(each, cohort.markers) for each in asked.weights or ()]
+    for weights in lists:
+        if len(weights) != cohort.markers or weights.min() < SKIPPED or weights.max() > 1 << WEIGHT_BITS:
+            raise Refused(
+                "bad-input",
+                f"give each of the {cohort.markers:,} markers -1, or a weight up to 2^{WEIGHT_BITS}",
+            )
+    frames = tuple(map(numbers.compress, lists or [np.zeros(cohort.markers, np.int64)]))
+    return np.arange(count) if rows is None else rows, frames
+
+
+def _tallies(found: Numbers, checksum: int) -> models.Tallies:
+    high, low = np.divmod(found[..., WEIGHED], 1 << WEIGHT_BITS)
+    return models.Tallies(
+        heterozygous=numbers.to_text(found[..., HETS]),
+        missing=numbers.to_text(found[..., MISSED]),
+        weight_high=numbers.to_text(high),
+        weight_low=numbers.to_text(low),
+        checksum=f"{checksum:016x}",
+    )
 
 
 # With `receipts`, a caller can catch a coordinator that changed its choice; the cost was not measured. It is

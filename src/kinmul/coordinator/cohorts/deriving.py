@@ -94,6 +94,25 @@ class Deriver:
             await self._for_each(count_some, list(corners), at_once)
         return total
 
+    async def tally(
+        self, user: str, cohort: CohortFacts, rows: Numbers, weights: tuple[bytes, ...]
+    ) -> tuple[Numbers, int]:
+        """(lists, rows, 3): these samples' tallies (`data/tallies.py`), and the workers' checksum of them."""
+        step, checksums = _counted_rows(len(rows), cohort.markers, self._pool.live_count), list[int]()
+
+        async def tally_some(at: int) -> None:
+            some, part = rows[at : at + step], total[:, at : at + step]
+            request = CountCalls(cohort, numbers.compress(some), weights=weights)
+            answer = await self._agreed("count", lambda _: request, _read_bytes(cohort, some))
+            part[:] = np.frombuffer(answer, "<i8", part.size).reshape(part.shape)
+            checksums.append(int.from_bytes(answer[-count_sums.BYTES :]))
+
+        async with self._user_turns[user]:
+            total = np.zeros((len(weights), len(rows), 3), np.int64)
+            at_once = max(2, ANSWERS_BYTES // sum(map(len, weights)))
+            await self._for_each(tally_some, range(0, len(rows), step), at_once)
+        return total, count_sums.total(checksums)
+
     async def derive(self, user: str, requests: Sequence[Derive], *, stage: bool = True) -> list[str]:
         """Stages these chunks, and returns the workers' answers. The completion checks what was staged.
 

@@ -1,7 +1,7 @@
 """A cohort's labels: checked and packed for the ledger, and compared before two cohorts are multiplied."""
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sized
 from itertools import repeat
 from typing import Any
 
@@ -41,7 +41,8 @@ _BLANKS = {
 
 
 def pack(labels: models.Labels, samples: int, markers: int) -> PackedLabels:
-    _check_lengths({"samples": labels.samples, "families": labels.families}, samples, "samples")
+    of_each_sample = {"samples": labels.samples, "families": labels.families, "pedigree": labels.pedigree}
+    _check_lengths(of_each_sample, samples, "samples")
     _check_lengths(dict(labels.markers), markers, "markers")
     texts = (entries for name, entries in labels.markers if name != "positions")
     refuse_control_characters(labels.samples, labels.families, *texts)
@@ -128,7 +129,7 @@ def _markers(packed: PackedLabels) -> models.Markers:
     return models.Markers.model_validate_json(zlib.decompress(packed.marker_labels))
 
 
-def _check_lengths(lists: dict[str, list[Any] | None], count: int, what: str) -> None:
+def _check_lengths(lists: Mapping[str, Sized | None], count: int, what: str) -> None:
     for name, entries in lists.items():
         if entries is not None and len(entries) != count:
             raise Refused("bad-input", f"the cohort has {count:,} {what}, but {len(entries):,} in {name!r}")

@@ -10,7 +10,11 @@ from kinmul.ledger.records.tables import TableRecord
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol import models
 
-_FILTERS = {"geno": "a missing call rate above {}", "maf": "a minor allele frequency below {}"}
+_FILTERS = {
+    "geno": "a missing call rate above {}",
+    "hwe": "an exact Hardy-Weinberg P below {}",
+    "maf": "a minor allele frequency below {}",
+}
 _SCREENED = (
     "Pairs were screened by one product, with a bound that loses none, and the remaining pairs were counted "
     "exactly from their genotypes."
@@ -68,7 +72,9 @@ def _inputs(*sides: models.Labels) -> str:
         for step in side.steps
         if step.step in _FILTERS
     )
-    sentences = [f"Markers with {' or '.join(filters)} were left out."] if filters else []
+    rates = dict.fromkeys(step.value for side in sides for step in side.steps if step.step == "mind")
+    sentences = [f"Samples with a missing call rate above {rate} were left out." for rate in rates]
+    sentences += [f"Markers with {' or '.join(filters)} were left out."] if filters else []
     if any((step.step, step.value) == ("absent", "ref") for side in sides for step in side.steps):
         sentences.append("Sites absent from a file of variant calls were taken as homozygous reference.")
     if any(side.alignment for side in sides):

@@ -9,7 +9,7 @@ import inspect
 import os
 import textwrap
 from collections.abc import Callable, Collection
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from functools import wraps
 from numbers import Real
 from typing import Literal, ParamSpec, TypedDict, TypeVar, get_args
@@ -18,8 +18,12 @@ from kinmul.errors import Refused
 
 Location = str | os.PathLike[str]
 Names = Location | Collection[str]  # a file that lists them, or the names themselves
+Chromosomes = str | int | Collection[str | int]
 Missing = Literal["refuse", "pairwise"]
 Absent = Literal["ref", "missing"]
+
+LISTS = ("keep", "remove", "extract", "exclude")
+BY_CALLS = {"mind": 1, "geno": 1, "hwe": 1, "maf": 0.5}  # in plink2's order, each with its largest value
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -62,15 +66,24 @@ class Reading:
     keep: Names | NameList | None = _option(
         None, "The samples to use: a file of their IDs as PLINK takes it, or in Python a list."
     )
+    remove: Names | NameList | None = _option(None, "The samples to leave out, listed in the same way.")
     extract: Names | NameList | None = _option(
         None, "The markers to use: a file of their names, or in Python a list."
+    )
+    exclude: Names | NameList | None = _option(None, "The markers to leave out, listed in the same way.")
+    chr: Chromosomes | None = _option(None, "The chromosomes to use, such as 1-22,X.")
+    mind: float | None = _option(None, "Leave out samples that lack more than this share of their calls.")
+    geno: float | None = _option(
+        None, "Leave out markers at which more than this share of the samples used have no call."
+    )
+    hwe: float | None = _option(
+        None, "Leave out markers whose P in the founders' exact Hardy-Weinberg test is below this."
     )
     maf: float | None = _option(
         None, "Leave out markers whose minor allele frequency among the samples used is below this."
     )
-    geno: float | None = _option(
-        None, "Leave out markers at which more than this share of the samples used have no call."
-    )
+    # Use it for a pedigree with few founders. Relatives make the test too strict.
+    nonfounders: bool = _option(False, "Take every sample for a founder, also if its parents are listed.")
     # Use it if rounded calls are good enough for the study.
     hard_calls: bool = _option(False, "Use GT, or a .pgen's hard calls, in files that also have dosages.")
     # Use it if such markers are few; in an imputed file they are not.
@@ -81,6 +94,8 @@ class Reading:
     autosomes: bool = _option(False, "Leave out X, Y and MT.")
     # Like `autosomes`, but it accepts an input that names no chromosomes. Kinship and grm set it.
     autosomes_if_known: bool = False
+    # The genotypes will only be counted, so .bed files need not be turned into rows. Quality control sets it.
+    only_counted: bool = False
     # Losing over half usually means the wrong files: with a tenth of the markers, 63 pairs looked related
     # instead of 5. Use it if so small a panel is meant.
     allow_marker_loss: bool = _option(
@@ -96,15 +111,25 @@ class Reading:
     def __post_init__(self) -> None:
         if self.absent not in (None, *get_args(Absent)):
             raise Refused("bad-input", f"absent is 'ref' or 'missing', not {self.absent!r}")
-        for option, value, most in (("--maf", self.maf, 0.5), ("--geno", self.geno, 1)):
+        for option, most in BY_CALLS.items():
+            value = getattr(self, option)
             if value is not None and not (isinstance(value, Real) and 0 <= float(value) <= most):
-                raise Refused("bad-input", f"{option} is a share from 0 to {most}, not {value!r}")
+                raise Refused("bad-input", f"--{option} is a share from 0 to {most}, not {value!r}")
 
     @property
     def filters(self) -> bool:
         """Whether any option could change a stored cohort."""
-        choices = self.keep, self.extract, self.maf, self.geno
+        choices = (getattr(self, option) for option in (*LISTS, *BY_CALLS, "chr"))
         return self.align or self.autosomes or self.autosomes_if_known or any(c is not None for c in choices)
+
+    @property
+    def list_files(self) -> list[Location]:
+        """The files that list samples or markers, which no output may replace."""
+        return [each for option in LISTS if isinstance(each := getattr(self, option), str | os.PathLike)]
+
+    def by_calls(self, *options: str) -> "Reading":
+        """The same, but of the filters that need the calls only these."""
+        return replace(self, **{option: None for option in BY_CALLS if option not in options})  # type: ignore[arg-type]
 
     def refuse_loss(self, kept: int, total: int, what: str, remedy: str) -> None:
         """Losing most markers usually means that the inputs are not what the user takes them for."""
@@ -123,9 +148,15 @@ class Filters(TypedDict, total=False):
     """The keywords that choose from a stored cohort."""
 
     keep: Names | None
+    remove: Names | None
     extract: Names | None
-    maf: float | None
+    exclude: Names | None
+    chr: Chromosomes | None
+    mind: float | None
     geno: float | None
+    hwe: float | None
+    maf: float | None
+    nonfounders: bool
     allow_marker_loss: bool
 
 

@@ -8,14 +8,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
-from kinmul.data.chunks import CHUNK_BYTES, MAX_MARKERS, chunk_rows
+from kinmul.data.chunks import CHUNK_BYTES, MAX_MARKERS, chunk_rows, row_bytes
 from kinmul.data.cohorts.reading import Missing
 from kinmul.data.labels import SourceLabels, Step
 from kinmul.data.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
+from kinmul.data.tallies import RowTallier, Weights
 from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import Refused
 
 T = TypeVar("T")
+_BAND_ROWS, _BAND_CHUNKS = 200, 4
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -92,18 +94,25 @@ class Source:
             parts = [self.read(int(each[0]), int(each[-1]) + 1)[each - each[0]] for each in groups]
             return np.concatenate(parts) if parts else self.read(0, 0)
 
-        samples, families = (
-            ids and [ids[row] for row in rows] for ids in (self.labels.samples, self.labels.families)
-        )
-        labels = replace(self.labels, samples=samples, families=families)
-        return replace(self, samples=len(rows), read=read, labels=labels)
+        return replace(self, samples=len(rows), read=read, labels=self.labels.of_samples(rows))
 
     def count_codes(self) -> NDArray[np.int64]:
         """(markers, 4): how many samples have 0, 1 or 2 copies at each marker, and how many have no call."""
         total = np.zeros((self.markers, 4), np.int64)
-        for counts in self.each_chunk(count_by_marker, self.spans()):
+        for counts in self._in_bands(lambda rows: count_by_marker(rows, self.markers)):
             total += counts
         return total
+
+    def tally(self, weights: Weights) -> NDArray[np.int64]:
+        """(lists, samples, 3): a tally, as `data/tallies.py` defines it, for each list of weights."""
+        return np.concatenate(list(self._in_bands(RowTallier(weights))), axis=1)
+
+    def _in_bands(self, work: Callable[[Packed], T]) -> Iterator[T]:
+        """Takes several chunks at a time if they have few rows, since some work is per marker."""
+        step = chunk_rows(self.markers) * min(_BAND_CHUNKS, -(-_BAND_ROWS // chunk_rows(self.markers)))
+        spans = ((lo, min(lo + step, self.samples)) for lo in range(0, self.samples, step))
+        threads = threads_for(2 * step * row_bytes(self.markers) + 100 * self.markers)
+        return in_order(lambda span: work(self.read(*span)), spans, threads)
 
     def after(self, step: str, value: str, counts: dict[str, int]) -> Self:
         """Notes the step that has just given the source its present size."""

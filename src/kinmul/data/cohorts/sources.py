@@ -3,20 +3,18 @@
 import os
 from collections.abc import Sequence
 from dataclasses import replace
-from fractions import Fraction
 from pathlib import Path
 from typing import Any, cast
 
-import numpy as np
-
 from kinmul.data.cohorts import absent, duplicates, files
-from kinmul.data.cohorts.frequencies import called_enough, common_enough
+from kinmul.data.cohorts.frequencies import filter_by_calls
 from kinmul.data.cohorts.reading import Location, Reading
-from kinmul.data.cohorts.selection import Selection, read_panels, short_name
+from kinmul.data.cohorts.selection import BedView, Selection, read_panels, short_name
 from kinmul.data.cohorts.source import Source
+from kinmul.data.cohorts.view import View
 from kinmul.data.formats import frames, npy
 from kinmul.data.formats.arrays import ArrayRows, Matrix, in_memory
-from kinmul.data.labels import COUNTS_FIRST, SourceLabels, Step, recorded_autosomes, refuse_control_characters
+from kinmul.data.labels import COUNTS_FIRST, SourceLabels, recorded_autosomes, refuse_control_characters
 from kinmul.data.panel import Versions
 from kinmul.errors import Refused
 
@@ -35,7 +33,7 @@ def read_source(genotypes: Genotypes, reading: Reading) -> Source:
     to its end here, into a scratch file. A Source was checked when it was opened, and is not checked again.
     """
     if isinstance(genotypes, Source):
-        return filter_markers([_select(genotypes, reading)], reading)[0]
+        return filter_by_calls([_select(genotypes, reading)], reading)[0]
     given = genotypes if isinstance(genotypes, list | tuple) else [genotypes]
     locations = [location for location in given if isinstance(location, str | os.PathLike)]
     if locations and len(locations) == len(given):
@@ -46,23 +44,9 @@ def read_source(genotypes: Genotypes, reading: Reading) -> Source:
     if source.labels.markers and not (reading.allow_duplicate_markers or reading.align):
         autosomes = recorded_autosomes(source.steps)
         duplicates.refuse_repeated_markers(source.name, source.labels.markers, autosomes)
-    return filter_markers([absent.settle_calls(source, reading)], reading)[0]
-
-
-def mostly_not_found(sources: Sequence[Source]) -> str | None:
-    """A list may well cover other cohorts too, so as in plink2 this is not refused."""
-    steps = [[step for step in source.steps if step.step == "keep"][-1] for source in sources]
-    by_family = all(source.labels.families for source in sources)
-    kept = {  # a sample may be in both cohorts
-        ids
-        for labels in (source.labels for source in sources)
-        for ids in zip(labels.samples or (), *[labels.families or ()] * by_family, strict=True)
-    }
-    found = max(len(kept), *(step.samples for step in steps))
-    listed = max(step.samples + step.counts.get("samples_not_found", 0) for step in steps)
-    if 2 * found >= listed:
-        return None
-    return f"--keep lists {listed:,} samples, and only {found:,} were found. Check its FIDs and IIDs."
+    if not reading.only_counted:
+        source = absent.settle_calls(source, reading)
+    return filter_by_calls([source], reading)[0]
 
 
 def _read_files(paths: list[Path], reading: Reading) -> Source:
@@ -79,18 +63,18 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
             f"{name} has the chromosome {quoted} in quotes, where X could pass for an autosome; "
             "write the file without them (in R, with `quote = FALSE`)",
         )
-    source = Source(
-        name=name,
-        samples=rows.samples,
-        markers=rows.markers,
-        read=rows.packed,
-        missing=reading.missing,
-        labels=labels,
-        files=tuple(path.name for path in paths),
-        report={what: count for step in steps for what, count in step.counts.items()},
-        steps=tuple(steps),
-        left_out=left_out,
-    )
+    described: dict[str, Any] = {
+        "name": name,
+        "missing": reading.missing,
+        "labels": labels,
+        "files": tuple(path.name for path in paths),
+        "report": {what: count for step in steps for what, count in step.counts.items()},
+        "steps": tuple(steps),
+        "left_out": left_out,
+    }
+    if isinstance(rows, BedView):
+        return View.of(rows.whole, rows.rows, **described)
+    source = Source(samples=rows.samples, markers=rows.markers, read=rows.packed, **described)
     return _select(source.after("read", short_name(paths), {}), reading) if arrays else source
 
 
@@ -118,7 +102,10 @@ def _select(source: Source, reading: Reading) -> Source:
     samples, markers = source.labels.samples, source.labels.markers or []
     for option, asked, possible, needed in (
         ("--keep", reading.keep is not None, samples, "sample IDs"),
+        ("--remove", reading.remove is not None, samples, "sample IDs"),
         ("--extract", reading.extract is not None, markers, "marker names"),
+        ("--exclude", reading.exclude is not None, markers, "marker names"),
+        ("--chr", reading.chr is not None, markers and markers[0].chromosome, "chromosomes"),
         ("--autosomes", reading.autosomes, markers and markers[0].chromosome, "chromosomes"),
     ):
         if asked and not possible:
@@ -126,9 +113,9 @@ def _select(source: Source, reading: Reading) -> Source:
     if not reading.filters:
         return source
     selection = Selection(reading, recorded_autosomes(source.steps))
-    rows = selection.choose_samples(samples, source.labels.families, source.name) if samples else None
+    rows = selection.choose_samples(source.labels, source.name) if samples else None
     columns = selection.choose_markers(markers, {}, source.name)
-    selection.refuse_unknown_species(source.name)
+    selection.refuse_unknown(source.name)
     source = source.noting(selection.steps(source.samples, source.markers))
     if rows is not None and len(rows) < source.samples:
         source = source.take_samples(rows)
@@ -150,31 +137,3 @@ def _as_array(rows: object) -> Matrix:
         raise Refused(
             "bad-input", f"a cohort is a path or a matrix of samples by markers: {error}"
         ) from error
-
-
-def filter_markers(sources: Sequence[Source], reading: Reading) -> list[Source]:
-    """`sources` have the same markers, and keep the same.
-
-    So their samples are counted together, as plink2 would count them in the merged cohort.
-    """
-    if reading.geno is None and reading.maf is None:
-        return list(sources)
-    counts = np.sum([source.count_codes() for source in sources], axis=0)
-    kept = np.ones(len(counts), bool)
-    steps = []
-    for option, threshold, test, reason in (
-        ("geno", reading.geno, called_enough, "dropped_often_missing"),
-        ("maf", reading.maf, common_enough, "dropped_rare"),
-    ):
-        if threshold is not None:
-            before = int(kept.sum())
-            kept &= test(counts, Fraction(str(float(threshold))))
-            left = int(kept.sum())
-            steps.append(
-                Step(option, float(threshold), 0, left, {reason: before - left} if left < before else {})
-            )
-    columns = np.flatnonzero(kept).tolist()
-    return [
-        source.noting(step._replace(samples=source.samples) for step in steps).take(columns)
-        for source in sources
-    ]

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
 from kinmul.data.formats.marker_lists import read_markers
-from kinmul.data.formats.sample_lists import read_samples
+from kinmul.data.formats.sample_lists import People, read_samples
 from kinmul.data.labels import Marker
 from kinmul.data.native import library
 from kinmul.data.packing import LOW_BITS, unpack
@@ -23,13 +23,12 @@ _TELLING_MARKERS = 20  # with fewer, a sample may well have two copies of allele
 
 
 def read(path: Path) -> Panel:
-    families, samples = read_samples(path.with_suffix(".fam"))
-    return labelled(path, samples, families, read_markers(path.with_suffix(".bim"))[1])
+    return labelled(path, read_samples(path.with_suffix(".fam")), read_markers(path.with_suffix(".bim"))[1])
 
 
-def labelled(path: Path, samples: list[str], families: list[str] | None, markers: list[Marker]) -> Panel:
-    _check(path, len(samples), len(markers))
-    return Panel(samples, families, _slabs(path, len(samples), markers))
+def labelled(path: Path, people: People, markers: list[Marker]) -> Panel:
+    _check(path, len(people.samples), len(markers))
+    return people.with_slabs(_slabs(path, len(people.samples), markers))
 
 
 def read_calls(path: Path, offsets: NDArray[np.int64], size: int) -> Packed:

@@ -1,20 +1,19 @@
 """The .bim and .pvar files of PLINK. As in plink2, either may have the form of the other."""
 
 import re
-from collections import deque
 from collections.abc import Iterable
-from itertools import chain, islice
+from contextlib import suppress
+from itertools import chain
 from operator import itemgetter
 from pathlib import Path
 
 from kinmul.data.formats.sample_lists import is_value
 from kinmul.data.labels import Marker, is_utf8
 from kinmul.data.panel import bad_file, markers_from
-from kinmul.data.text import NOT_UTF8, are_counts, open_text, position_of, read_text, split
+from kinmul.data.text import NOT_UTF8, Uneven, are_counts, even_columns, position_of, read_text, split
 
 _USED = ("ID", "#CHROM", "POS", "ALT", "REF")  # in the order of a Marker's fields
 _BIM = ["#CHROM", "ID", "CM", "POS", "ALT", "REF"]
-_BATCH_LETTERS = 1 << 16
 _FLOAT = re.compile(r"[0-9]{1,2}\.0")  # a chromosome, as pandas writes a column that had a gap
 
 Lines = Iterable[tuple[int, str]]
@@ -37,8 +36,8 @@ def _read(path: Path) -> list[Marker]:
         raise bad_file(path, "lists no markers" if heading else "is empty")
     if "\0" in first[1]:
         raise bad_file(path, NOT_UTF8)
-    if markers := _read_evenly(path, first[0], heading or _BIM):
-        return markers
+    with suppress(Uneven):
+        return _read_evenly(path, first[0], heading or _BIM)
     rest = chain([first], lines)
     rows = _headed(path, heading, rest) if heading else _unheaded(path, len(split(first[1])), rest)
     names, chromosomes, positions, counted, others = zip(*rows.values(), strict=True)
@@ -51,26 +50,14 @@ def _read(path: Path) -> list[Marker]:
     return markers_from(names, chromosomes, map(int, positions), counted, others)
 
 
-def _read_evenly(path: Path, first_line: int, heading: list[str]) -> list[Marker] | None:
-    """Reads many lines at once, at a third of the cost. Returns None if any needs a closer look."""
+def _read_evenly(path: Path, first_line: int, heading: list[str]) -> list[Marker]:
     if not set(_USED) <= set(heading):
-        return None
-    markers, step = list[Marker](), len(heading) + 1
-    with open_text(path, "surrogateescape") as file:
-        deque(islice(file, first_line - 1), 0)
-        while text := file.read(_BATCH_LETTERS) + file.readline():
-            fields, count = text.replace("\n", " \0 ").split(), text.count("\n")
-            if (
-                not text.isascii()
-                or "\0" in text
-                or len(fields) != count * step
-                or set(fields[step - 1 :: step]) != {"\0"}
-            ):
-                return None
-            names, chromosomes, positions, *alleles = (fields[heading.index(name) :: step] for name in _USED)
-            if not are_counts(positions) or any(map(_FLOAT.fullmatch, set(chromosomes))):
-                return None
-            markers += markers_from(names, chromosomes, map(int, positions), *alleles)
+        raise Uneven
+    markers, used = list[Marker](), [heading.index(name) for name in _USED]
+    for names, chromosomes, positions, *alleles in even_columns(path, first_line, len(heading), used):
+        if not are_counts(positions) or any(map(_FLOAT.fullmatch, set(chromosomes))):
+            raise Uneven
+        markers += markers_from(names, chromosomes, map(int, positions), *alleles)
     return markers
 
 

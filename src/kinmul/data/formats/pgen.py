@@ -33,7 +33,8 @@ def read(path: Path, hard_calls: bool) -> Panel:
     # `plink2 --make-bpgen` writes a .bim and a .fam. Beside a .bed, they are that file's.
     hybrid = not any(path.with_suffix(each).exists() for each in (".psam", ".pvar", ".pvar.zst", ".bed"))
     lists = (".fam", ".bim") if hybrid and path.with_suffix(".fam").exists() else (".psam", ".pvar")
-    families, samples = read_samples(path.with_suffix(lists[0]))
+    people = read_samples(path.with_suffix(lists[0]))
+    samples = people.samples
     listed, markers = read_markers(path.with_suffix(lists[1]))
     with path.open("rb") as file:
         is_bed = file.read(len(bed.MAGIC)) == bed.MAGIC
@@ -43,7 +44,7 @@ def read(path: Path, hard_calls: bool) -> Panel:
             raise bad_file(
                 path, f"is a .bed file, which cannot hold the alleles of {markers[alleles.argmax()]}"
             )
-        return bed.labelled(path, samples, families, markers)
+        return bed.labelled(path, people, markers)
     _refuse_other_counts(path, listed, len(markers), path.with_suffix(lists[0]), len(samples))
     offsets = np.insert(alleles.cumsum(), 0, 0) if alleles.max() > 2 else None
     open_reader = partial(
@@ -59,7 +60,7 @@ def read(path: Path, hard_calls: bool) -> Panel:
                 "cut short, edited or of another cohort, so copy it again",
             )
     with_dosages = (types & _DOSAGES > 0) & (not hard_calls)
-    return Panel(samples, families, _slabs(open_reader, markers, len(samples), with_dosages))
+    return people.with_slabs(_slabs(open_reader, markers, len(samples), with_dosages))
 
 
 def _refuse_other_counts(path: Path, pvar: Path, markers: int, psam: Path, samples: int) -> None:

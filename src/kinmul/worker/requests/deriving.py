@@ -15,6 +15,7 @@ from kinmul.arithmetic.kernel import Packed
 from kinmul.check import sums
 from kinmul.data import chunks
 from kinmul.data.packing import count_by_marker, take_markers
+from kinmul.data.tallies import RowTallier
 from kinmul.errors import KinmulError
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import count_sums, numbers, receipts
@@ -36,6 +37,8 @@ class Derivations:
 
     async def count_with_checksum(self, request: CountCalls) -> bytes:
         """The counts, and then their checksum."""
+        if request.weights:
+            return await self._tally(request)
         counts, cohort = await self.count(request), request.cohort
         rows, first = numbers.expand(request.rows, cohort.samples), request.span[0] if request.span else 0
         found = await asyncio.to_thread(
@@ -53,6 +56,20 @@ class Derivations:
             async for rows in _gathered(np.ascontiguousarray(each[:, columns]) async for each in whole):
                 counts += await self._threads.run(effort, partial(self._count_twice, rows, markers))
             return counts.tobytes()
+
+    async def _tally(self, request: CountCalls) -> bytes:
+        """The samples' tallies as little-endian int64, and then their checksum."""
+        cohort, effort = request.cohort, Effort(time.time())
+        async with self._turns:
+            weights = await asyncio.to_thread(
+                lambda: np.array([numbers.expand(each, cohort.markers) for each in request.weights])
+            )
+            tallier, parts = await asyncio.to_thread(RowTallier, weights), []
+            async for some in _gathered(self._rows(cohort, request.rows, effort)):
+                parts.append(await self._threads.run(effort, partial(tallier, some)))
+        tallies, rows = np.concatenate(parts, axis=1), numbers.expand(request.rows, cohort.samples)
+        found = await asyncio.to_thread(count_sums.of_tallies, cohort.digest, weights, rows, tallies)
+        return tallies.astype("<i8").tobytes() + found.to_bytes(count_sums.BYTES)
 
     async def derive(self, request: Derive) -> bytes:
         """The new chunk's digest and its receipt. It is staged only if another machine has said the same."""

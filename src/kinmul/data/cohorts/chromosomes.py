@@ -1,0 +1,120 @@
+"""Chooses chromosomes for --chr, and tells which markers lie on X, Y and MT."""
+
+import re
+from collections.abc import Iterable
+from itertools import repeat
+from numbers import Integral
+from operator import itemgetter
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.data import species
+from kinmul.data.cohorts.source import Source
+from kinmul.data.labels import (
+    HUMAN_AUTOSOMES,
+    bare_name,
+    is_autosome,
+    normalised,
+    pedigree_of,
+    recorded_autosomes,
+)
+from kinmul.errors import Refused
+
+AUTOSOME, X, Y, MT = range(4)
+Kinds = NDArray[np.int64]  # one of those for each marker
+
+_LETTERED = ("X", "Y", "XY", "MT")  # in the order in which PLINK numbers them, after the last autosome
+_KINDS = {"X": X, "Y": Y, "MT": MT}
+_EXAMPLE = "write it like 1-22,X"
+
+
+class Choice:
+    """The chromosomes that --chr lists. Case and a `chr` prefix do not matter, and in people 23 is X."""
+
+    def __init__(self, listed: object, autosomes: int | None) -> None:
+        given = listed if isinstance(listed, Iterable) and not isinstance(listed, str | bytes) else [listed]
+        parts = list(given)
+        if any(isinstance(part, bool) or not isinstance(part, str | Integral) for part in parts):
+            raise Refused("bad-input", f"--chr takes chromosomes, and not {listed!r:.60}; {_EXAMPLE}")
+        self._autosomes, self._words = autosomes, re.findall(r"[^,\s]+", " ".join(map(str, parts)))
+        if not self._words:
+            raise Refused("bad-input", f"--chr lists no chromosome; {_EXAMPLE}")
+        self._names = {name for word in self._words for name in self._expand(word)}
+        self._normalised = {normalised(name, autosomes) for name in self._names}
+        self.took_for_human = False  # whether a number was taken for X, Y or MT
+
+    def __str__(self) -> str:
+        return ",".join(self._words)
+
+    def __contains__(self, chromosome: str) -> bool:
+        if bare_name(chromosome) in self._names:
+            return True
+        found = normalised(chromosome, self._autosomes) in self._normalised
+        self.took_for_human |= found
+        return found
+
+    def refuse_unknown(self, present: Iterable[str], name: str) -> None:
+        """A cohort may well lack X or 22. Any other name that it lacks is more likely a slip."""
+        for word in sorted(self._names.difference(present, _LETTERED, ("PAR1", "PAR2"))):
+            if not word.isdecimal():
+                raise Refused("bad-input", f"--chr lists {word!r}, which {name} does not have; {_EXAMPLE}")
+
+    def _expand(self, word: str) -> list[str]:
+        ends = [bare_name(end) for end in word.split("-")]
+        if len(ends) != 2 or not all(re.fullmatch(r"[0-9]{1,4}|X|Y|XY|MT", end) for end in ends):
+            return [bare_name(word)]  # a contig's name may have a dash
+        last = self._autosomes or HUMAN_AUTOSOMES
+        low, high = (int(end) if end.isdecimal() else last + 1 + _LETTERED.index(end) for end in ends)
+        if low > high:
+            raise Refused("bad-input", f"--chr has the range {word}, which runs backwards; {_EXAMPLE}")
+        lettered = {} if ends[1].isdecimal() else dict(enumerate(_LETTERED, last + 1))
+        return [lettered.get(number, str(number)) for number in range(low, high + 1)]
+
+
+def require_human(source: Source) -> None:
+    """Refuses a cohort that declares no species, and whose chromosomes are unlike people's."""
+    if not recorded_autosomes(source.steps):
+        _census(source).require_human(source.name)
+
+
+def _census(source: Source) -> species.Census:
+    census = species.Census()
+    census.add(map(itemgetter(1, 2), source.labels.markers or ()))
+    for chromosome, positions in source.left_out.items():
+        census.add(zip(repeat(chromosome), positions))
+    return census
+
+
+def plink_names(source: Source) -> dict[str, str]:
+    """What plink2 calls each of the source's chromosomes: 1 for chr1, and in people X for 23."""
+    markers, declared = source.labels.markers or [], recorded_autosomes(source.steps)
+    written = set(map(itemgetter(1), markers))
+    names = {each: normalised(each, declared) for each in written}
+    bare = {each: bare_name(each) for each in written}
+    if not declared and bare != names and _census(source).sign_of_another_species():
+        names = bare
+    usual = re.compile(r"[0-9]+|X|Y|XY|MT|PAR1|PAR2")
+    return {each: name if usual.fullmatch(name) else each or "0" for each, name in names.items()}
+
+
+def needed_pedigree(source: Source) -> str | None:
+    """What the service is told. Sexes matter only on X and Y, so without those they are not sent."""
+    pedigree = source.labels.pedigree
+    if not pedigree or np.isin(kinds_of(source), (X, Y)).any():
+        return pedigree
+    return pedigree_of([pedigree.translate(str.maketrans("MFmf", "UUuu"))])
+
+
+def kinds_of(source: Source) -> Kinds:
+    """Any other chromosome that is no autosome, such as a bird's Z, is taken for haploid like MT."""
+    if not (markers := source.labels.markers):
+        return np.full(source.markers, AUTOSOME)
+    declared = recorded_autosomes(source.steps)
+    kinds = {
+        each: _KINDS.get(
+            name, AUTOSOME if (name.isdecimal() and not declared) or is_autosome(name, declared) else MT
+        )
+        for each, name in plink_names(source).items()
+    }
+    return np.fromiter(map(kinds.__getitem__, map(itemgetter(1), markers)), np.int64, len(markers))
