@@ -27,8 +27,7 @@ demo: install
 
 test: install
 	$(BIN)/pytest -m whole_machine
-	$(BIN)/pytest -n $(TEST_JOBS) --dist loadfile --no-loadscope-reorder -m "not whole_machine and not open_bug"
-	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m open_bug tests/cases
+	$(BIN)/pytest -n $(TEST_JOBS) --dist loadfile --no-loadscope-reorder -m "not whole_machine"
 
 # One test many times, side by side: make stress T="tests/api/test_restarts.py -k frozen"
 RUNS ?= 25

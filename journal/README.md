@@ -70,6 +70,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [When a restarted standby counts](a-restarted-standby.md)
 - [A full store needs room to compact](room-to-compact.md)
 - [Jobs wait for room in the store](jobs-wait-for-room.md)
+- [Room as budgets](room-as-budgets.md)
 - [A folder as the single store](a-folder-as-the-store.md), which replaces SeaweedFS
 - [Stock SeaweedFS, alone or as its own cluster](stock-seaweedfs.md), which replaces the store that we had written; the cluster was replaced by the next
 - [Ceph as the replicated store](ceph-as-the-replicated-store.md)

@@ -11,7 +11,7 @@ import pytest
 REASON = "it needs a cluster; `make test` runs it"
 _STARTS_A_NODE = re.compile(
     r"\bkinmul (up|node) (?!--help)|\bray start |\.sbatch |\bdemo\.py|^monmaptool |\.cut_off |\.on_machines "
-    r"|^minio |\.firewalled |/tests/cases/|\.half_alive$"
+    r"|^minio |\.firewalled |\.half_alive$"
 )
 
 

@@ -1,6 +1,6 @@
 # R10: Leads that nobody has followed
 
-Status: settled, with lead 7 left to N203. Found by a tester.
+Status: settled. Found by a tester.
 
 **What is known.** These were seen once or come from reading the code.
 
@@ -22,4 +22,4 @@ By the code:
 11. With five store nodes or more, Ceph may now give up on several at once (N265). Only kinmul's own test of the room then keeps the others from filling.
 
 **What became of them.** Leads 1 to 4 are N282, N300, N346 and N365. Lead 6 is N301, 8 is N370, 9 is N368 and N369, 10 is N320, and 11 is N290. All of those are fixed.
-Lead 5 gives the calls that the file states, and was left. Lead 7 is real, and is a third case of [N203](N203-misleading-first-tiles-fail-a-sparse-job.md).
+Lead 5 gives the calls that the file states, and was left. Lead 7 is real, and is a third case of [N203](N203-misleading-first-tiles-fail-a-sparse-job.md), which is fixed.

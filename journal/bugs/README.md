@@ -8,8 +8,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
-| N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
-| N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
 | R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
 | R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 
@@ -201,6 +199,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N200 | [The refused tiles of a job that waits for room stay on the workers](N200-a-waiting-jobs-refused-tiles-fill-the-workers.md) | the review |
 | N201 | [A stale report that a product is coming discards it](N201-a-stale-coming-discards-a-product.md) | a tester |
 | N202 | [During an upload, one slow holder takes all of the readers' archive streams](N202-one-slow-holder-takes-the-readers-streams.md) | a tester |
+| N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
+| N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
 | N205 | [Researchers who run one job after another pass a large one many times over](N205-researchers-pass-a-large-job-without-limit.md) | a tester |
 | N210 | [A wrong URL that serves a web page is retried for 75 seconds](N210-a-wrong-url-is-retried.md) | the review |
 | N211 | [Chromosome 23 of other species is still X in three places](N211-chromosome-23-is-still-x.md) | a tester |

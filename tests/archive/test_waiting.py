@@ -1,5 +1,6 @@
 """What waits for the archive, and what leaves the workers' disks."""
 
+import asyncio
 import subprocess
 import threading
 from collections.abc import Iterator
@@ -11,10 +12,24 @@ import numpy as np
 import pytest
 
 from kinmul.data.chunks import digest
+from kinmul.ledger.connect import short_connection
 from kinmul.ledger.records.archive import unarchived_tiles
+from kinmul.protocol.models import Submission
+from kinmul.store.client import Store
 from tests import matrices
 from tests.api.caller import Caller
-from tests.archive.support import A, B, done_but_unarchived, segments, store_down, tile_files, upload
+from tests.archive.support import (
+    A,
+    B,
+    Expected,
+    assert_exact,
+    done_but_unarchived,
+    related,
+    segments,
+    store_down,
+    tile_files,
+    upload,
+)
 from tests.cluster import KINMUL, Cluster, running, wait_until
 
 TABLE = matrices.product(A, B)
@@ -61,6 +76,34 @@ def test_nothing_is_called_archived_before_it_is_and_new_work_waits_with_the_rea
         ):
             second.result(2)
     assert np.array_equal(second.result(120)[:], TABLE)
+
+
+def test_a_job_that_has_started_again_is_read_stored_and_deleted_under_its_new_name(cluster: Cluster):
+    """ledger/test_growing_answers.py shows how a job comes by such a name."""
+    client, (a, b) = cluster.connect(), upload(cluster)
+
+    def stored(job) -> set[str]:
+        keys = asyncio.run(Store(cluster.config).keys("tables/"))
+        return {key.split("/")[1] for key in keys if job.id in key}
+
+    with store_down(cluster):
+        done_but_unarchived(cluster, a, b)  # so that the next ones stay queued
+        pairs = Submission(a=a.id, b=b.id, reducer="kinship", minimum=-0.2213, reuse=False)
+        jobs = [client.submit(a, b, reuse=False), client.submit_request(pairs)]
+        with short_connection(cluster.config) as connection:
+            connection.execute("UPDATE jobs SET attempt = '_2' WHERE state = 'queued'")
+            connection.execute("UPDATE jobs SET state = 'running', started_at = now() WHERE attempt = '_2'")
+        for job in jobs:
+            job.wait(120)
+        assert_exact(cluster, expected := [*map(Expected, jobs, (TABLE, related(-0.2213)))])
+    for job in jobs:
+        job.wait(120, archived=True)
+    wait_until(lambda: not tile_files(*cluster.workers), "the holders to delete their copies")
+    assert_exact(cluster, expected)
+    for job in jobs:
+        assert stored(job) == {f"{job.id}_2"}
+        job.delete()
+    wait_until(lambda: not any(map(stored, jobs)), "the tables to leave the store")
 
 
 def test_readers_that_wait_for_the_workers_hold_up_none_of_their_users_other_requests(cluster: Cluster):
@@ -132,10 +175,35 @@ def test_a_planned_shutdown_drains_the_archive():
         assert job.id not in unarchived_tiles(cluster.config)
 
 
-def test_a_table_larger_than_the_workers_room_flows_through_to_the_store():
-    a = matrices.cohort(12_000, 200, 3)
-    with running(workers=3, settings={"worker.tile_bytes": 30_000_000}) as cluster:
-        client = cluster.connect()
-        job = client.submit(client.upload(a), client.upload(a[::-1]))
-        assert np.array_equal(job.result(200)[:500], matrices.product(a[:500], a[::-1]))
-        assert job.report()["table_bytes"] > 3 * 30_000_000
+@pytest.fixture(scope="module")
+def cramped() -> Iterator[Cluster]:
+    with running(workers=3, settings={"worker.tile_bytes": 30_000_000}) as started:
+        yield started
+
+
+def test_a_table_larger_than_the_workers_room_flows_through_to_the_store(cramped: Cluster):
+    a, client = matrices.cohort(12_000, 200, 3), cramped.connect()
+    job = client.submit(client.upload(a), client.upload(a[::-1]))
+    assert np.array_equal(job.result(200)[:500], matrices.product(a[:500], a[::-1]))
+    assert job.report()["table_bytes"] > 3 * 30_000_000
+
+
+def test_later_jobs_wait_with_the_reason_when_a_frozen_store_has_filled_the_workers_disks(cramped: Cluster):
+    client, cohorts, [store] = cramped.connect(), upload(cramped), cramped.role("store")
+    wait_until(lambda: not unarchived_tiles(cramped.config), "earlier tables to be archived")
+    jobs = []
+
+    def the_next_waits() -> bool:
+        if not jobs or jobs[-1].report()["state"] == "done":
+            jobs.append(client.submit(*cohorts, reuse=False))
+        return "the workers' disks" in (jobs[-1].report()["waiting_for"] or "")
+
+    store.freeze()
+    try:
+        wait_until(the_next_waits, "a job to wait for the archive")
+        assert len(jobs) > 2 and jobs[-1].state == "queued"
+        assert np.array_equal(jobs[0].result(120)[:], TABLE)
+    finally:
+        store.thaw()
+    for job in jobs:
+        assert np.array_equal(job.result(120, archived=True)[:], TABLE)

@@ -102,13 +102,13 @@ async def test_a_sparse_answer_waits_for_the_room_that_others_have_taken(desk: D
     assert (await ledger.jobs.get("ann", job.id)).state == "done"
 
 
-async def test_a_sparse_answer_that_could_never_fit_does_not_wait(desk: Desk):
+async def test_a_sparse_answer_that_can_never_fit_does_not_wait(desk: Desk):
     ledger, job = desk.open(store_bytes=10_000), await desk.job(minimum=7)
     await ledger.cohorts.begin("bob", "most of the store", 1, 1, 6500)
     [claim] = await desk.claim(through=ledger)
     with pytest.raises(Fenced):
-        quarter = [replace(TILES[0], size=3000)]
-        await ledger.ownership.commit(job.id, claim.epoch, quarter, JobProgress(), finished=False)
+        too_large = [replace(TILES[0], size=8001)]
+        await ledger.ownership.commit(job.id, claim.epoch, too_large, JobProgress(), finished=False)
     assert "raise the minimum" in (await ledger.jobs.get("ann", job.id)).error
 
 

@@ -6,8 +6,7 @@ import pytest
 from kinmul.analyses.interface import ExactTile
 from kinmul.arithmetic.kernel import count_codes
 from kinmul.data.packing import pack
-from kinmul.ledger.records.ownership import JobProgress
-from tests.ledger.desk import TILES, Desk, job_request
+from tests.ledger.desk import Desk, job_request
 
 # Five heterozygous calls each, and a distance of 8, which is a kinship of 0.1.
 CALLS = np.array([[1, 1, 1, 1, 1, 0, 0], [1, 1, 1, 1, 1, 2, 2]])
@@ -38,26 +37,6 @@ async def test_a_list_is_repaired_as_it_was_made_and_reused_only_if_it_is_whole(
     await ledger.tables.reopen((await ledger.tables.locate("ann", job_id, [0]))[0])
     [claim] = await desk.claim()
     assert pairs(claim.plan.reducer) == (not earlier)
-
-
-@pytest.mark.parametrize("earlier", [True, False])
-async def test_a_list_that_an_earlier_coordinator_makes_after_the_upgrade_is_not_reused(
-    desk: Desk, earlier: bool
-):
-    cohort = await desk.cohort()
-    job, ledger = await desk.job(cohort), desk.ledger
-    desk.server.sql(AS_PAIRS)
-    if earlier:
-        desk.server.sql(
-            "UPDATE jobs SET owner = 'one', epoch = epoch + 1, state = 'running', started_at = now()"
-        )
-    else:
-        await desk.claim()
-    await ledger.ownership.commit(job.id, 1, TILES, JobProgress(), finished=True)
-    await desk.archive()
-    assert (await ledger.jobs.get("ann", job.id)).state == "done"
-    contents = [job_request(cohort, "ann", None).content]
-    assert bool((await ledger.jobs.precedents("ann", None, contents)).stored) != earlier
 
 
 async def test_a_job_that_had_not_begun_keeps_every_pair(desk: Desk):

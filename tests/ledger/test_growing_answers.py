@@ -6,6 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from kinmul.ledger import dump
 from kinmul.ledger.records import room
 from kinmul.ledger.records.ownership import Fenced, JobProgress
 from tests.ledger.desk import TILES, Desk
@@ -78,7 +79,10 @@ async def test_answers_that_fit_only_one_at_a_time_all_end(
 async def test_a_small_answer_passes_those_that_wait(desk: Desk):
     growing = Growing(desk)
     first, second = [await growing.start(*[1800] * 4) for _ in range(2)]
-    assert await growing.commit(first) and not await growing.commit(second)
+    assert [await growing.commit(job) for job in (first, second, first, first, second)] == [
+        *[True] * 4,
+        False,
+    ]
     assert await growing.claim() == [] and (await growing.ledger.jobs.get("ann", second)).short_of_bytes
     small = await growing.start(*[100] * 4)
     assert [await growing.commit(small) for _ in range(4)] == [True] * 4
@@ -86,13 +90,28 @@ async def test_a_small_answer_passes_those_that_wait(desk: Desk):
     assert await growing.claim() == [second]
 
 
-async def test_an_answer_that_began_densely_waits_only_until_its_rival_has_ended(desk: Desk):
+@pytest.mark.parametrize("reserved", [256, 3100])
+async def test_an_answer_that_began_densely_neither_waits_nor_fails(desk: Desk, reserved: int):
     growing = Growing(desk)
-    first, second = await growing.start(*[500] * 4), await growing.start(3000, 10, 10, 10)
-    assert await growing.commit(first) and not await growing.commit(second)
-    assert [await growing.commit(first) for _ in range(3)] == [True] * 3
-    assert await growing.claim() == [second]
-    assert [await growing.commit(second) for _ in range(4)] == [True] * 4
+    first, second = await growing.start(*[500] * 4), await growing.start(3000, 10, 10, 10, reserved=reserved)
+    assert [await growing.commit(job) for _ in range(4) for job in (first, second)] == [True] * 8
+
+
+async def test_an_answer_keeps_the_budget_that_it_fits(desk: Desk):
+    growing = Growing(desk)
+    first, second = await growing.start(*[500] * 4), await growing.start(3000, 10, 10, 10, reserved=3100)
+    assert await growing.commit(first) and await growing.commit(second)
+    await growing.ledger.cohorts.begin("bob", "it stays", 1, 1, 5500)
+    assert await growing.run() == ["done"] * 2
+
+
+async def test_an_answer_whose_first_tile_suggests_too_much_only_waits(desk: Desk):
+    growing = Growing(desk)
+    job = await growing.start(3000, 10, 10, 10)
+    upload = await growing.ledger.cohorts.begin("bob", "most of the store", 1, 1, 6500)
+    assert not await growing.commit(job) and await growing.run() == [None]
+    await growing.ledger.cohorts.delete("bob", upload.id)
+    assert await growing.run() == ["done"]
 
 
 async def test_two_answers_that_wait_for_an_upload_both_end(desk: Desk):
@@ -129,16 +148,69 @@ async def test_two_answers_that_an_upload_crowds_for_a_while_both_end(
 async def test_room_that_is_only_reserved_puts_no_answer_ahead(desk: Desk):
     growing = Growing(desk)
     assert await growing.commit(await growing.start(*[2000] * 4))
-    assert not await growing.commit(await growing.start(*[1950] * 4, reserved=2500))
+    await growing.commit(await growing.start(*[1950] * 4, reserved=2500))
     assert await growing.run() == ["done"] * 2
 
 
-async def test_answers_that_grow_only_at_their_ends_do_not_wait_for_each_other_for_ever(desk: Desk):
-    growing = Growing(desk)
+@pytest.mark.parametrize("measured", [False, True])
+@pytest.mark.parametrize(
+    ("tiles", "committed", "upload_bytes"), [((800, 800, 800, 5000), 3, 1), ((1000,) * 4, 2, 4000)]
+)
+async def test_answers_that_each_hold_the_room_that_the_other_needs_both_end(
+    desk: Desk, tiles: tuple[int, ...], committed: int, upload_bytes: int, measured: bool
+):
+    growing = Growing(desk, measured)
     for _ in range(2):
-        job = await growing.start(800, 800, 800, 5000)
-        assert [await growing.commit(job) for _ in range(3)] == [True] * 3
-    assert sorted(await growing.run()) == ["done", "failed"]
+        job = await growing.start(*tiles)
+        assert [await growing.commit(job) for _ in range(committed)] == [True] * committed
+    await growing.ledger.cohorts.begin("bob", "it stays", 1, 1, upload_bytes)
+    assert await growing.run() == ["done"] * 2
+
+
+async def test_a_job_that_starts_again_has_a_name_that_was_never_deleted(desk: Desk, tmp_path):
+    growing, ledger = Growing(desk), desk.ledger
+    first, second = [await growing.start(800, 800, 800, 5000) for _ in range(2)]
+    for _ in range(3):
+        assert await growing.commit(first)
+    tiles = [replace(tile, size=size) for tile, size in zip(TILES, growing.sizes[second], strict=True)]
+    progress = JobProgress(stripes_done=3, slow_because="\0")
+    await ledger.ownership.commit(second, 1, tiles[:3], progress, finished=False)
+    with pytest.raises(Fenced):
+        await growing.ledger.ownership.commit(second, 1, tiles[3:], JobProgress(), finished=True)
+    del growing.running[second]
+    [*_, earlier] = await ledger.archive.backlog({})
+    assert not await growing.commit(first) and await growing.claim() == [first]
+    assert {each for each in await desk.tombstones() if "tables/" in each} == {f"tables/{second}"}
+    assert await ledger.archive.needed([second]) == set()
+    assert (await ledger.users.accounts("ann"))[0].stored_bytes == 2 * 80 + 7400
+
+    await ledger.jobs.cancel("ann", first)
+    [claim] = await desk.claim(through=growing.ledger)
+    assert claim.table_id != second and not claim.done and claim.stripes_shown == 3
+    await growing.ledger.ownership.commit(second, claim.epoch, tiles, JobProgress(), finished=True)
+    await ledger.archive.archived(earlier.id, earlier.tiles)  # late news of the first attempt
+    [table] = await ledger.archive.backlog({})
+    assert [tile.table_id for tile in table.tiles] == [claim.table_id] * 4
+    assert await ledger.archive.needed([second, claim.table_id]) == {claim.table_id}
+    await desk.archive()
+    placed = await ledger.tables.locate("ann", second, [0])
+    assert [placed[0]] == await ledger.segments.named(claim.table_id, [0])
+    assert placed[0].table_id == claim.table_id
+    assert {name for name, _ in dump.write(desk.server.config, tmp_path).tiles} == {claim.table_id}
+    await ledger.jobs.delete("ann", second)
+    assert f"tables/{claim.table_id}" in await desk.tombstones()
+
+
+async def test_an_answer_that_has_waited_for_room_does_not_pass_a_quota_that_has_filled_meanwhile(desk: Desk):
+    growing = Growing(desk)
+    growing.ledger = ledger = desk.open(store_bytes=10_000, quota_bytes=7000)
+    job = await growing.start(3000, 10, 10, 10)
+    upload = await ledger.cohorts.begin("bob", "most of the store", 1, 1, 6500)
+    assert not await growing.commit(job)
+    await ledger.cohorts.delete("bob", upload.id)
+    await ledger.cohorts.begin("ann", "most of her quota", 1, 1, 5000)
+    assert await growing.claim() == [job] and (await ledger.users.accounts("ann"))[0].stored_bytes <= 7000
+    assert not await growing.commit(job) and "quota" in (await ledger.jobs.get("ann", job)).error
 
 
 async def test_workers_need_not_keep_the_refused_tiles_of_a_job_that_waits(desk: Desk):

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger
@@ -82,6 +83,29 @@ async def test_room_is_held_back_only_when_the_tables_in_the_way_are_about_to_ex
     assert await started(desk) == [] and (await desk.ledger.jobs.get("bob", small.id)).held_back
 
 
+async def test_a_large_job_gets_its_turn_where_tables_last_for_days_and_others_go_on_meanwhile(desk: Desk):
+    """Bob stores a table every half day, which keeps the store over half full. Ann's other jobs are small."""
+    dates = "accepted_at", "started_at", "granted_at", "ended_at", "expires_at"
+    ledger, cohort = desk.open(store_bytes=10_000, keep_tables_s=3 * 86400), await desk.cohort(shared=True)
+    for step in range(6 + 2 * (1 + 3) + 1):
+        if step == 6:
+            large = await desk.job(cohort, size=6000, through=ledger)
+        await desk.job(cohort, user="bob", size=1000, rank=1, through=ledger)
+        small = await desk.job(cohort, size=8, rank=2, through=ledger)
+        claims = await desk.claim(through=ledger)
+        assert small.id in [claim.job_id for claim in claims]
+        for claim in claims:
+            size = (await ledger.jobs.get(None, claim.job_id)).table_bytes
+            tiles = [replace(tile, size=size // 4) for tile in TILES]
+            await ledger.ownership.commit(claim.job_id, claim.epoch, tiles, JobProgress(), finished=True)
+        await desk.archive()
+        for table, columns in ("jobs", dates), ("room_turn", ("since", "until")):
+            earlier = ", ".join(f"{each} = {each} - interval '12 h 1 s'" for each in columns)
+            desk.server.sql(f"UPDATE {table} SET {earlier}")
+        await ledger.garbage.collect()
+    assert (await ledger.jobs.get("ann", large.id)).state == "done"
+
+
 @pytest.mark.parametrize("stuck", ["waiting", "running"])
 async def test_no_room_is_held_back_while_the_wait_is_also_for_workers(
     desk: Desk, ledger: Ledger, stuck: str
@@ -93,7 +117,7 @@ async def test_no_room_is_held_back_while_the_wait_is_also_for_workers(
     assert await started(desk)
     await desk.job(cohort, size=8000, pinned=stuck == "waiting")
     small = await desk.job(user="bob", size=1000, rank=1)
-    assert small.held_back and await started(desk, live_workers=4) == []
+    assert await started(desk, live_workers=4) == [] and (await ledger.jobs.get("bob", small.id)).held_back
     assert await started(desk, live_workers=3, limit=0) == []
     assert not (await ledger.jobs.get("bob", small.id)).held_back
     assert await started(desk, live_workers=3) == [small.id]

@@ -8,6 +8,8 @@ from kinmul.ledger.records.ownership import JobProgress
 from kinmul.planning.plan import Plan
 from kinmul.protocol import models
 
+_KEPT_FOR_ANOTHER = "room in the store: what is free is kept for an earlier, larger job, until tables expire"
+
 
 def plan_info(plan: Plan, bearable_losses: int | None) -> models.PlanInfo:
     spares = plan.workers - plan.needed if plan.scheme == "polynomial" else 0
@@ -61,7 +63,7 @@ def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> m
         markers=plan.markers,
         reducer=plan.reducer.kind,
         plan=plan_info(plan, job.bearable_losses),
-        workers=progress.workers,
+        workers=job.workers or progress.workers or [],
         owner=job.owner,
         epoch=job.epoch,
         stripes=job.stripes,
@@ -105,6 +107,8 @@ def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int)
                 f"room in the store: its answer has grown, and {job.short_of_bytes:,} more bytes must be "
                 "free; delete cohorts or jobs, or raise the minimum"
             )
+        if job.held_back:
+            return _KEPT_FOR_ANOTHER
         if job.computed:
             return f"the archive: {job.tiles_unarchived:,} of its tiles are not in the store yet"
         if job.lapsed and live is not None and live < 2:  # for which its owner has let the lease go
@@ -123,9 +127,12 @@ def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int)
     if job.short_of_bytes:
         return f"room in the store: {job.short_of_bytes:,} more bytes must be free; delete cohorts or jobs"
     if job.held_back:
-        return "room in the store: what is free is kept for an earlier, larger job, until tables expire"
+        return _KEPT_FOR_ANOTHER
     if live is not None and job.backlog_bytes > most_bytes:
-        return f"the archive: it is {job.backlog_bytes:,} bytes behind, and the limit is {most_bytes:,}"
+        return (
+            f"the archive: it is {job.backlog_bytes:,} bytes behind, and the limit is {most_bytes:,}; "
+            "tables fill the workers' disks until the store has taken them"
+        )
     if job.at_limit:
         return "one of the user's running jobs of its size to end"
     return f"its turn: it is number {job.place} in the queue"

@@ -25,6 +25,7 @@ from kinmul.gateway.packing import OwnGateway
 from kinmul.integrity import bucket
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim
+from kinmul.ledger.records.segments import job_of
 from kinmul.planning import costs
 from kinmul.planning.census import Census
 from kinmul.planning.memory import LARGEST_SEGMENT
@@ -215,7 +216,8 @@ class Runner:
         found: dict[OwnedJob, list[WorkerSession]] = {}
         for session in self._pool.sessions.values():
             for holding in session.holdings if session.answering else ():
-                if (owned := self._owned.get(holding.job)) and holding.epoch < owned[0].claim.epoch:
+                owned = self._owned.get(job_of(holding.job))
+                if owned and holding.epoch < owned[0].claim.epoch:
                     found.setdefault(owned[0], []).append(session)
         for job, sessions in found.items():
             await job.release_leftovers(sessions)

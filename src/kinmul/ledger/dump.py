@@ -32,6 +32,7 @@ _LEFT_OUT = (
     "marks",
     "members",
     "migrations",
+    "room_turn",
     "snapshots",
     "store_room",
     "totals",
@@ -52,7 +53,7 @@ WHERE state = 'ready' OR (state = 'deleted' AND id IN (SELECT id FROM pinned_coh
 # A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
 # A tile that was given up for lost counts: the store may have it again, or an earlier backup the last copy.
 _TILES = """
-SELECT DISTINCT job_id, coalesce(pack, digest) FROM segments WHERE size_bytes > 0 AND job_id IN (
+SELECT DISTINCT job_id || attempt, coalesce(pack, digest) FROM segments WHERE size_bytes > 0 AND job_id IN (
     SELECT table_id FROM jobs WHERE NOT deleted AND state NOT IN ('failed', 'cancelled'))
     AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)
 """
@@ -71,7 +72,8 @@ UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging'
 _DISCARD_UNKNOWN = """
 INSERT INTO tombstones SELECT prefix FROM unnest(%s::text[]) AS prefix
 WHERE NOT EXISTS (SELECT FROM cohorts WHERE id = split_part(prefix, '/', 2))
-    AND NOT EXISTS (SELECT FROM jobs WHERE id = split_part(prefix, '/', 2))
+    AND NOT EXISTS (SELECT FROM jobs
+        WHERE id = split_part(split_part(prefix, '/', 2), '_', 1) AND prefix = 'tables/' || id || attempt)
 ON CONFLICT DO NOTHING
 """
 
@@ -83,7 +85,8 @@ UPDATE cohorts SET damage = 'a part of it was missing from the backup'
 WHERE state = 'ready' AND id IN (SELECT unnest(%s::text[]))
 """
 _GIVEN_UP = """
-SELECT job_id, tile, coalesce(pack, digest) FROM segments JOIN jobs ON id = job_id
+SELECT job_id, tile, job_id || segments.attempt || '/' || coalesce(pack, digest)
+FROM segments JOIN jobs ON id = job_id
 WHERE NOT good AND state = 'done' AND NOT repairing
     AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)
 """
@@ -107,7 +110,7 @@ class Dump:
     files: list[Path]  # in the order in which to load them
     digests: dict[str, str]  # by file name, of the rows as they came from the server
     cohorts: list[tuple[str, str]]  # ID, and the digest of its index
-    tiles: list[tuple[str, str]]  # job ID and digest, for every table that can be read or is under way
+    tiles: list[tuple[str, str]]  # table's name and digest, for every one that can be read or is under way
     counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
     history: list[str]  # the snapshots that this ledger wrote or descends from, oldest first
 
@@ -224,7 +227,7 @@ def _describe_the_new_store(connection: Connection, restored: Collection[str], l
     connection.execute(_SOUND_COHORTS, [list({key.split("/")[1] for key in restored} - lacking)])
     connection.execute(_DAMAGED_COHORTS, [list(lacking)])
     given_up = connection.execute(_GIVEN_UP).fetchall()
-    found = [(job, tile) for job, tile, digest in given_up if f"tables/{job}/{digest}" in restored]
+    found = [(job, tile) for job, tile, name in given_up if f"tables/{name}" in restored]
     values = {"jobs": [job for job, _ in found], "tiles": [tile for _, tile in found]}
     connection.execute(_SOUND_TILES, values)
     connection.execute(_SOUND_TABLES, values)

@@ -32,7 +32,7 @@ class Ledger:
         self.erasure = Erasure(self._requests)
         self.cohorts = Cohorts(self._requests, config.policy, room.configured_bytes(config))
         self.ownership = Ownership(self._running, config)
-        self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config), self.ownership)
+        self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config))
         self.tables = Tables(self._requests)
         self.segments = Segments(self._requests)
         self.garbage = Garbage(self._requests, config.policy)

@@ -95,6 +95,7 @@ class OwnedJob:
         self._earlier_s = 0.0  # from the job's first start until `_job` was made
         self._rows_recorded = 0  # of the timeline
         self._stripes_recorded = 0
+        self._workers_recorded: int | None = None  # how many of the job's, which only ever get more
         self._roster: list[Address] = []
         self._plan = msgspec.json.encode(claim.plan)
         self._verified: list[VerifiedTile] = []
@@ -130,7 +131,7 @@ class OwnedJob:
                 self._pool.shortlist(panel_of(claim.plan), claim.plan.slots), claim.rank
             )
             self._job = JobScheduler(
-                claim.job_id,
+                claim.table_id,
                 claim.epoch,
                 claim.plan,
                 claim.done,
@@ -143,7 +144,7 @@ class OwnedJob:
                 lost=claim.lost,
                 segment_bytes=self._segment_bytes,
             )
-            self._stripes_recorded = self._job.stripes_done
+            self._stripes_recorded = max(self._job.stripes_done, claim.stripes_shown)
             self._earlier_s = claim.running_s + now - self._began
             forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds
             self._outlook = Outlook(
@@ -175,7 +176,7 @@ class OwnedJob:
         job, claim = self._scheduler, self.claim
         tasks = job.tasks_of(name)
         return JobAssignment(
-            claim.job_id,
+            claim.table_id,
             claim.epoch,
             claim.rank,
             self.remaining_s,
@@ -216,7 +217,7 @@ class OwnedJob:
         for name, session in zip(names, sessions, strict=True):
             if name in held:
                 keep = (*uncommitted, *held[name])
-                session.releases.append(Release(claim.job_id, epoch=claim.epoch, keep=keep))
+                session.releases.append(Release(claim.table_id, epoch=claim.epoch, keep=keep))
                 self._pool.send(name)
 
     async def release_archived(self) -> None:
@@ -232,7 +233,7 @@ class OwnedJob:
                 digests.setdefault(name, []).append(held[number])
         for name, own in digests.items():
             if session := self._pool.sessions.get(name):
-                session.releases.append(Release(claim.job_id, tuple(own), epoch=claim.epoch))
+                session.releases.append(Release(claim.table_id, tuple(own), epoch=claim.epoch))
 
     @property
     def _scheduler(self) -> JobScheduler:
@@ -250,7 +251,7 @@ class OwnedJob:
     def _notice_returns(self, job: JobScheduler) -> None:
         for slot in job.state.slots:
             if not slot.up and (session := self._pool.sessions.get(slot.name)) and session.live:
-                session.tenants[self.claim.job_id] = self  # it has a new session if it had left the pool
+                session.tenants[self.claim.table_id] = self  # it has a new session if it had left the pool
                 self._note_address(slot.name)
                 # Once the ledger has a quarantine, only an administrator can make that worker live again.
                 self._events += [WorkerUp(slot.name), *([] if self._accused else [WorkerReleased(slot.name)])]
@@ -262,7 +263,7 @@ class OwnedJob:
                 Address(name, *((session.member.host, session.member.port) if session else ("", 0)))
             )
             if session:
-                session.tenants[self.claim.job_id] = self
+                session.tenants[self.claim.table_id] = self
             if not (session and session.live):  # it has gone since the job last saw the pool
                 self._queue_event(WorkerDown(name))
 
@@ -325,14 +326,14 @@ class OwnedJob:
         for name, own in itertools.groupby(sorted(tasks), key=lambda each: each[0]):
             if session := self._pool.sessions.get(name):
                 numbers = tuple(task for _, task in own)
-                session.releases.append(Release(self.claim.job_id, epoch=self.claim.epoch, tasks=numbers))
+                session.releases.append(Release(self.claim.table_id, epoch=self.claim.epoch, tasks=numbers))
 
     def _leave_workers(self) -> None:
         self._over = True
         for address in self._roster:
             session = self._pool.sessions.get(address.name)
-            if session and session.tenants.get(self.claim.job_id) is self:
-                del session.tenants[self.claim.job_id]
+            if session and session.tenants.get(self.claim.table_id) is self:
+                del session.tenants[self.claim.table_id]
                 # A worker that has no task left learns of the job's end with its next assignment.
                 if self._error or self._scheduler.tasks_of(address.name):
                     self._pool.send(address.name)
@@ -398,6 +399,8 @@ class OwnedJob:
             claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner
         )
         del self._verified[: len(batch)]
+        if progress.workers is not None:
+            self._workers_recorded = len(progress.workers)
         self._on_holders |= {each.tile: each for each in batch if each.size}
         if job and progress.timeline:
             del job.state.timeline[: len(progress.timeline)]
@@ -408,10 +411,11 @@ class OwnedJob:
         if (job := self._job) is None or self._outlook is None:
             claim = self.claim
             done = sum(all(tile in claim.done for tile in stripe.tiles) for stripe in claim.plan.stripes)
-            return JobProgress([], done, "workers: none is answering")
+            return JobProgress([], max(done, claim.stripes_shown), "workers: none is answering")
+        slots = job.state.slots
         return JobProgress(
-            workers=[slot.name for slot in job.state.slots],
-            stripes_done=job.stripes_done,
+            workers=None if len(slots) == self._workers_recorded else [slot.name for slot in slots],
+            stripes_done=max(job.stripes_done, self.claim.stripes_shown),
             waiting_for=job.waiting_for,
             quarantined=list(job.quarantined),
             cpu_s=dict(job.cpu_s),

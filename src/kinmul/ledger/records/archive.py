@@ -9,7 +9,7 @@ from kinmul.ledger.connect import current_connection
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.records.ownership import FINISH, LOCK_JOB
 from kinmul.ledger.records.room import HAS_MINIMUM
-from kinmul.ledger.records.segments import WANTED_S
+from kinmul.ledger.records.segments import WANTED_S, job_of
 from kinmul.ledger.schema import LEDGER_NAME
 
 TILES_AT_ONCE = 1024  # that one call returns, shared among the tables
@@ -60,8 +60,8 @@ ON CONFLICT (job_id) DO UPDATE SET lease_until = excluded.lease_until;
 UPDATE archive_leases SET hurried_until = now() + interval '{WANTED_S} s'
 WHERE job_id = ANY (%(hurried)s::text[]);
 WITH behind AS (
-    SELECT id, computed OR coalesce(hurried_until > now(), false) AS awaited, {HAS_MINIMUM} AS sparse,
-        active AND NOT computed AS growing
+    SELECT id AS job, id || attempt AS id, computed OR coalesce(hurried_until > now(), false) AS awaited,
+        {HAS_MINIMUM} AS sparse, active AND NOT computed AS growing
     FROM jobs LEFT JOIN LATERAL (
         SELECT archiver, hurried_until FROM archive_leases WHERE job_id = jobs.id OFFSET 0) AS lease ON true
     WHERE {_BEHIND} AND coalesce(archiver = %(archiver)s, true) ORDER BY accepted_at
@@ -71,14 +71,14 @@ SELECT behind.*, page.* FROM behind, share, LATERAL (
     SELECT coalesce(json_agg(found ORDER BY wanted DESC, tile), '[]') AS tiles,
         count(*) FILTER (WHERE NOT wanted) = most AS more
     FROM (
-        SELECT job_id AS table_id, tile, epoch, digest, size_bytes, holders, again, wanted,
+        SELECT id AS table_id, tile, epoch, digest, size_bytes, holders, again, wanted,
             {LEDGER_NAME} AS ledger
         FROM (
             SELECT *, true AS wanted FROM unarchived_segments
-            WHERE job_id = id AND tile = ANY (ARRAY(SELECT tile FROM wanted_segments WHERE job_id = id))
+            WHERE job_id = job AND tile = ANY (ARRAY(SELECT tile FROM wanted_segments WHERE job_id = job))
             UNION ALL (
                 SELECT *, false FROM unarchived_segments
-                WHERE job_id = id AND tile > coalesce((%(after)s::jsonb ->> id)::int, -1)
+                WHERE job_id = job AND tile > coalesce((%(after)s::jsonb ->> id)::int, -1)
                     AND id <> ALL (%(skip)s::text[])
                 ORDER BY tile LIMIT most)) AS listed) AS found) AS page
 """
@@ -131,7 +131,7 @@ class Archive:
         Each has the segments that readers want, and its next ones `after` the one given unless it is in
         `skip`. The archivers of the `hurried` tables learn that somebody waits for them.
         """
-        values = {"after": as_json(after), "skip": list(skip), "hurried": list(hurried)}
+        values = {"after": as_json(after), "skip": list(skip), "hurried": list(map(job_of, hurried))}
         return await self._database.read(
             UnarchivedTable, _BACKLOG, values | {"archiver": archiver, "able": able}
         )
@@ -146,23 +146,28 @@ class Archive:
 
         It ignores those that were read from another ledger, and returns the rest.
         """
-        values = {"id": table_id, "tiles": [t.tile for t in tiles], "epochs": [t.epoch for t in tiles]}
+        values = {
+            "id": job_of(table_id),
+            "tiles": [t.tile for t in tiles],
+            "epochs": [t.epoch for t in tiles],
+        }
         values |= {"packs": [t.pack for t in tiles], "starts": [t.start for t in tiles]}
         [row] = await self._database.run(_ARCHIVED, values | {"ledgers": [t.ledger for t in tiles]})
         return [tile for tile in tiles if tile.ledger == row["ledger"]]
 
     async def refused(self, table_id: str, reason: str) -> None:
         """The store is full. The tiles stay on the workers, and no job starts or ends until it takes them."""
-        await self._database.run(_REFUSED, {"id": table_id, "reason": reason})
+        await self._database.run(_REFUSED, {"id": job_of(table_id), "reason": reason})
 
     async def needed(self, table_ids: Collection[str]) -> set[str]:
         """Those of the tables whose tiles the workers must keep.
 
         A job that waits for room has no use for those that it did not commit, and no owner to release them.
         """
-        sql = f"""SELECT id FROM jobs
+        sql = f"""SELECT id || attempt AS name FROM jobs
             WHERE id = ANY (%(ids)s::text[]) AND (active AND waits_for_bytes IS NULL OR {_BEHIND})"""
-        return {row["id"] for row in await self._database.run(sql, {"ids": list(table_ids)})}
+        rows = await self._database.run(sql, {"ids": list(map(job_of, table_ids))})
+        return {row["name"] for row in rows}.intersection(table_ids)
 
     async def digests_held(self, job_id: str, epoch: int, holders: Collection[str]) -> dict[str, list[str]]:
         """The unarchived tiles that each of these workers must keep. Empty if the job has another epoch."""

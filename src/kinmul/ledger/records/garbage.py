@@ -53,7 +53,7 @@ WITH locked AS (
         tiles_unarchived = CASE WHEN unread THEN 0 ELSE tiles_unarchived END,
         repairing = repairing AND NOT unread
     FROM judged WHERE jobs.id = judged.id AND (has_ended OR unread)
-    RETURNING jobs.id, a, b, deleted, collected AND jobs.id = table_id AS table_is_garbage
+    RETURNING jobs.id, attempt, a, b, deleted, collected AND jobs.id = table_id AS table_is_garbage
 ), unlabelled AS (
     UPDATE cohorts SET sample_labels = NULL WHERE id = ANY (ARRAY(
         SELECT id FROM cohorts WHERE id = ANY (ARRAY(SELECT unnest(ARRAY[a, b]) FROM changed WHERE deleted))
@@ -67,7 +67,8 @@ WITH locked AS (
 ), not_archived AS (
     DELETE FROM unarchived_segments WHERE job_id = ANY (ARRAY(SELECT id FROM changed WHERE table_is_garbage))
 )
-INSERT INTO tombstones SELECT 'tables/' || id FROM changed WHERE table_is_garbage ON CONFLICT DO NOTHING
+INSERT INTO tombstones SELECT 'tables/' || id || attempt FROM changed WHERE table_is_garbage
+ON CONFLICT DO NOTHING
 """
 
 # The statement still sees the jobs that it deletes, so it leaves them out when it asks who needs a cohort.

@@ -14,17 +14,8 @@ from kinmul.ledger.access.sharing import RESULT_IS_SHARED, newest_shared, shared
 from kinmul.ledger.database import IN_INDEX_ORDER, PLAN_AFRESH, Database, as_json
 from kinmul.ledger.records.cohorts import VISIBLE
 from kinmul.ledger.records.limits import BACKLOG_BYTES, ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
-from kinmul.ledger.records.ownership import ABANDONED, JobProgress, Ownership
-from kinmul.ledger.records.room import (
-    KEPT,
-    LARGEST_TABLE,
-    ROOM,
-    TABLE_CAN_FIT,
-    fits,
-    held_back,
-    needed,
-    store_too_small,
-)
+from kinmul.ledger.records.ownership import ABANDONED, JobProgress
+from kinmul.ledger.records.room import LARGEST_TABLE, STANDING, TABLE_CAN_FIT, Standing, store_too_small
 from kinmul.planning.plan import Plan
 from kinmul.protocol.models import TIMELINE_PAGE, State
 
@@ -115,8 +106,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     table_id: str
     computed: bool  # it waits only for the archive
     backlog_bytes: int  # of the whole archive, if the job is queued
-    short_of_bytes: int | None  # how many more the store must have free, if the job waits for them
-    held_back: bool  # the room that it would take is kept for an earlier job
+    standing: Standing | None = None  # while it has no budget to run with
+    workers: list[str] | None = None  # earlier versions had them in `progress`
     repairing: bool
     repair_waits_for: str | None = None
     error: str | None
@@ -126,6 +117,16 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     ended_at: datetime | None
     expires_at: datetime | None
     version: str
+
+    @property
+    def short_of_bytes(self) -> int | None:
+        """How many more the store must have free, if the job waits for them."""
+        return self.standing.short_of_bytes if self.standing else None
+
+    @property
+    def held_back(self) -> bool:
+        """Whether the room that it would take is kept for the job that has the turn."""
+        return bool(self.standing and self.standing.held_back)
 
 
 # `t` is the job that computed the table. The subqueries run only if some job in the answer is queued.
@@ -137,7 +138,7 @@ WITH places AS (
 ), limits AS (
     SELECT user_name, size_class FROM jobs WHERE active AND state <> 'queued'
     GROUP BY 1, 2 HAVING count(*) >= %(per_user)s
-), {ROOM}, {KEPT}
+)
 SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     j.a_name, j.b_name, {shared_with("j.id")},
     j.a, j.b, j.state, j.plan, j.transposed,
@@ -148,11 +149,7 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
         ELSE t.grid_rows::bigint * t.grid_columns END AS tiles_total,
     t.tiles_committed, t.tiles_decoded, t.tiles_repeated, t.tiles_unarchived, t.no_room, j.table_id,
     j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
-    CASE WHEN j.state = 'running' AND j.waits_for_bytes IS NOT NULL
-        THEN nullif(greatest(0, j.waits_for_bytes - (SELECT free FROM room)), 0)
-        WHEN j.state <> 'queued' THEN NULL WHEN NOT {fits("j.table_bytes")}
-        THEN {needed("j.table_bytes")} - (SELECT free FROM room) END AS short_of_bytes,
-    CASE j.state WHEN 'queued' THEN {held_back("j")} ELSE false END AS held_back,
+    {STANDING} AS standing, j.workers,
     coalesce(j.active AND NOT j.computed AND j.{ABANDONED}, false) AS lapsed,
     CASE j.state WHEN 'queued' THEN ((SELECT of_job FROM places) ->> j.id)::int END AS place,
     j.state = 'queued' AND (j.user_name, j.size_class) IN (SELECT * FROM limits) AS at_limit
@@ -304,9 +301,8 @@ def _search(condition: str, of_one_user: bool) -> str:
 class Jobs:
     """Where `user` may be None, that means anybody's job, and is for administrators."""
 
-    def __init__(self, database: Database, policy: PolicySettings, room: int, ownership: Ownership) -> None:
+    def __init__(self, database: Database, policy: PolicySettings, room: int) -> None:
         self._database = database
-        self._ownership = ownership
         self._policy = policy
         self._room = room
 
@@ -413,8 +409,7 @@ class Jobs:
 
     async def _records(self, sql: str, values: dict[str, Any]) -> list[JobRecord]:
         limits = {"per_user": self._policy.running_jobs_per_user, "room": self._room}
-        pool = {"live_workers": self._ownership.live_workers}
-        return await self._database.read(JobRecord, sql, values | limits | pool)
+        return await self._database.read(JobRecord, sql, values | limits)
 
     async def _why_not(self, values: dict[str, Any]) -> Exception:
         sql = f"""SELECT (SELECT count(*) {_UNFINISHED}) AS unfinished,

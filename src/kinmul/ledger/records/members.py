@@ -52,13 +52,15 @@ DELETE FROM machines WHERE worker IN (SELECT worker FROM named)
 
 # A job's record names its workers, but not their machines. So they stand on a made-up one until they register
 # again. PostgreSQL takes no field from JSON that has a NUL anywhere, as an error's text might.
+# It also runs before there is a column `workers`, when they are in `progress`.
 # Unfinished jobs may have had one machine or none, so they must not push out those that are done.
 _OF_LAST_JOBS = r"""
 WITH staffed AS NOT MATERIALIZED (
     SELECT * FROM (
         SELECT state, accepted_at,
-            replace(progress::text, E'\\u0000', E'\\u0020')::json -> 'workers' AS workers
-        FROM jobs WHERE progress IS NOT NULL) AS recorded
+            coalesce(job ->> 'workers', job -> 'progress' ->> 'workers')::json AS workers
+        FROM jobs, LATERAL (SELECT replace(to_json(jobs)::text, E'\\u0000', E'\\u0020')::json AS job) AS whole
+        WHERE progress IS NOT NULL) AS recorded
     WHERE workers ->> 0 IS NOT NULL),
 recent AS (
     (SELECT workers FROM staffed WHERE state = 'done' ORDER BY accepted_at DESC LIMIT 20) UNION ALL

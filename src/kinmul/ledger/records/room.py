@@ -1,21 +1,23 @@
-"""Room in the store: how much there is, how much of it is promised, and what may take the rest.
+"""Room in the store: how much there is, and how much of it is promised. `budgets.py` shares out the rest.
 
-A cohort's room is reserved when its upload begins, and a table's when its job starts. A job that does not
-fit now stays queued. Every expression takes %(room)s, the configured size of the store, which may be 0.
+A cohort's room is reserved when its upload begins, and a table's when its job starts. Every expression takes
+%(room)s, the configured size of the store, which may be 0.
 """
 
+import msgspec
+
+from kinmul.budgets import SPARE, Room
 from kinmul.config import MIB, Config
 from kinmul.errors import Refused
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.records.limits import BACKLOG_BYTES
 from kinmul.ledger.session import BY_INDEX
 
-# A job starts only if it leaves ten times its table's size free, or else a tenth of the store. So a burst of
-# large jobs stops while there is still room for other people's uploads and smaller jobs.
-SPARE = 10
-
-# Held by whoever reserves room, and by coordinators while they claim jobs. Lock the user's row first.
+# Held by whoever reserves room. Lock the user's row first, and the jobs' rows afterwards.
 RESERVING = "SELECT pg_advisory_xact_lock(hashtext('kinmul claims'));"
+# In its place, for so little room that all of PostgreSQL's connections could take as much at once.
+RESERVING_LITTLE = "SELECT pg_advisory_xact_lock_shared(hashtext('kinmul claims'));"
+MOST_CONNECTIONS = 4096
 
 GRID_SIZE = "CASE WHEN triangle THEN grid_rows * (grid_rows + 1) / 2 ELSE grid_rows * grid_columns END"
 
@@ -32,12 +34,11 @@ STORE_REFUSES = """EXISTS (SELECT FROM jobs
 HAS_MINIMUM = "plan -> 'reducer' ->> 'minimum' IS NOT NULL"
 
 # What is reserved and not written yet: tiles on workers, tiles still to be computed, and open uploads.
-# The reservation of a job with a minimum grows with its tiles, so it may all have been written.
-_UNWRITTEN = f"""CASE WHEN {HAS_MINIMUM}
-    THEN greatest(0, table_bytes - (SELECT coalesce(sum(size_bytes), 0) FROM segments WHERE job_id = jobs.id))
+# The budget of a job with a minimum grows with its tiles, so it may all have been written.
+_UNWRITTEN = f"""CASE WHEN {HAS_MINIMUM} THEN greatest(0, table_bytes - committed_bytes)
     ELSE table_bytes * greatest(0, 1 - tiles_committed::float8 / {GRID_SIZE}) END"""
 _TO_COME = f"""({BACKLOG_BYTES}
-    + (SELECT coalesce(sum({_UNWRITTEN}), 0)::bigint FROM jobs WHERE active AND state = 'running')
+    + (SELECT coalesce(sum({_UNWRITTEN}), 0)::bigint FROM jobs WHERE state = 'running')
     + (SELECT coalesce(sum(size_bytes), 0)::bigint FROM cohorts WHERE state = 'staging'))"""
 
 _MEASURED = "FROM store_room WHERE measured_at > now() - interval '1 h'"  # or that store is no longer in use
@@ -45,8 +46,15 @@ _MEASURED = "FROM store_room WHERE measured_at > now() - interval '1 h'"  # or t
 # Both are NULL if nothing is known. The ledger's own count is never out of date. The measurement is a few
 # seconds old, but also sees uneven nodes, deleted objects that still take room, and other users of the disks.
 CAPACITY = f"least(nullif(%(room)s::bigint, 0), (SELECT capacity_bytes {_MEASURED}))"
-FREE = f"""CASE WHEN {STORE_REFUSES} THEN 0
-    ELSE least({CAPACITY} - {RESERVED}, (SELECT free_bytes - {_TO_COME} {_MEASURED})) END"""
+UNRESERVED = f"({CAPACITY} - {RESERVED})"
+
+
+def _free(unreserved: str) -> str:
+    return f"""CASE WHEN {STORE_REFUSES} THEN 0
+        ELSE least({unreserved}, (SELECT free_bytes - {_TO_COME} {_MEASURED})) END"""
+
+
+FREE = _free(UNRESERVED)
 
 # Reserving costs a user nothing. So one user's open uploads leave free a quarter as much as they hold beyond
 # this size, and can take only about four fifths of the room.
@@ -62,57 +70,43 @@ LARGEST_TABLE = f"least(nullif(%(room)s::bigint, 0), (SELECT disk_bytes {_MEASUR
 TABLE_CAN_FIT = f"coalesce(%(size)s <= {LARGEST_TABLE}, true)"
 
 ROOM = f"room AS MATERIALIZED (SELECT {CAPACITY} AS capacity, {FREE} AS free)"
+AS_ROOM = f"""(SELECT json_build_object(
+        'capacity', capacity, 'free', {_free("unreserved")}, 'unreserved', unreserved,
+        'largest', {LARGEST_TABLE})
+    FROM (SELECT capacity, capacity - {RESERVED} AS unreserved
+        FROM (SELECT {CAPACITY} AS capacity OFFSET 0) AS store OFFSET 0) AS counted)"""
+LARGEST_QUEUED = "(SELECT coalesce(max(table_bytes), 0) FROM jobs WHERE state = 'queued')"
+ANY_STOPPED = "EXISTS (SELECT FROM jobs WHERE state = 'running' AND waits_for_bytes IS NOT NULL)"
 
 
-def needed(size: str) -> str:
-    """The free bytes that a table of this size needs to start. The query must begin WITH `ROOM`."""
-    return f"({size} + least({SPARE} * {size}, (SELECT capacity FROM room) / {SPARE}))"
+class Standing(msgspec.Struct, frozen=True):
+    """What a job that waits for a budget is up against."""
+
+    room: Room
+    wants: int
+    has: int
+    largest_passing: int | None  # if another job has the turn
+
+    @property
+    def short_of_bytes(self) -> int | None:
+        return self.room.lacking(self.wants, self.has) or None
+
+    @property
+    def held_back(self) -> bool:
+        return self.largest_passing is not None and self.wants > self.largest_passing
 
 
-def fits(size: str, after: str = "0") -> str:
-    return f"coalesce({after} + {needed(size)} <= (SELECT free FROM room), true)"
-
-
-SOON_S = 3600  # about the longest that one waiting job keeps others from room that is free
-BRIEF_S = 600  # a job that runs for longer may be stuck, so its table is not counted on to expire
-_HAS_WORKERS = "needs <= coalesce(%(live_workers)s, needs)"
-
-# The oldest job that lacks only room, and will have it when the tables that expire soon have gone. Later
-# jobs' tables may together take only what it leaves of the store. A job that needs somebody to delete
-# something, a distant expiry or more workers holds nobody back, since all would wait as long as it does.
-# OFFSET keeps PostgreSQL from looking for it among all jobs.
-KEPT = f"""expiring AS MATERIALIZED (
-    SELECT accepted_at, table_bytes FROM jobs
-    WHERE expires_at <= now() + interval '{SOON_S} s' AND NOT deleted AND table_bytes > 0
-    UNION ALL SELECT accepted_at, table_bytes FROM jobs
-    WHERE active AND state = 'running' AND keep_s > 0 AND keep_s <= {SOON_S} AND {_HAS_WORKERS}
-        AND waits_for_bytes IS NULL
-        AND started_at > now() - interval '{BRIEF_S} s' AND coalesce(forecast_s, 0) <= {BRIEF_S}
-), kept AS MATERIALIZED (
-    SELECT since,
-        leaves - (SELECT coalesce(sum(table_bytes), 0) FROM expiring WHERE accepted_at > since) AS for_others
-    FROM (
-        SELECT * FROM (
-            SELECT accepted_at AS since, (SELECT capacity FROM room) - {RESERVED}
-                + (SELECT sum(table_bytes) FROM expiring) - {needed("table_bytes")} AS leaves
-            FROM jobs WHERE active AND state = 'queued' AND {_HAS_WORKERS} AND NOT {fits("table_bytes")}
-            OFFSET 0) AS waiting
-        WHERE leaves >= 0 ORDER BY since LIMIT 1) AS oldest)"""
-
-
-def held_back(job: str, after: str = "0") -> str:
-    """Whether this job must leave the room to an earlier one. The query must begin WITH `ROOM` and `KEPT`."""
-    return f"""EXISTS (SELECT FROM kept
-        WHERE since < {job}.accepted_at AND {after} + {job}.table_bytes > for_others)"""
-
+# That of the job `j`, or NULL.
+STANDING = f"""CASE WHEN j.state = 'queued' OR j.state = 'running' AND j.waits_for_bytes IS NOT NULL
+    THEN json_build_object('room', {AS_ROOM}, 'wants', coalesce(j.waits_for_bytes, j.table_bytes),
+        'has', CASE j.state WHEN 'queued' THEN 0 ELSE j.table_bytes END,
+        'largest_passing', (SELECT largest_passing FROM room_turn WHERE job_id <> j.id)) END"""
 
 _MEASURE = """
 INSERT INTO store_room VALUES (true, %(disk)s, %(capacity)s, %(free)s, now()) ON CONFLICT (only_row)
 DO UPDATE SET disk_bytes = %(disk)s, capacity_bytes = %(capacity)s, free_bytes = %(free)s, measured_at = now()
 """
-_IS_SHORT = f"""WITH {ROOM} SELECT (SELECT free < capacity / {SPARE} FROM room)
-    OR EXISTS (SELECT FROM jobs
-        WHERE active AND (waits_for_bytes IS NOT NULL OR state = 'queued' AND NOT {fits("table_bytes")}))"""
+_DEMAND = f"SELECT {AS_ROOM}, {LARGEST_QUEUED}, {ANY_STOPPED}"
 
 
 def configured_bytes(config: Config) -> int:
@@ -127,8 +121,10 @@ def report(config: Config, disk: int, capacity: int, free: int) -> bool:
         # A lost measurement is soon replaced, so it does not wait for a disk or a standby.
         measure = f"SET LOCAL synchronous_commit = off; {_MEASURE}"
         connection.execute(measure, {"disk": disk, "capacity": capacity, "free": free})
-        [(is_short,)] = connection.execute(BY_INDEX + _IS_SHORT, {"room": configured_bytes(config)})
-        return bool(is_short)
+        values = {"room": configured_bytes(config)}
+        [(found, largest, any_stopped)] = connection.execute(BY_INDEX + _DEMAND, values)
+    room = msgspec.convert(found, Room)
+    return bool(any_stopped or room.lacking(largest) or (room.free or 0) < (room.capacity or 0) // SPARE)
 
 
 def store_full(what: str, size: int, capacity: int | None, free: int | None) -> Refused:

@@ -13,8 +13,17 @@ from kinmul.protocol.segments import EMPTY_PART, Part, stored_parts
 WANTED_S = 2.0  # a reader that still waits says so again sooner
 
 
+def job_of(table_id: str) -> str:
+    """The job whose table has this name on the workers and in the store.
+
+    That is the job's ID, with a suffix if it has given its room back and started again. A late DELETE of the
+    earlier attempt's objects then cannot reach the new ones.
+    """
+    return table_id.partition("_")[0]
+
+
 class StoredSegment(msgspec.Struct, frozen=True, dict=True):
-    table_id: str
+    table_id: str  # see `job_of`
     tile: int  # its first, which names it
     digest: str
     size_bytes: int
@@ -49,8 +58,8 @@ class StoredSegment(msgspec.Struct, frozen=True, dict=True):
 def described(segments: str) -> str:
     """A query for the `StoredSegment` of each row of this relation."""
     return f"""
-        SELECT s.job_id AS table_id, s.tile, s.digest, s.size_bytes, good, following, index, pack, start,
-            u.epoch AS unarchived_epoch, (
+        SELECT s.job_id || s.attempt AS table_id, s.tile, s.digest, s.size_bytes, good, following, index,
+            pack, start, u.epoch AS unarchived_epoch, (
                 SELECT coalesce(json_object_agg(name, host || ':' || port), '{{}}')
                 FROM members WHERE name = ANY (u.holders)) AS holders
         FROM {segments} AS s LEFT JOIN LATERAL (
@@ -102,7 +111,8 @@ class Segments:
 
     async def want(self, table_id: str, first_tiles: Collection[int]) -> None:
         """Tells the table's archiver that a reader waits for these, so it gives their holders up sooner."""
-        await self._database.run(_WANT, {"id": table_id, "tiles": list(set(first_tiles))}, confirm=False)
+        values = {"id": job_of(table_id), "tiles": list(set(first_tiles))}
+        await self._database.run(_WANT, values, confirm=False)
 
     async def announce_gateway(self, name: str, node_start: str) -> dict[str, str]:
         """Records the start of this gateway's node. Returns the latest of every gateway, by name."""
@@ -110,7 +120,7 @@ class Segments:
         return {row["name"]: row["node_start"] for row in rows}
 
     async def _read(self, sql: str, table_id: str, tiles: Sequence[int]) -> list[StoredSegment]:
-        rows = await self._database.run(sql, {"id": table_id, "tiles": list(tiles)}, confirm=False)
+        rows = await self._database.run(sql, {"id": job_of(table_id), "tiles": list(tiles)}, confirm=False)
         if not rows and not await self._database.run(
             f"SELECT 1 FROM marks WHERE {IS_COMPARED}", confirm=False
         ):

@@ -10,7 +10,7 @@ from kinmul.ledger.access.sharing import RESULT_IS_SHARED, is_shared
 from kinmul.ledger.database import Database
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.ledger.records.ownership import LOCK_JOB
-from kinmul.ledger.records.segments import StoredSegment, by_tile, described, with_tiles
+from kinmul.ledger.records.segments import StoredSegment, by_tile, described, job_of, with_tiles
 from kinmul.planning.plan import Plan
 from kinmul.protocol.segments import EMPTY_TILE_DIGEST, Part, stored_parts
 
@@ -136,13 +136,13 @@ class Tables:
     async def segments(self, table_id: str) -> list[StoredSegment]:
         """Those that have any bytes."""
         sql = described("(SELECT * FROM segments WHERE job_id = %(id)s AND size_bytes > 0)")
-        return await self._database.read(StoredSegment, sql, {"id": table_id})
+        return await self._database.read(StoredSegment, sql, {"id": job_of(table_id)})
 
     async def can_be_repaired(self, table_id: str) -> bool:
         """Whether both of its cohorts are there."""
         inputs = " AND ".join(f"{_repair_input(side)} IS NOT NULL" for side in "ab")
         sql = f"SELECT 1 FROM jobs t WHERE id = %(id)s AND {inputs}"
-        return bool(await self._database.run(sql, {"id": table_id}))
+        return bool(await self._database.run(sql, {"id": job_of(table_id)}))
 
     async def reopen(self, stored: StoredSegment) -> str | None:
         """Queues the segment to be computed again, while the job stays done. Or says why that cannot be.
@@ -153,7 +153,7 @@ class Tables:
             return await self._reopen(stored.table_id, [stored.tile], [stored.unarchived_epoch])
         sql = "SELECT tile FROM segments WHERE job_id = %(id)s AND pack = %(pack)s AND tile <> %(tile)s"
         rows = await self._database.run(
-            sql, {"id": stored.table_id, "pack": stored.pack, "tile": stored.tile}
+            sql, {"id": job_of(stored.table_id), "pack": stored.pack, "tile": stored.tile}
         )
         tiles = [stored.tile, *(row["tile"] for row in rows)]
         return await self._reopen(stored.table_id, tiles, [None] * len(tiles))
@@ -171,7 +171,7 @@ class Tables:
             "came from was deleted; upload the same genotypes again, and then read the table again"
         )
         rows = await self._database.run(
-            _REOPEN, {"id": table_id, "tiles": tiles, "epochs": epochs, "lost": lost}
+            _REOPEN, {"id": job_of(table_id), "tiles": tiles, "epochs": epochs, "lost": lost}
         )
         return rows[0]["error"] if rows else "the table was deleted"
 

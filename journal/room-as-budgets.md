@@ -1,0 +1,52 @@
+# Room as budgets
+
+## The problem
+
+Room in the store was decided inside every commit. Seven of its fourteen statements estimated an answer's final size, looked for a rival, yielded or
+detected a deadlock, and each summed all of the job's rows. Every fix added a case ([N155](bugs/N155-a-second-sparse-job-fails-for-room.md),
+[N233](bugs/N233-an-upload-makes-a-growing-answer-fail.md)), and none could be simulated. Two bugs stayed open: a job that fitted alone could fail
+([N203](bugs/N203-misleading-first-tiles-fail-a-sparse-job.md)), and a large one could be passed without end ([N204](bugs/N204-a-large-job-is-passed-for-room-without-end.md)).
+[The earlier entry](jobs-wait-for-room.md) still holds for how room is measured, and for the tenth that is kept free.
+
+## Where the decision is made
+
+| | |
+| --- | --- |
+| in SQL, under a lock | as before. One call, but no simulator reaches it |
+| in Python, holding the lock between two calls | a coordinator that froze there would stop every upload and claim |
+| an allowance of bytes for each coordinator | no shared state on the common path, but an upload could be refused while room lies idle in allowances |
+| **read, decide in Python, write if the premises still hold** | chosen. Two calls, as the claim had before |
+
+The allocator says by how much the free room may shrink before its grants are wrong, and the write checks only that. If the grants are so small that
+every connection of PostgreSQL could make them at once, it takes the room's lock shared. The limit on a user's running jobs has a lock for each user.
+The middle two were rejected on paper.
+
+## Answers of unknown size
+
+Nothing is estimated. An estimate from the first tiles was the cause of every case of N203, and reserving by one would refuse uploads for room that is never used.
+A commit compares a counter with the budget. Beyond it the owner asks for more, and gets up to twice its size, but at most a sixteenth of the free room, and nothing
+extra under a quota, where headroom could fail the user's other jobs. With no room it stops and keeps its segments.
+
+If stopped jobs hold what one of them needs, the oldest that would then fit goes on, and as few others as possible start again. A restarted job remembers what it wanted, and
+stops again only for more, so two cannot take each other's room for ever. A job under ten minutes old restarts no older one: the first version let a new, small
+job throw away the work of one that only waited for an upload to go, and an existing test showed it.
+
+A new attempt needs keys that no late DELETE can reach. The plan was a prefix in `store/keys.py`, which gateways, workers, backups and a leaving node would all have had to learn.
+Instead the *job* gets a new name, `ID_xxxxxxxx`, for everybody outside the ledger. Workers then drop the old attempt's files as those of an unknown job, and no message changes.
+The suffix is random, since a counter would come round again after a restore.
+
+## The turn
+
+This is backfilling with one reservation, as in batch schedulers. One waiting job has the turn, and the others share what it will leave once the earlier tables have expired.
+Within that share the rule of the spare tenth applies again, so the smallest jobs are the last to stop.
+
+- Holding room at once for distant expiries was [N95](bugs/N95-a-waiting-job-holds-back-the-others.md). So that waits for a day, in which users may delete.
+- The share could be nothing. So after that day the job gives half of its spare room to the others.
+- Counting the others' tables from the job's acceptance would find the share spent when the turn begins, and stop everybody. So the turn's start is stored.
+- The store's measurement shows an expired table as free only seconds later, just when the turn matters. So a turn goes by the ledger's count for up to an hour.
+
+**What the simulator found.** The first version restarted stopped jobs only in a claim that granted nothing else. Beside a steady stream of tiny jobs there is no such claim, and the large job
+missed its time in 6 of 18 settings.
+
+**What is not solved.** Where tables never expire, no time can be stated. Cohorts that arrive during a turn can use up the others' share, or end the turn. One user's large jobs
+can have one turn after another. A store of unknown size restarts nobody.
