@@ -1,0 +1,129 @@
+"""The users' sizes on a running cluster, until their answers are read: a line of JSON for each run.
+
+Cohorts are stored under names and found again, so that one can upload with few workers and measure with many.
+A random block of each dense table, and all of some rows of each sparse answer, are compared with the truth.
+"""
+
+import argparse
+import json
+import random
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+import kinmul
+from benchmarks import cohorts
+from benchmarks.cohorts import Cohort, Population
+
+BLOCK, COMPARED_ROWS = 64, 300
+SHARE_ABOVE = 3e-6  # of the entries, in a sparse answer
+Reader = Callable[[Any], bool]  # whether the answer is right
+
+
+def say(**row: Any) -> None:
+    print(
+        json.dumps({name: round(x, 3) if isinstance(x, float) else x for name, x in row.items()}), flush=True
+    )
+
+
+def stored(client: Any, cohort: Cohort) -> Any:
+    name = "-".join(map(str, ("benchmark", *cohort.shape, *cohort.seed)))
+    try:
+        return client.cohort(name)
+    except kinmul.Refused:
+        began = time.perf_counter()
+        uploaded = client.upload(cohort, name=name)
+        seconds = time.perf_counter() - began
+        say(upload=name, seconds=seconds, packed_mb_s=cohort.samples * cohort.shape[1] / 4e6 / seconds)
+        return uploaded
+
+
+def dense(client: Any, a: Cohort, b: Cohort) -> tuple[Callable[..., Any], Reader]:
+    def read(table: Any) -> bool:
+        rows, columns = (slice(at := random.randrange(max(1, n - BLOCK)), at + BLOCK) for n in table.shape)
+        return not cohorts.wrong_entries(table[rows, columns], a, b, rows, columns)
+
+    return client.submit, read
+
+
+def sparse(client: Any, a: Cohort, b: Cohort) -> tuple[Callable[..., Any], Reader]:
+    rows = np.sort(random.sample(range(a.samples), min(a.samples, COMPARED_ROWS)))
+    terms = zip(cohorts.founder_tables(a.population), a.ancestry[:, rows], b.ancestry, strict=True)
+    truth = sum(table[down].take(across, axis=1) for table, down, across in terms)
+    threshold = float(np.quantile(truth, 1 - SHARE_ABOVE))
+    down, across = np.nonzero(truth > threshold)
+    expected = sorted(zip(rows[down].tolist(), across.tolist(), truth[down, across].tolist(), strict=True))
+
+    def read(table: Any) -> bool:
+        found = table.read()
+        return sorted(found[np.isin(found["row"], rows)].tolist()) == expected
+
+    return lambda *sides, **options: client.above(*sides, threshold=threshold, **options), read
+
+
+def phases(job: Any) -> dict[str, list[float]]:
+    """For each kind of task and its ending: how many, the first one's start, and the median and last end."""
+    spans = defaultdict(list)
+    for each in job.timeline():
+        spans[f"{each.kind} {each.outcome}"].append((each.start_s, each.end_s))
+    return {
+        name: [len(rows), min(rows)[0], *np.quantile([end for _, end in rows], [0.5, 1]).round(2).tolist()]
+        for name, rows in sorted(spans.items())
+    }
+
+
+def measure(client: Any, case: str, asked: argparse.Namespace) -> bool:
+    kind, _, sizes = case.partition(":")
+    population = Population(asked.markers)
+    a, b = (Cohort(population, int(n), (asked.seed, side)) for side, n in enumerate(sizes.split("x")))
+    sides, right = (stored(client, a), stored(client, b)), True
+    submit, read = {"dense": dense, "sparse": sparse}[kind](client, a, b)
+    for run in range(asked.runs):
+        for scheme in asked.schemes.split(","):
+            began = time.perf_counter()
+            job = submit(*sides, reuse=False, **({} if scheme == "polynomial" else {"scheme": scheme}))
+            accepted = time.perf_counter()
+            job.wait(asked.timeout)
+            done = time.perf_counter()
+            right &= read(job.result())
+            times = {"accepted": accepted - began, "done": done - began, "read": time.perf_counter() - began}
+            job.wait(asked.timeout, archived=True)
+            archived, report = time.perf_counter() - began, job.report()
+            plan = "{p}x{q}/{workers} x{teams} {grain}".format(**report["plan"])
+            cpu_s = {name: round(s, 1) for name, s in report["cpu_s"].items()}
+            detail = {"tasks": phases(job)} if asked.tasks else {}
+            say(
+                case=case,
+                run=run,
+                scheme=scheme,
+                right=right,
+                **times,
+                archived=archived,
+                plan=plan,
+                cpu_s=cpu_s,
+                **detail,
+            )
+            job.delete()
+    return right
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.many_machines", description=__doc__)
+    parser.add_argument("cases", nargs="+", help="such as dense:2000x2000 or sparse:200000x200000")
+    parser.add_argument("--runs", type=int, default=3, help="the first is cold. With 0 it only uploads")
+    parser.add_argument(
+        "--schemes", default="polynomial", help="of dense tables, in turn: polynomial,uncoded"
+    )
+    parser.add_argument("--markers", type=int, default=60_000)
+    parser.add_argument("--seed", type=int, default=1, help="of the cohorts")
+    parser.add_argument("--timeout", type=float, default=300)
+    parser.add_argument("--tasks", action="store_true", help="also say when each kind of task ran")
+    asked, client = parser.parse_args(), kinmul.connect()
+    return int(not all([measure(client, case, asked) for case in asked.cases]))
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
