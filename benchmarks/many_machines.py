@@ -122,7 +122,7 @@ def main() -> int:
     parser.add_argument("--timeout", type=float, default=300)
     parser.add_argument("--tasks", action="store_true", help="also say when each kind of task ran")
     asked, client = parser.parse_args(), kinmul.connect()
-    return int(not all([measure(client, case, asked) for case in asked.cases]))
+    return sum(not measure(client, case, asked) for case in asked.cases)
 
 
 if __name__ == "__main__":

@@ -192,8 +192,8 @@ SCHEDULING = {
     "waiting is explained": ("job.py", "if self.finished:", "if True:", "promise 5"),
     "a takeover resumes": (
         "batching.py",
-        " if tile not in settled",
-        "",
+        "if not len(settled):",
+        "if True:",
         "promise 6: a committed tile was made again",
     ),
     "silence is no offence": (
@@ -484,8 +484,8 @@ POLICIES = {
     "regions are square": ("regions.py", "if height > width else", "if True else", "test_placement.py"),
     "regions grow from a corner": (
         "regions.py",
-        "max(each[0] - top, each[1] - left)",
-        "0",
+        "np.maximum(rows - rows.min(), columns - columns.min())",
+        "rows",
         "test_placement.py",
     ),
 }

@@ -9,7 +9,7 @@ from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import BY_KIND
 from kinmul.analyses.terms import Rounding
 from kinmul.errors import Refused
-from kinmul.planning import geometry, planner
+from kinmul.planning import geometry, layout, planner
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.planning.pool import WorkerView
 from tests.scheduling.examples import cohort, pool
@@ -70,7 +70,7 @@ def test_spares_are_twelve_percent_and_outlast_a_random_loss():
 def test_the_largest_real_cohorts_are_within_the_limit_on_tiles(shape, kind, workers, cores, gib):
     request = Request(a=cohort(*shape), b=cohort(*shape, name="b"), reducer=BY_KIND[kind]())
     plan = planner.plan(request, pool(workers, cores, memory_bytes=gib << 30))
-    assert math.prod(plan.grid) <= planner.MAX_TILES
+    assert math.prod(plan.grid) <= layout.MANY_TILES
 
 
 @pytest.mark.parametrize(("samples", "workers", "cores"), [(10_000, 6, 5), (50_000, 6, 5), (50_000, 600, 1)])
@@ -104,8 +104,8 @@ def test_the_primes_outreach_the_bound_on_both_sides_of_each_limit(norm, bits):
         ({"b": cohort(5, 59_998)}, "bad-input", "60,000 and 59,998"),
         ({"a": cohort(1, 2**29), "b": cohort(1, 2**29)}, "bad-input", "overflow"),
         ({"a": cohort(1, 2**28), "b": cohort(1, 2**28)}, "no-room", "memory_bytes"),
-        ({"a": cohort(20_000_000, 4), "b": cohort(20_000_000, 4)}, "no-room", "tiles.* may have 262,144"),
-        ({"a": cohort(2**30, 1), "b": cohort(2**30, 1, name="b"), "p": 2}, "no-room", "may have 262,144"),
+        ({"a": cohort(20_000_000, 4), "b": cohort(20_000_000, 4)}, "no-room", "tiles.* may have 8,388,608"),
+        ({"a": cohort(2**30, 1), "b": cohort(2**30, 1, name="b"), "p": 2}, "no-room", "may have 8,388,608"),
         ({"p": 65_535, "q": 65_535}, "bad-input", "at most 4,096 workers"),
     ],
 )

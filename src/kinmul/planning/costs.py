@@ -27,6 +27,7 @@ PANEL = 256  # the kernel pads a product's longer side to a multiple of this
 MAKE_S, CHECK_S = 5e-9, 8e-9  # for an entry: to compress, hash and sync it; to read, test and sync it
 TASK_S = 0.008  # whatever its size: messages, a file and its sync
 MESSAGE_S = 0.0003
+OWNER_S = 0.0003  # what a task costs the job's owner, which has one core: to deal it, hear of it, record it
 # In seconds of waiting.
 SLOT_S = 0.0008  # the driver calls the workers one after another
 CONNECT_S = 0.02  # a TLS handshake, on machines that are busy with many others
@@ -38,6 +39,10 @@ COMPRESSED = 0.8  # of an input chunk's packed size, with common variants; with 
 COLD_SHARE = 0.3
 COLD_FETCHES = 2.0  # what a cold job loses, in the time that a spare's rows take on an otherwise idle link
 SLOWEST_SPARE = 3
+# A batch is late at half as long again as it should take, and is then made from its start. So at a fifth of
+# the time that is left, its second try ends in good time.
+BATCH_SHARE = 5
+LONGEST_BATCH = 8  # stripes for each thread
 
 
 @dataclass(frozen=True)
@@ -195,7 +200,7 @@ def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
 def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Forecast:
     """Forecasts a plan's time by whichever resource of a coding group is busiest.
 
-    That is all its cores together, one grid worker, or a spare's checking, parity or link.
+    That is all its cores together, one grid worker, a spare's checking, parity or link, or the job's owner.
     Plans are compared `discounted`. Users are told the time without, which is that of common variants.
     """
     discount = plan.discount if discounted and capacity.has_bits else 1
@@ -223,6 +228,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     checking_s = checks_s / checkers / threads
     making_s = waves * times.product_s + checking_s * (checkers == plan.workers)  # its checks go first
     busy_s = crowding * max(cpu_s / (plan.workers * threads), making_s, checking_s, parity_ready_s)
+    busy_s = max(busy_s, owner_s(plan, stripes, last_wave, threads, times.product_s / threads))
     fetched = region_rows(plan) * row_bytes(plan.markers) * COMPRESSED
     tail_s = times.check_s * (plan.needed if plan.systematic else 1) + times.product_s * (stripes > last_wave)
     seconds = JOB_S + plan.slots * SLOT_S + busy_s + COLD_SHARE * fetched / capacity.link_bytes_s + tail_s
@@ -235,3 +241,22 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     cold_s = seconds + COLD_FETCHES * fetched / capacity.link_bytes_s
     effort = tiles * (times.product_s + times.check_s) * capacity.core_rate
     return Forecast(seconds, cpu_s, int(moved), table_bytes, work, cold_s, effort)
+
+
+def shortest_batch_s(plan: Plan) -> float:
+    """If each of the job's workers ended a batch more often, its owner would fall behind."""
+    return 2 * plan.slots * OWNER_S  # a product and its check
+
+
+def owner_s(plan: Plan, stripes: int, last_wave: int, threads: int, stripe_s: float) -> float:
+    """The CPU that the job's owner needs, if each group has so many stripes. See `scheduling/batching.py`."""
+    if not plan.systematic:
+        return plan.groups * stripes * (plan.needed + 2 * math.prod(plan.stripe_bands)) * OWNER_S
+    least = max(threads, shortest_batch_s(plan) / stripe_s)
+    shrinking = BATCH_SHARE * plan.workers / plan.needed  # so many batches, while what is left falls by e
+    batches = shrinking * math.log1p((stripes - last_wave) / (shrinking * least))
+    batches = max(batches, (stripes - last_wave) / (LONGEST_BATCH * threads))
+    # A last tile has two checks, and with parity a decode and its check too.
+    for_last = 5 if plan.scheme == "polynomial" and plan.workers > plan.needed else 3
+    last_batches = min(last_wave, plan.workers if plan.needed == 1 else 2)
+    return plan.groups * plan.needed * (2 * batches + for_last * last_batches) * OWNER_S

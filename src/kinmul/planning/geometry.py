@@ -2,7 +2,12 @@
 
 import itertools
 
+import numpy as np
+from numpy.typing import NDArray
+
 from kinmul.planning.plan import Plan, Stripe
+
+Numbers = NDArray[np.signedinteger]
 
 STEPS = 4  # a stripe on the diagonal is computed as a staircase of up to this many rectangles
 
@@ -31,3 +36,22 @@ def rectangles(plan: Plan, stripe: Stripe) -> list[tuple[range, range]]:
         (range(stripe.rows.start, min(stripe.rows.stop, right)), range(left, right))
         for left, right in itertools.pairwise(edges)
     ]
+
+
+def first_bands(plan: Plan, stripes: Numbers) -> tuple[Numbers, Numbers]:
+    """Each stripe's first band of A, and of B."""
+    before, (tall, wide) = np.array(plan.stripes_before), plan.stripe_bands
+    columns = np.searchsorted(before, stripes, "right") - 1
+    return (stripes - before[columns]) * tall, columns * wide
+
+
+def tiles_of(plan: Plan, stripes: Numbers) -> NDArray[np.int32]:
+    """A row for each stripe, with -1 for a tile that is not stored. A grid's go by their points."""
+    (down, across), (tall, wide) = plan.grid, plan.stripe_bands
+    tops, lefts = (each.astype(np.int32) for each in first_bands(plan, stripes))
+    tiles = np.empty((tall * wide, len(stripes)), np.int32)
+    for place, (below, beside) in enumerate(itertools.product(range(tall), range(wide))):
+        rows, columns = tops + below, lefts + beside
+        stored = (rows < down) & (columns < across) & ((rows <= columns) | (not plan.symmetric))
+        tiles[place] = np.where(stored, rows * across + columns, -1)
+    return tiles.T

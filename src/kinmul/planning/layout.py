@@ -13,10 +13,12 @@ from kinmul.planning.plan import TABLE_ROWS, Plan
 
 # The sides that a tile may have. They are multiples of 8, or it would take up to twice the room compressed.
 SIDES = (4096, 2048, 1536, 1280, 1024, 768, 512, 384, 256, 128, 64, 32, 16, 8)
-# A job's owner, the ledger and the manifest each hold something for every tile.
-MAX_TILES = 1 << 18
+# The ledger and a job's owner hold a few bytes for each tile. This allows all pairs of 8 million samples.
+MAX_TILES = 1 << 23
+MANY_TILES = 1 << 18  # beyond this, tiles grow even if they then take long. A textbook code's are tasks each
 TINY_TILE = 64 * 64  # below this, a tile costs more in messages than a further thread gains
-LARGEST_RAW_TILE = 2048 * 2048
+LARGEST_RAW_TILE = 2048 * 2048  # whoever reads one entry fetches its whole tile
+LARGEST_SPARSE_TILE = 4096 * 4096  # with few markers, a smaller one costs more in Python than in the kernel
 # A task with terms has work for each marker whatever its size, so it may be this large even if that
 # takes long.
 ALLOWED_TERMS_TILE = 1024 * 1024
@@ -35,9 +37,15 @@ def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
     least = min(TINY_TILE, max((math.prod(cut.tile_shape) for cut in last_resort), default=0))
     for halvings in range(capacity.threads.bit_length()):
         found = list(cuts(draft, capacity, _budget(capacity, capacity.threads >> halvings)))
-        if any(costs.tile_count(cut) <= MAX_TILES and math.prod(cut.tile_shape) >= least for cut in found):
+        if any(
+            costs.tile_count(cut) <= most_tiles(cut) and math.prod(cut.tile_shape) >= least for cut in found
+        ):
             return found
     return last_resort
+
+
+def most_tiles(plan: Plan) -> int:
+    return MAX_TILES if plan.systematic else MANY_TILES
 
 
 def has_room(plan: Plan, memory_bytes: int) -> bool:
@@ -66,9 +74,10 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     passes = max(costs.raw_products(draft), costs.TERMS * bool(draft.rounding))  # a screen may not suffice
     quick = LONGEST_TASK_S * capacity.core_rate / (draft.markers * passes)
     # Rather long tasks than too many tiles. The next smaller shape has at least a third of the area.
-    few = 3 * draft.a.samples * draft.b.samples / MAX_TILES
+    few = 3 * draft.a.samples * draft.b.samples / MANY_TILES
     allowed = ALLOWED_TERMS_TILE if draft.rounding else 256 * 256
-    most, largest = min(LARGEST_RAW_TILE, max(allowed, quick, few)), 0
+    ceiling = LARGEST_RAW_TILE if draft.reducer.minimum is None else LARGEST_SPARSE_TILE
+    most, largest = max(min(ceiling, quick), min(LARGEST_RAW_TILE, max(allowed, few))), 0
     for shape in sorted(shapes, key=lambda shape: (-math.prod(shape), shape)):
         plan = replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q))
         if math.prod(shape) < largest / 100:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from kinmul.check.freivalds import TRIALS
 from kinmul.data.chunks import chunk_rows, row_bytes
-from kinmul.planning.costs import piece_bytes
+from kinmul.planning.costs import LONGEST_BATCH, piece_bytes
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 
@@ -101,7 +101,7 @@ def product_bytes(plan: Plan) -> int:
 def replies_held(plan: Plan, worker: WorkerView) -> int:
     """How many unverified replies a worker may hold for one job: half of what fits, so that two jobs do."""
     fitting = MemoryBudget(worker.memory_bytes, worker.threads).replies // (2 * _reply_bytes(plan))
-    return max(2, min(16 * worker.threads, fitting))
+    return max(2, min(2 * LONGEST_BATCH * worker.threads, fitting))
 
 
 def largest_batch(plan: Plan, worker: WorkerView, segment_bytes: int) -> int:

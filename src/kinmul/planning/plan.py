@@ -10,6 +10,7 @@ In a textbook code, each tile is p x q blocks and is decoded by itself. Every po
 
 import itertools
 import math
+from bisect import bisect_right
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal
@@ -137,11 +138,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     def tile_at(self, stripe: int, point: int) -> int | None:
         """The tile that this point's reply is, unless the table does not store it."""
-        return next((tile for tile in self.stripes[stripe].tiles if self.point_of(tile) == point), None)
+        return next((tile for tile in self.stripe(stripe).tiles if self.point_of(tile) == point), None)
 
     def stripe_of(self, tile: int) -> int:
         (row, column), (tall, wide) = self.bands_of(tile), self.stripe_bands
-        return self._stripes_before[column // wide] + row // tall
+        return self.stripes_before[column // wide] + row // tall
 
     def relative_price(self, point: int) -> float:
         """How many times as long as the first point's this point's product takes, before `discount`."""
@@ -238,25 +239,27 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             range(column * width, min((column + 1) * width, self.b.samples)),
         )
 
+    def stripe(self, index: int) -> Stripe:
+        """Stripes are numbered down the table's columns."""
+        (down, across), (tall, wide) = self.grid, self.stripe_bands
+        column = bisect_right(self.stripes_before, index) - 1
+        top, left = (index - self.stripes_before[column]) * tall, column * wide
+        rows, columns = range(top, min(top + tall, down)), range(left, min(left + wide, across))
+        tiles = (r * across + c for r in rows for c in columns if r <= c or not self.symmetric)
+        return Stripe(rows, columns, tuple(tiles))
+
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:
-        (down, across), (tall, wide) = self.grid, self.stripe_bands
-        stripes = []
-        for left in range(0, across, wide):
-            for top in range(0, down, tall):
-                rows, columns = range(top, min(top + tall, down)), range(left, min(left + wide, across))
-                tiles = [r * across + c for r in rows for c in columns if r <= c or not self.symmetric]
-                if tiles:
-                    stripes.append(Stripe(rows, columns, tuple(tiles)))
-        return tuple(stripes)
+        """All of them, which for a large table takes seconds."""
+        return tuple(map(self.stripe, range(self.stripe_count)))
 
     @property
     def stripe_count(self) -> int:
         """The length of `stripes`, without the cost of listing them."""
-        return self._stripes_before[-1]
+        return self.stripes_before[-1]
 
     @cached_property
-    def _stripes_before(self) -> list[int]:
+    def stripes_before(self) -> list[int]:
         """For each column of stripes, and last for the table's end."""
         (down, across), (tall, wide) = self.grid, self.stripe_bands
         bands = (

@@ -17,7 +17,7 @@ from kinmul.errors import Refused
 from kinmul.planning import costs
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Capacity
-from kinmul.planning.layout import MAX_TILES, SIDES, layouts
+from kinmul.planning.layout import SIDES, layouts, most_tiles
 from kinmul.planning.plan import SCREEN, CohortFacts, Plan, Product, Request
 from kinmul.planning.pool import WorkerView
 
@@ -103,17 +103,18 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
     best, least, too_many_tiles = None, math.inf, []
     for draft in codes:
         for cut in layouts(draft, capacity):
-            if (tiles := costs.tile_count(cut)) > MAX_TILES:
-                too_many_tiles.append(tiles)
+            if (tiles := costs.tile_count(cut)) > most_tiles(cut):
+                too_many_tiles.append((tiles, most_tiles(cut)))
                 continue
             for groups in _group_counts(request, cut, capacity):
                 if (score := badness(candidate := replace(cut, groups=groups))) < least:
                     best, least = candidate, score
     if best is None and too_many_tiles:
+        tiles, most = min(too_many_tiles)
         raise Refused(
             "no-room",
-            f"a table of {request.a.samples:,} x {request.b.samples:,} makes {min(too_many_tiles):,} tiles "
-            f"on this pool, and a job may have {MAX_TILES:,}; check that the samples are the rows, and "
+            f"a table of {request.a.samples:,} x {request.b.samples:,} makes {tiles:,} tiles "
+            f"on this pool, and a job may have {most:,}; check that the samples are the rows, and "
             "split them among several jobs",
         )
     if best is None:

@@ -2,25 +2,41 @@
 
 Batches are large at first and shrink towards the region's end (guided self-scheduling). So a late one can be
 repeated while there is other work to do, and all workers end together.
+
+A table may have millions of tiles, so stripes are listed in arrays. Each row has a stripe's number, and then
+its tiles that are still to be made, each in its place, with -1 for the others.
 """
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 
+import numpy as np
+
+from kinmul.planning import geometry
+from kinmul.planning.costs import BATCH_SHARE
 from kinmul.planning.plan import Plan
-from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Stripe, Tile
-
-# A batch is late at half as long again as it should take, and is then made from its start. So at a fifth of
-# the time that is left, its second try ends in good time.
-SHARE = 5
-
-OpenTiles = dict[int, tuple[int, ...]]  # by the plan's stripe
+from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Listing, Stripe, Tile
 
 
-def open_tiles(plan: Plan, settled: Collection[int]) -> OpenTiles:
-    listed = (stripe.tiles for stripe in plan.stripes)
-    if settled:
-        listed = (tuple(tile for tile in tiles if tile not in settled) for tiles in listed)
-    return {stripe: tiles for stripe, tiles in enumerate(listed) if tiles}
+@dataclass(frozen=True)
+class Sizes:
+    """Of a batch before the last wave, in stripes."""
+
+    least: int  # with smaller ones, the job's owner could not keep up with its workers
+    most: int
+
+
+def open_stripes(plan: Plan, settled: Collection[int]) -> Listing:
+    listing = listed(plan, np.arange(plan.stripe_count))
+    if not len(settled):
+        return listing
+    tiles = listing[:, 1:]
+    tiles[np.isin(tiles, np.fromiter(settled, np.int32, len(settled)))] = -1
+    return listing.compress(tiles.max(axis=1) >= 0, axis=0)
+
+
+def listed(plan: Plan, stripes: geometry.Numbers) -> Listing:
+    return np.column_stack([stripes.astype(np.int32), geometry.tiles_of(plan, stripes)])
 
 
 def last_wave_rounds(plan: Plan) -> int:
@@ -28,46 +44,34 @@ def last_wave_rounds(plan: Plan) -> int:
     return plan.workers if plan.needed == 1 else LAST_WAVE
 
 
-def cut(plan: Plan, region: Sequence[int], tiles: OpenTiles, threads: int, most: int) -> list[Stripe]:
-    """The region's batches in order, none of over `most` stripes."""
+def cut(plan: Plan, region: Listing, threads: int, sizes: Sizes) -> list[Stripe]:
+    """The region's batches in order."""
     if not plan.systematic:  # each of its stripes is large already, and each tile is decoded by itself
-        return [Stripe(each, {tile: Tile(tile, None) for tile in tiles[each]}) for each in region]
-    rounds = last_wave_rounds(plan)
+        return [_batch(plan, region[at : at + 1]) for at in range(len(region))]
+    rounds, most = last_wave_rounds(plan), sizes.most
     start, end = 0, max(0, len(region) - rounds * threads)
     batches: list[Stripe] = []
     while start < len(region):
         if start < end:
-            share = (len(region) - start) * plan.needed // (SHARE * plan.workers)
+            share = max(sizes.least, (len(region) - start) * plan.needed // (BATCH_SHARE * plan.workers))
             size = min(end - start, most, max(threads, min(share, most) // threads * threads))
         else:
             size = min(most, -(-(len(region) - end) // rounds))
-        batches += _alike(plan, region[start : start + size], tiles)
+        batches += (_batch(plan, each) for each in _alike(region[start : start + size]))
         start += size
     return batches
 
 
-def cut_again(plan: Plan, batches: Sequence[Stripe], threads: int, most: int) -> list[Stripe]:
+def cut_again(plan: Plan, batches: Sequence[Stripe], threads: int, sizes: Sizes) -> list[Stripe]:
     """As a region of their own. Those that are under way stay as they are, and come first."""
-    loose = [each for each in batches if each.is_loose]
-    tiles: OpenTiles = {}
-    for batch in loose:
-        segments = ((tile.index, *tile.following) for tile in batch.tiles.values())
-        tiles.update(zip((batch.index, *batch.following), zip(*segments, strict=True), strict=True))
-    replaced = set(loose)
-    return [each for each in batches if each not in replaced] + cut(plan, list(tiles), tiles, threads, most)
+    loose = [each.listing for each in batches if each.is_loose]
+    kept = [each for each in batches if not each.is_loose]
+    return kept + (cut(plan, np.concatenate(loose), threads, sizes) if loose else [])
 
 
 def split(state: JobState, group: Group, batch: Stripe, at: int) -> tuple[Stripe, Stripe]:
     """Puts its first `at` stripes and the others in the place of a batch that has not been dealt."""
-
-    def part(span: slice) -> Stripe:
-        first, *following = (batch.index, *batch.following)[span]
-        segments = ((tile.point, (tile.index, *tile.following)[span]) for tile in batch.tiles.values())
-        return Stripe(
-            first, {each[0]: Tile(each[0], point, each[1:]) for point, each in segments}, tuple(following)
-        )
-
-    parts = part(slice(at)), part(slice(at, None))
+    parts = _batch(state.plan, batch.listing[:at]), _batch(state.plan, batch.listing[at:])
     for queue in group.queues:
         if batch in queue:
             queue[place := queue.index(batch)] = parts[1]
@@ -79,21 +83,34 @@ def split(state: JobState, group: Group, batch: Stripe, at: int) -> tuple[Stripe
 
 def as_before(plan: Plan, lost: Iterable[Sequence[int]]) -> list[Stripe]:
     """Batches that make these segments again, each with the very tiles that it had."""
-    batches: dict[tuple[int, ...], Stripe] = {}
-    for first, *following in lost:
-        stripes = tuple(map(plan.stripe_of, (first, *following)))
-        batch = batches.setdefault(stripes, Stripe(stripes[0], {}, stripes[1:], divisible=False))
-        batch.tiles[first] = Tile(first, plan.point_of(first), tuple(following))
-    return list(batches.values())
+    firsts: dict[tuple[int, ...], list[int]] = {}
+    for segment in lost:
+        firsts.setdefault(tuple(map(plan.stripe_of, segment)), []).append(segment[0])
+    batches = []
+    for stripes, tiles in firsts.items():
+        listing = listed(plan, np.array(stripes))
+        listing[:, 1:][:, ~np.isin(listing[0, 1:], tiles)] = -1
+        batches.append(batch := _batch(plan, listing))
+        batch.divisible = False
+    return batches
 
 
-def _alike(plan: Plan, stripes: Sequence[int], tiles: OpenTiles) -> Iterator[Stripe]:
+def _batch(plan: Plan, listing: Listing) -> Stripe:
+    """Its stripes must have their open tiles at the same points."""
+    index, *tiles = listing[0].tolist()
+    points = range(len(tiles)) if plan.systematic else [None] * len(tiles)
+    open_tiles = {
+        tile: Tile(tile, point, len(listing)) for tile, point in zip(tiles, points, strict=True) if tile >= 0
+    }
+    return Stripe(index, open_tiles, listing, len(listing))
+
+
+def _alike(listing: Listing) -> Iterator[Listing]:
     """Stripes at an edge, on the diagonal or half done have tiles at fewer points, and are kept apart."""
-    by_points: dict[tuple[int | None, ...], list[int]] = {}
-    for stripe in stripes:
-        by_points.setdefault(tuple(map(plan.point_of, tiles[stripe])), []).append(stripe)
-    for points, alike in by_points.items():
-        segments = zip(points, zip(*(tiles[stripe] for stripe in alike), strict=True), strict=True)
-        yield Stripe(
-            alike[0], {each[0]: Tile(each[0], point, each[1:]) for point, each in segments}, tuple(alike[1:])
-        )
+    if listing.min() >= 0:
+        yield listing
+        return
+    while len(listing):
+        same = ((listing < 0) == (listing[0] < 0)).all(axis=1)
+        yield listing[same]
+        listing = listing[~same]

@@ -17,6 +17,7 @@ from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, replies_held
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome, Probe, Task
+from kinmul.scheduling.batching import Sizes
 from kinmul.scheduling.events import (
     Event,
     Instructions,
@@ -45,6 +46,7 @@ FATAL_ERRORS, FATAL_AFTER_S = 10, 15.0
 REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
 RELIEF_AFTER = 4  # times as long as a check takes. A spare that keeps up has at most so many in its queue
 LONGEST_BATCH_S = 2.0  # about what a lost task costs
+OWNER_SHARE = 0.1  # of its core, that a long job should leave its owner to need. It has other jobs too
 ROUND_TRIP_S = 0.06  # from a report to the next assignment, when the driver is busy
 
 
@@ -87,14 +89,16 @@ class JobScheduler:
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
         self._check_s = timing.check_s
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
+        longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
         most = min(
             largest_batch(plan, live[0], segment_bytes),
-            live[0].threads * max(1, int(LONGEST_BATCH_S / timing.product_s)),
+            live[0].threads * max(1, int(longest_s / timing.product_s)),
         )
         self._products = Products(state, max(replies_held(plan, live[0]), 2 * most), most)
         self._segment_bytes = segment_bytes
         stripe_s = timing.product_s / live[0].threads
-        self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s, most)
+        sizes = Sizes(least=int(costs.shortest_batch_s(plan) / stripe_s), most=most)
+        self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s, sizes)
         self._tiles = Tiles(state)
         self._links = Links(state)
         self._probing = Probing(state)

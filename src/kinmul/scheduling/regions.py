@@ -1,28 +1,44 @@
 """Dividing a table among coding groups, so that each reads few rows of either cohort."""
 
-from collections.abc import Sequence
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
-Corner = tuple[int, int, int]  # a stripe's first row and first column in the table, and its number
+Numbers = NDArray[np.int64]
 
 
-def divide(stripes: Sequence[Corner], parts: int) -> list[list[int]]:
-    """Equal, compact regions, by cutting across the longer side again and again.
+def divide(corners: ArrayLike, parts: int, work: NDArray[np.floating] | None = None) -> list[Numbers]:
+    """Compact regions of equal work, by cutting across the longer side again and again.
 
+    Each stripe is given as its first row and first column in the table, and the number to return it by.
     The same table and number of parts give the same regions, so the workers' caches stay warm.
     """
-    if parts == 1 or not stripes:
-        return [_outwards(stripes), *([] for _ in range(parts - 1))]
-    height, width = (
-        max(each[axis] for each in stripes) - min(each[axis] for each in stripes) for axis in (0, 1)
-    )
-    ordered = sorted(stripes) if height > width else sorted(stripes, key=lambda each: (each[1], each[0]))
-    # Cutting a square in thirds first makes squarer ninths than cutting it in halves would.
-    first = parts // (3 if parts % 2 and not parts % 3 else 2)
-    cut = -(-len(ordered) * first // parts)
-    return divide(ordered[:cut], first) + divide(ordered[cut:], parts - first)
+    rows, columns, numbers = np.asarray(corners, np.int64).reshape(-1, 3).T.copy()
+    weights = np.ones(len(numbers)) if work is None else work
+    in_first = np.zeros(len(numbers), bool)
+
+    def halve(by_row: Numbers, by_column: Numbers, parts: int) -> list[Numbers]:
+        """Both list the same stripes, in the two orders, so nothing is sorted again."""
+        if not len(by_row):
+            return [by_row] * parts
+        if parts == 1:
+            return [numbers[by_row[_outwards(rows[by_row], columns[by_row])]]]
+        height, width = rows[by_row[-1]] - rows[by_row[0]], columns[by_column[-1]] - columns[by_column[0]]
+        ordered = by_row if height > width else by_column
+        # Cutting a square in thirds first makes squarer ninths than cutting it in halves would.
+        first = parts // (3 if parts % 2 and not parts % 3 else 2)
+        so_far = np.cumsum(weights[ordered])
+        cut = int(np.searchsorted(so_far - weights[ordered] / 2, so_far[-1] * first / parts, "right"))
+        if len(ordered) >= parts:  # no group goes without
+            cut = min(max(cut, first), len(ordered) - parts + first)
+        in_first[ordered[:cut]], in_first[ordered[cut:]] = True, False
+        down, across = in_first[by_row], in_first[by_column]
+        rest = by_row[~down], by_column[~across]
+        return halve(by_row[down], by_column[across], first) + halve(*rest, parts - first)
+
+    by_column = np.lexsort((rows, columns))
+    return halve(by_column[np.argsort(rows[by_column], kind="stable")], by_column, parts)
 
 
-def _outwards(stripes: Sequence[Corner]) -> list[int]:
+def _outwards(rows: Numbers, columns: Numbers) -> Numbers:
     """In a growing square from one corner, so that the first rows to arrive already give much work."""
-    top, left = (min((each[axis] for each in stripes), default=0) for axis in (0, 1))
-    return [each[2] for each in sorted(stripes, key=lambda each: (max(each[0] - top, each[1] - left), each))]
+    return np.argsort(np.maximum(rows - rows.min(), columns - columns.min()), kind="stable")

@@ -12,6 +12,9 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+import numpy as np
+from numpy.typing import NDArray
+
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import DECODED, Multiply, Probe, Source, Task
@@ -23,6 +26,7 @@ DEEPEST_QUEUE = 12  # products that are dealt to a thread at once
 LAST_WAVE = 2  # stripes for each thread
 STRIKES = 2  # failures at one kind of a stripe's tasks, after which a worker or a machine is asked last
 
+Listing = NDArray[np.int32]  # of stripes and their tiles; see `batching`
 StrikeKey = tuple[type[Task], str, str]  # a kind of task, a failure domain, and one of its workers or ""
 
 
@@ -148,7 +152,9 @@ class Run:
         """Whether its result is there or is expected in time."""
         if self.state in _UNDER_WAY:
             return self.slot.up
-        return self.state is RunState.WAITING and self.slot.up and all(run.dependable for run in self.needs)
+        if self.state is not RunState.WAITING or not self.slot.up:
+            return False
+        return not self.needs or all(run.dependable for run in self.needs)
 
 
 @dataclass(slots=True, eq=False)
@@ -166,7 +172,7 @@ class Candidate:
 class Tile:
     index: int
     point: int | None  # whose reply is this tile, in a systematic code
-    following: tuple[int, ...] = ()
+    size: int  # its stripe's
     state: TileState = TileState.OPEN
     candidates: list[Candidate] = field(default_factory=list)
     failures: Counter[Slot] = field(default_factory=Counter)  # of each worker at it
@@ -179,7 +185,8 @@ class Tile:
 class Stripe:
     index: int
     tiles: dict[int, Tile]  # that are not verified
-    following: tuple[int, ...] = ()
+    listing: Listing
+    size: int
     group: "Group | None" = None
     divisible: bool = True  # not if it makes a lost segment again
     last_wave: bool = False
@@ -190,8 +197,12 @@ class Stripe:
     hangs: Counter[type[Task]] = field(default_factory=Counter)
 
     @property
-    def size(self) -> int:
-        return 1 + len(self.following)
+    def following(self) -> tuple[int, ...]:
+        return tuple(self.listing[1:, 0].tolist())
+
+    def tiles_after(self, tile: Tile) -> tuple[int, ...]:
+        """The others of its segment."""
+        return tuple(self.listing[1:, 1 + (tile.point or 0)].tolist())
 
     @property
     def is_loose(self) -> bool:
@@ -199,8 +210,12 @@ class Stripe:
         return self.divisible and not (self.replies or self.last_wave)
 
     def best_reply(self, point: int) -> Run | None:
-        runs = [run for run in self.replies.get(point, ()) if run.dependable]
-        return max(runs, key=lambda run: run.available, default=None)
+        expected = None
+        for run in self.replies.get(point, ()):
+            if run.available:
+                return run
+            expected = expected or (run if run.dependable else None)
+        return expected
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -457,4 +472,4 @@ def _count(run: Run, stripes: int) -> None:
 
 def size_of(batches: Iterable[Stripe]) -> int:
     """In the plan's stripes."""
-    return sum(1 + len(each.following) for each in batches)
+    return sum([each.size for each in batches])

@@ -9,16 +9,19 @@ import itertools
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 
+import numpy as np
+
+from kinmul.planning import geometry
 from kinmul.planning.pool import WorkerView
 from kinmul.scheduling import batching, placement, regions
 from kinmul.scheduling.fairness import NOTICEABLE_S
 from kinmul.scheduling.policies.products import Products
-from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Stripe, size_of
+from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Listing, Stripe, size_of
 
 
 class Groups:
     def __init__(
-        self, state: JobState, products: Products, stripe_s: float, fetch_s: float, most: int
+        self, state: JobState, products: Products, stripe_s: float, fetch_s: float, sizes: batching.Sizes
     ) -> None:
         """A group takes `stripe_s` for a stripe, and `fetch_s` before it can begin with another's region."""
         self._state = state
@@ -26,30 +29,30 @@ class Groups:
         self._products = products
         self._stripe_s = stripe_s
         self._fetch_s = fetch_s
-        self._most = most  # stripes in a batch
+        self._sizes = sizes
 
     def form(self, pool: list[WorkerView], done: Collection[int], lost: Sequence[Sequence[int]]) -> None:
         plan, state, live = self._plan, self._state, sum(worker.live for worker in pool)
-        tiles, again = (
-            batching.open_tiles(plan, {*done, *itertools.chain(*lost)}),
-            batching.as_before(plan, lost),
-        )
-        count = max(1, min(plan.groups, round(live / plan.workers), len(tiles) + len(again)))
-        fresh = self._regions(((each, each) for each in tiles), count)
-        repeated = self._regions(((each.index, at) for at, each in enumerate(again)), count)
+        listing = batching.open_stripes(plan, {*done, *itertools.chain(*lost)} if lost else done)
+        again = batching.as_before(plan, lost)
+        count = max(1, min(plan.groups, round(live / plan.workers), len(listing) + len(again)))
+        fresh = self._regions(listing, count)
+        repeated = self._regions(np.concatenate([listing[:0], *(each.listing[:1] for each in again)]), count)
         for members, region, places in zip(placement.choose(plan, pool, count), fresh, repeated, strict=True):
             group = self._add(members)
-            batches = [again[at] for at in places] + batching.cut(
-                plan, region, tiles, group.threads, self._most
-            )
+            batches = [again[at] for at in places]
+            batches += batching.cut(plan, listing[region], group.threads, self._sizes)
             state.open(batches)
             self._products.give(group, batches)
 
-    def _regions(self, stripes: Iterable[tuple[int, int]], count: int) -> list[list[int]]:
-        """Each stripe comes with the number under which it is returned."""
-        (height, width), listed = self._plan.tile_shape, self._plan.stripes
-        corners = [(listed[at].rows.start * height, listed[at].columns.start * width, n) for at, n in stripes]
-        return regions.divide(corners, count)
+    def _regions(self, listing: Listing, count: int) -> list[regions.Numbers]:
+        """As places in the listing. A stripe's work is its tiles, and at the table's edge it has fewer."""
+        (height, width), (tops, lefts) = (
+            self._plan.tile_shape,
+            geometry.first_bands(self._plan, listing[:, 0]),
+        )
+        corners = np.column_stack([tops * height, lefts * width, np.arange(len(listing))])
+        return regions.divide(corners, count, (listing[:, 1:] >= 0).sum(axis=1, dtype=float))
 
     def fill_vacancies(self) -> None:
         """A point moves from a worker that is down to one that has none, as long as its group has work."""
@@ -121,7 +124,7 @@ class Groups:
             count -= moved[-1].size
         if gone := set(moved):
             giver.queues = [deque(each for each in queue if each not in gone) for queue in giver.queues]
-            batches = batching.cut_again(self._plan, moved[::-1], taker.threads, self._most)
+            batches = batching.cut_again(self._plan, moved[::-1], taker.threads, self._sizes)
             self._state.exchange(moved, batches)
             self._products.give(taker, batches)
         return bool(moved)

@@ -213,7 +213,7 @@ class Judging:
             outcome.entries_hash,
             holders,
             *how,
-            tile.following,
+            stripe.tiles_after(tile),
             outcome.index,
         )
         state.instructions.commit.append(verified)

@@ -75,9 +75,11 @@ class Lateness:
         for slot in state.slots:
             slot.stuck = False
         for run in runs:
+            if run.since is None or state.now - run.since <= report_delay_s * (run.state is RunState.RUNNING):
+                continue  # most have not begun, or only just
             if waits and run.slot.outranked:
                 continue
-            age_s = 0 if run.since is None else state.now - max(run.since, run.excused_until)
+            age_s = state.now - max(run.since, run.excused_until)
             run.slot.stuck |= age_s > STUCK_S and run.state is RunState.LATE
             if run.state is RunState.LATE and age_s > HUNG_S and age_s > 10 * self._limit_s(run):
                 state.drop(run, "lost")

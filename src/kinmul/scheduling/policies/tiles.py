@@ -13,7 +13,7 @@ from itertools import chain
 
 from kinmul.planning.costs import connecting_s
 from kinmul.planning.pool import WorkerView
-from kinmul.protocol.tasks import Audit, Check, Decode, Multiply, Source
+from kinmul.protocol.tasks import Audit, Check, Decode, Source
 from kinmul.scheduling.state import Candidate, JobState, Run, RunState, Slot, Stripe, Tile, TileState
 from kinmul.scheduling.verdicts import Verdicts
 
@@ -118,6 +118,8 @@ class Tiles:
                 tile.candidates.append(Candidate(run, self.verdicts_on(run)))
 
     def _add_decoders(self, stripe: Stripe, tile: Tile, answered: list[Run]) -> bool:
+        if self._plan.systematic and not stripe.last_wave:
+            return True
         makers = [candidate.maker for candidate in tile.candidates]
         decoders = [run for run in makers if isinstance(run.task, Decode)]
         more = stripe.hangs[Decode] * (not self._plan.systematic)
@@ -125,7 +127,7 @@ class Tiles:
         if any(run.available for run in makers) or places <= 0:
             return True
         if self._plan.systematic:
-            if stripe.last_wave and not any(run.dependable for run in decoders):
+            if not any(run.dependable for run in decoders):
                 self._decode_from_parity(stripe, tile, answered, decoders)
             return True
         wanted = (2 if stripe.last_wave else 1) + more - sum(run.dependable for run in decoders)
@@ -213,6 +215,8 @@ class Tiles:
         # A decode that may never be needed is not worth sending anybody for blocks.
         near_only = isinstance(maker.task, Decode) and not maker.available
         more = stripe.hangs[Audit if candidate.failed_by else Check] * maker.available
+        if not (more or candidate.failed_by) and _is_covered(candidate, 1 + (stripe.last_wave > near_only)):
+            return True
         while sum(run.slot.up for run in candidate.reviews) < MOST_AT_ONCE + more:
             on_time = [run.slot for run in candidate.reviews if run.dependable]
             if not verdicts.could_be_settled_by(on_time):
@@ -224,7 +228,7 @@ class Tiles:
             elif len(on_time) <= more and more:
                 if (slot := self._far(stripe, tile, candidate)) is None:
                     return True
-            elif stripe.last_wave and len(on_time) == 1 and not candidate.failed_by:
+            elif stripe.last_wave and len(on_time) == 1 and not (candidate.failed_by or near_only):
                 if (
                     slot := self._near(stripe, tile, candidate) or self._second(stripe, tile, candidate)
                 ) is None:
@@ -307,7 +311,7 @@ class Tiles:
         """The spares divide the larger cohort's blocks between them, so each has fewer to fetch."""
         if tile.point is None or slot.point is None or slot.point < self._plan.needed:
             return slot.reviewing
-        return slot.reviewing + (OTHER_BLOCK + 2 * len(tile.following)) * (
+        return slot.reviewing + (OTHER_BLOCK + 2 * (tile.size - 1)) * (
             self._block_of(slot.point) != self._block_of(tile.point)
         )
 
@@ -337,14 +341,23 @@ class Tiles:
 
     def _start_ready(self, candidate: Candidate) -> None:
         """A task's clock starts once what it fetches is known to exist."""
-        for run in (candidate.maker, *candidate.reviews):
-            waiting = run.state is RunState.WAITING and not isinstance(run.task, Multiply)
-            if waiting and sum(each.available for each in run.needs) >= min(
-                len(run.needs), self._plan.needed
+        maker, needed = candidate.maker, self._plan.needed
+        for run in candidate.reviews if maker.available else [maker] * bool(maker.needs):
+            if run.state is RunState.WAITING and (
+                run is not maker or sum([each.available for each in run.needs]) >= min(len(run.needs), needed)
             ):
                 # One that was there from the start has done most of its tiles while they were being made.
                 kept_up = any(run.issued_at < each.finished_at for each in run.needs)
                 self._state.start(run, 1 if kept_up else run.stripe.size)
+
+
+def _is_covered(candidate: Candidate, wanted: int) -> bool:
+    """The usual case, told quickly: a dependable maker has enough independent checkers, and none is late."""
+    for run in candidate.reviews:
+        wanted -= (
+            run.state is not RunState.LATE and run.slot.up and candidate.verdicts.is_independent(run.slot)
+        )
+    return wanted <= 0
 
 
 def _suits(tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:

@@ -40,7 +40,7 @@ async def compute(
     """Offers this point's reply for one stripe. Without `output` it returns the pieces, by their tiles."""
     plan, equipment = context.plan, context.equipment
     sides = await context.sides()
-    stripe = plan.stripes[task.stripe]
+    stripe = plan.stripe(task.stripe)
     needs = []
     for side, bands in enumerate((stripe.rows, stripe.columns)):
         blocks = encode.blocks_read(plan.code, task.point, side)
@@ -91,7 +91,7 @@ def _raw_products(
     counts: bytes,
     stop: Stop,
 ) -> Products:
-    plan, stripe = context.plan, context.plan.stripes[task.stripe]
+    plan, stripe = context.plan, context.plan.stripe(task.stripe)
     left, right = (
         sides[side].rows(geometry.block_rows(plan, side, bands, block), loaded[side])
         for side, bands, block in zip(
@@ -111,7 +111,7 @@ def _pieces(
     stop: Stop,
 ) -> dict[int, Piece]:
     plan, drill = context.plan, context.equipment.drill
-    stripe = plan.stripes[task.stripe]
+    stripe = plan.stripe(task.stripe)
     height, width = plan.block_shape
     pieces, limbs = {}, [] if plan.screened else limbs_of(plan, counts)
     for bands in geometry.rectangles(plan, stripe):
