@@ -189,7 +189,7 @@ class World:
         self.owners = []
 
     def _hire(self, draw):
-        count = self.plan.slots + draw.choice([0, 0, 2, min(12, self.plan.workers + 1)])
+        count = max(2, self.plan.slots) + draw.choice([0, 0, 2, min(12, self.plan.workers + 1)])
         machines = draw.choice([1, count, count, count - 1, min(count, draw.randint(2, 4))])
         workers = [
             Worker(
@@ -504,6 +504,9 @@ class World:
         return None, {"status": "short", "faults": faults} if len(points) - len(faults) < needed else None
 
     def multiply(self, worker, task, _):
+        if task.most_bytes and task.stripe % 3:
+            self.seen["a batch was split"] += 1
+            return {"status": "overflow"}
         reply = "wrong" if worker.vice == "miscompute" else reading(worker)
         self.hold(
             worker,

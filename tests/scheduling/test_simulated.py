@@ -1,9 +1,27 @@
 import multiprocessing
+import random
 from collections import Counter
+from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
-from tests.scheduling.simulator import MISREAD, MISREDUCE, OUTAGE_S, VICES, World, planned, simulate
+from kinmul.analyses.kinship import KinshipReducer
+from kinmul.planning import planner
+from kinmul.planning.plan import Request
+from kinmul.scheduling.job import JobScheduler
+from tests.scheduling import simulator
+from tests.scheduling.examples import cohort, pool
+from tests.scheduling.simulator import (
+    MISREAD,
+    MISREDUCE,
+    OUTAGE_S,
+    VICES,
+    World,
+    planned,
+    random_plan,
+    simulate,
+)
 
 
 def test_every_promise_holds_through_two_thousand_schedules():
@@ -29,6 +47,28 @@ def test_every_promise_holds_through_two_thousand_schedules():
 def test_every_promise_holds_for_the_planners_plans_on_large_pools(workers, schedules):
     for seed in range(schedules):
         World(seed, choose_plan=lambda draw: planned(draw, workers)).run()
+
+
+def test_every_promise_holds_for_a_job_of_one_task():
+    def one_task(draw):
+        request = Request(a=cohort(100, 1000), b=cohort(60, 1000, name="b"), crowded=True)
+        return planner.plan(request, pool(draw.randint(2, 8)))
+
+    assert one_task(random.Random(0)).slots == 1
+    for seed in range(400):
+        World(seed, choose_plan=one_task).run()
+
+
+def test_every_promise_holds_when_batches_overflow_and_are_split(monkeypatch):
+    def long_and_sparse(draw):
+        plan = replace(random_plan(draw), reducer=KinshipReducer(minimum=0.1), symmetric=False)
+        return replace(plan, a=cohort(8 * plan.a.samples)) if plan.systematic else plan
+
+    monkeypatch.setattr(simulator, "JobScheduler", partial(JobScheduler, segment_bytes=1))
+    worlds = [World(seed, choose_plan=long_and_sparse) for seed in range(120)]
+    for world in worlds:
+        world.run()
+    assert sum(bool(world.seen["a batch was split"]) for world in worlds) >= 10
 
 
 def test_a_seed_replays_exactly(capsys):

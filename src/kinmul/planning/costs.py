@@ -151,10 +151,10 @@ def piece_bytes(plan: Plan) -> int:
 
 def timing(plan: Plan, pool: Sequence[WorkerView]) -> Timing:
     """The scheduler's first guesses. They take no discount, which common variants would use up."""
-    return _timing(plan, Capacity.of(pool))
+    return timing_for(plan, Capacity.of(pool))
 
 
-def _timing(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
+def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     entries, link = math.prod(plan.tile_shape) * len(plan.products), capacity.link_bytes_s
     work = math.prod(plan.reply_shape) * plan.markers * price(plan, 0, capacity.byte_price)
     product_s = discount * work / capacity.core_rate + TASK_S + plan.systematic * entries * MAKE_S
@@ -204,7 +204,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     Plans are compared `discounted`. Users are told the time without, which is that of common variants.
     """
     discount = plan.discount if discounted and capacity.has_bits else 1
-    times, tiles, threads = _timing(plan, capacity, discount), tile_count(plan), capacity.threads
+    times, tiles, threads = timing_for(plan, capacity, discount), tile_count(plan), capacity.threads
     stripes = -(-plan.stripe_count // plan.groups)  # of the group that has most
     tiles_each = stripes * tiles / plan.stripe_count
     last_wave = min(stripes, threads * (plan.workers if plan.needed == 1 else 2))

@@ -10,6 +10,7 @@ from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 
 LARGEST_SEGMENT = 64 << 20  # as planned. It is held in memory while it is archived or scrubbed
+OVERSIZE = 4  # times that. Nobody knows a sparse answer's size beforehand, so a task gives up only beyond it
 
 
 @dataclass(frozen=True)
@@ -104,14 +105,14 @@ def replies_held(plan: Plan, worker: WorkerView) -> int:
     return max(2, min(2 * LONGEST_BATCH * worker.threads, fitting))
 
 
-def largest_batch(plan: Plan, worker: WorkerView, segment_bytes: int) -> int:
+def largest_batch(plan: Plan, worker: WorkerView) -> int:
     """The most stripes of one task. Its replies are held until all are checked, while the next task runs."""
-    stored = math.prod(plan.tile_shape) * (2 if plan.reducer.stores_product else 8)
-    # A sparse answer is seldom so full. If it is, the scheduler shrinks the batches once it has seen one.
-    by_size = segment_bytes * (1 if plan.reducer.minimum is None else 4) // stored
-    return max(
-        1, min(by_size, max(worker.threads, replies_held(plan, worker) // 2), replies_held(plan, worker))
-    )
+    return min(max(worker.threads, replies_held(plan, worker) // 2), replies_held(plan, worker))
+
+
+def tiles_that_fit(plan: Plan, segment_bytes: int) -> int:
+    """In a segment of this size, even if a sparse answer keeps every entry."""
+    return max(1, segment_bytes // (math.prod(plan.tile_shape) * (2 if plan.reducer.stores_product else 8)))
 
 
 def terms_bytes(plan: Plan) -> int:

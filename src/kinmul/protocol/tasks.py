@@ -62,6 +62,7 @@ class Multiply(_OnBatch, frozen=True, tag=True):
 
     point: int
     priority: int = 0  # among the job's own products; lower goes first
+    most_bytes: int = 0  # of its segment, if that could overflow
 
 
 class Decode(_OnSegment, frozen=True, tag=True):
@@ -113,6 +114,7 @@ Status = Literal[
     "done",
     "short",  # what it needed could not be had; `faults` says whose it was
     "wrong",  # a check failed, or an audit found good replies that make another tile than the disputed one
+    "overflow",  # a product's segment would be larger than it may be
     "unavailable",  # the store or a disk did not answer, which can only cost time
     "error",
 ]

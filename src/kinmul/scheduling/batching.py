@@ -81,6 +81,17 @@ def split(state: JobState, group: Group, batch: Stripe, at: int) -> tuple[Stripe
     return parts
 
 
+def dissolve(state: JobState, batch: Stripe, size: int) -> list[Stripe]:
+    """Puts parts of this size in the place of a batch that was under way, for the tiles that it lacks."""
+    listing = _only(batch.listing, list(batch.tiles))
+    parts = [_batch(state.plan, listing[at : at + size]) for at in range(0, batch.size, size)]
+    for part in parts:
+        part.group = batch.group
+    state.exchange([batch], parts)
+    batch.tiles.clear()
+    return parts
+
+
 def as_before(plan: Plan, lost: Iterable[Sequence[int]]) -> list[Stripe]:
     """Batches that make these segments again, each with the very tiles that it had."""
     firsts: dict[tuple[int, ...], list[int]] = {}
@@ -88,10 +99,8 @@ def as_before(plan: Plan, lost: Iterable[Sequence[int]]) -> list[Stripe]:
         firsts.setdefault(tuple(map(plan.stripe_of, segment)), []).append(segment[0])
     batches = []
     for stripes, tiles in firsts.items():
-        listing = listed(plan, np.array(stripes))
-        listing[:, 1:][:, ~np.isin(listing[0, 1:], tiles)] = -1
-        batches.append(batch := _batch(plan, listing))
-        batch.divisible = False
+        batches.append(batch := _batch(plan, _only(listed(plan, np.array(stripes)), tiles)))
+        batch.repairs = True
     return batches
 
 
@@ -103,6 +112,11 @@ def _batch(plan: Plan, listing: Listing) -> Stripe:
         tile: Tile(tile, point, len(listing)) for tile, point in zip(tiles, points, strict=True) if tile >= 0
     }
     return Stripe(index, open_tiles, listing, len(listing))
+
+
+def _only(listing: Listing, firsts: Sequence[int]) -> Listing:
+    """With no segments but those that begin with these tiles."""
+    return np.where([True, *np.isin(listing[0, 1:], firsts)], listing, np.int32(-1))
 
 
 def _alike(listing: Listing) -> Iterator[Listing]:

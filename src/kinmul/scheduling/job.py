@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from kinmul.planning import costs
 from kinmul.planning.layout import has_room
-from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, replies_held
+from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, replies_held, tiles_that_fit
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome, Probe, Task
@@ -90,12 +90,10 @@ class JobScheduler:
         self._check_s = timing.check_s
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
-        most = min(
-            largest_batch(plan, live[0], segment_bytes),
-            live[0].threads * max(1, int(longest_s / timing.product_s)),
-        )
-        self._products = Products(state, max(replies_held(plan, live[0]), 2 * most), most)
-        self._segment_bytes = segment_bytes
+        most = min(largest_batch(plan, live[0]), live[0].threads * max(1, int(longest_s / timing.product_s)))
+        if plan.reducer.minimum is None:
+            most = min(most, tiles_that_fit(plan, segment_bytes))
+        self._products = Products(state, max(replies_held(plan, live[0]), 2 * most), most, segment_bytes)
         stripe_s = timing.product_s / live[0].threads
         sizes = Sizes(least=int(costs.shortest_batch_s(plan) / stripe_s), most=most)
         self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s, sizes)
@@ -304,6 +302,13 @@ class JobScheduler:
         self._quarantine_accused()
 
     def _product_ended(self, run: Run, outcome: Outcome) -> None:
+        if outcome.status == "overflow" and isinstance(run.task, Multiply) and run.task.most_bytes:
+            self.state.drop(run, "split")
+            for tile in run.stripe.tiles.values():
+                for candidate in list(tile.candidates):
+                    self._tiles.discard(tile, candidate)
+            self._products.take_apart(run.stripe)
+            return
         if outcome.status != "done":
             self.state.drop(run, "failed")
             self.state.strike(run)
@@ -348,9 +353,7 @@ class JobScheduler:
             self._trouble = state.obstacle = None
             self._lateness.hung.clear()
             for each in state.instructions.commit:
-                if each.size > self._segment_bytes:
-                    fitting = (1 + len(each.following)) * self._segment_bytes // each.size
-                    self._products.most = max(1, min(self._products.most, fitting))
+                self._products.note_size(each)
             for name in (name for tile in state.instructions.commit for name in tile.holders):
                 self._rests.pop(name, None)
         ahead_s = self.report_delay_s() + ROUND_TRIP_S

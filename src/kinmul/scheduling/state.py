@@ -188,7 +188,8 @@ class Stripe:
     listing: Listing
     size: int
     group: "Group | None" = None
-    divisible: bool = True  # not if it makes a lost segment again
+    repairs: bool = False  # it makes lost segments again, each with the very tiles that it had
+    taken_back: bool = False  # so its tiles still list their checks
     last_wave: bool = False
     answers: int = 0  # products that have ever finished
     replies: dict[int, list[Run]] = field(default_factory=dict)  # by point, once that has been dealt
@@ -207,7 +208,7 @@ class Stripe:
     @property
     def is_loose(self) -> bool:
         """Whether its stripes may still be batched in another way."""
-        return self.divisible and not (self.replies or self.last_wave)
+        return not (self.repairs or self.taken_back or self.replies or self.last_wave)
 
     def best_reply(self, point: int) -> Run | None:
         expected = None
@@ -434,7 +435,7 @@ class JobState:
         stripe, point = run.stripe, run.point
         if stripe.group and stripe.size > run.slot.threads and stripe.replies[point] == [run]:
             del stripe.replies[point]
-            stripe.divisible = False  # its tiles still list their checks
+            stripe.taken_back = True
             stripe.group.queues[point].appendleft(stripe)
             self.underfilled.update(dict.fromkeys(stripe.group.present()))
 

@@ -10,9 +10,11 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import accumulate, chain
 
+from kinmul.planning.memory import OVERSIZE, tiles_that_fit
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import Multiply
-from kinmul.scheduling.batching import last_wave_rounds, split
+from kinmul.protocol.tiles import VerifiedTile
+from kinmul.scheduling.batching import dissolve, last_wave_rounds, split
 from kinmul.scheduling.state import Group, JobState, Run, RunState, Slot, SlotState, Stripe, size_of
 
 MOST_ATTEMPTS = 3  # at one point of one stripe at once, not counting workers that are down
@@ -20,12 +22,14 @@ URGENT, PARITY, ORDINARY = -1, 0, 1
 
 
 class Products:
-    def __init__(self, state: JobState, window: int, most: int) -> None:
+    def __init__(self, state: JobState, window: int, most: int, segment_bytes: int) -> None:
         """A worker may hold `window` unverified replies."""
         self._state = state
         self._plan = state.plan
         self._window = window
-        self.most = most  # stripes in a batch
+        self._most = most  # stripes in a batch
+        self._segment_bytes = segment_bytes
+        self._sure = tiles_that_fit(state.plan, OVERSIZE * segment_bytes)  # so many never overflow
         self.depth = 2  # products that each thread has in hand
 
     def give(self, group: Group, stripes: list[Stripe]) -> None:
@@ -86,6 +90,24 @@ class Products:
             self._issue(slot, stripe, point, URGENT)
         return True
 
+    def note_size(self, segment: VerifiedTile) -> None:
+        """Later batches shrink if a sparse answer turns out full."""
+        if segment.size > self._segment_bytes:
+            fitting = (1 + len(segment.following)) * self._segment_bytes // segment.size
+            self._most = max(1, min(self._most, fitting))
+
+    def take_apart(self, batch: Stripe) -> None:
+        """Deals a batch again, in parts whose segments are sure to fit."""
+        state, group = self._state, batch.group
+        assert group
+        self._most = min(self._most, self._sure)
+        for run in chain(*batch.replies.values()):
+            state.drop(run)
+        for part in reversed(dissolve(state, batch, self._sure)):
+            for point in self._points_wanted(part):
+                group.queues[point].appendleft(part)
+        state.underfilled.update(dict.fromkeys(group.present()))
+
     def _points_wanted(self, stripe: Stripe) -> Iterable[int]:
         """Parity makes up for one reply only together with all the others, even those that are no tile."""
         if self._plan.systematic and not (stripe.last_wave and self._plan.scheme == "polynomial"):
@@ -134,8 +156,8 @@ class Products:
             return worker.is_prompt(self._state.now) and not worker.failing
 
         if is_sound(slot) or not any(map(is_sound, group.present())):
-            too_large = queue[0].is_loose and queue[0].size > self.most
-            return split(self._state, group, queue[0], self.most)[0] if too_large else queue[0]
+            too_large = queue[0].is_loose and queue[0].size > self._most
+            return split(self._state, group, queue[0], self._most)[0] if too_large else queue[0]
         for stripe in queue:
             if stripe.size <= slot.threads and point not in stripe.replies and stripe.tiles:
                 return stripe
@@ -223,7 +245,10 @@ class Products:
     def _issue(self, slot: Slot, stripe: Stripe, point: int, priority: int) -> None:
         state, runs = self._state, stripe.replies.setdefault(point, [])
         runs[:] = [run for run in runs if run.state is not RunState.DROPPED]
-        task = Multiply(state.next_id(), stripe.index, point, priority, following=stripe.following)
+        most_bytes = OVERSIZE * self._segment_bytes * (stripe.size > self._sure and not stripe.repairs)
+        task = Multiply(
+            state.next_id(), stripe.index, point, priority, most_bytes, following=stripe.following
+        )
         attempt = sum(not run.dependable for run in runs)
         runs.append(state.issue(Run(task, slot, stripe, attempt), can_wait=priority == ORDINARY))
         self._start_next(slot)

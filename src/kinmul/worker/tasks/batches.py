@@ -1,6 +1,7 @@
 """What all tasks on a batch of stripes share: doing them side by side, and offering what they make."""
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -53,6 +54,10 @@ class Finished(NamedTuple):
         return len(self.packed) + (0 if self.stored is self.packed else len(self.stored))
 
 
+class Overflow(Exception):
+    """A task's tiles take more than its `most_bytes`."""
+
+
 def segment_writer(context: JobContext, task: Task, tiles: Sequence[int], *, checked: bool) -> SegmentWriter:
     return SegmentWriter(
         context.equipment.tiles, context.job, (context.epoch, task.id), tiles, checked=checked
@@ -64,10 +69,14 @@ class Output:
 
     def __init__(self, context: JobContext, task: Multiply | Decode, segment: SegmentWriter) -> None:
         self._context, self._task, self._segment = context, task, segment
+        self._room = (task.most_bytes if isinstance(task, Multiply) else 0) or math.inf
 
     async def offer_tile(self, tag: Tag, made: Finished, effort: Effort) -> None:
         """The last tile waits for the sync. Its voucher is a checker's proof that the segment is on disk."""
         segment, vouched = self._segment, ""
+        self._room -= len(made.stored)
+        if self._room < 0:
+            raise Overflow
         if made.tile is not None and (
             sealed := await segment.add(made.tile, made.stored, made.digest, made.entries_hash)
         ):

@@ -11,6 +11,7 @@ from kinmul.errors import KinmulError, Unavailable
 from kinmul.protocol.tasks import Audit, Check, JobAssignment, Multiply, Outcome, Probe, Task
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import auditing, multiplying, tile_tasks
+from kinmul.worker.tasks.batches import Overflow
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.tile_tasks import Ending
 
@@ -64,6 +65,8 @@ class JobTasks:
         job = self.context.job
         try:
             result = await self._perform(task, effort)
+        except Overflow:
+            result = Ending(status="overflow")
         except KinmulError as error:
             result = Ending(
                 status="unavailable" if isinstance(error, Unavailable) else "error", detail=str(error)
