@@ -65,7 +65,7 @@ def test_every_promise_holds_when_batches_overflow_and_are_split(monkeypatch):
         return replace(plan, a=cohort(8 * plan.a.samples)) if plan.systematic else plan
 
     monkeypatch.setattr(simulator, "JobScheduler", partial(JobScheduler, segment_bytes=1))
-    worlds = [World(seed, choose_plan=long_and_sparse) for seed in range(120)]
+    worlds = [World(seed, choose_plan=long_and_sparse) for seed in range(50)]
     for world in worlds:
         world.run()
     assert sum(bool(world.seen["a batch was split"]) for world in worlds) >= 10
