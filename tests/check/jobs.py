@@ -22,6 +22,7 @@ from kinmul.analyses.grm import RELATIONSHIP
 from kinmul.analyses.kinds import BY_KIND
 from kinmul.analyses.kinship import PAIR
 from kinmul.arithmetic import kernel
+from kinmul.arithmetic.kernel import library
 from kinmul.arithmetic.kernel.forms import Form
 from kinmul.config import Node
 from kinmul.data import chunks, packing
@@ -77,6 +78,7 @@ JOBS = {
     "differences": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, form=Form.DIFFERENCES),
     "bits": Job("grid", 2, 2, range(4), WORDS, frequency=0.5, form=Form.BITS),
     "bits parity": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, markers=9001, frequency=0.5, form=Form.BITS),
+    "amx": Job("grid", 2, 2, (0, 3, 4, 7), WORDS, markers=9001, form=Form.AMX),
     "small": Job("grid", 2, 2, (0, 3, 6, 7), WORDS, form=Form.SMALL),
     "grm": Job("grid", 2, 2, range(4), THREE_WORDS, markers=9001, frequency=0.3, reducer="grm", missing=True),
     "grm parity": Job("grid", 2, 2, (0, 3, 4, 5), THREE_WORDS, markers=9001, reducer="grm"),
@@ -291,6 +293,8 @@ def _pairs(a: np.ndarray, b: np.ndarray, top: int, left: int) -> np.ndarray:
 
 async def _report(job: Job, folder: Path) -> dict:
     kernel.product = partial(kernel.product, prefer=job.form)
+    if job.form is not Form.AMX:  # or that would take all these small tiles
+        library.has_amx = lambda: False
     rig = Rig(job, folder)
     await rig.start()
     try:

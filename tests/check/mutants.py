@@ -67,6 +67,7 @@ _BUGS = {
         "a counter's last carry is lost": ("half_add(to + a, carry[a])", "all(0)", "bits"),
     },
     "arithmetic/kernel/c/bits/bits.h": {
+        "a sum's third bit is lost": ("= two & other_two;", "= all(0);", "bits parity"),
         "twos count once": ("listed == ONES ? 1 : 2", "1", "bits"),
         "a complement is not put right": ("if (weight < 0) own", "if (0) own", "bits parity"),
     },

@@ -16,7 +16,8 @@ def ways(kernel):
     if not isinstance(kernel, Native):
         return [pytest.param(kernel, id=kernel.name())]
     # The forms for small weights would take over from the residues. test_small_weights.py asks for them.
-    free = dict.fromkeys(kernel.prices, FREE) | {Form.SMALL: DEAR, Form.DIFFERENCES: DEAR, Form.BITS: DEAR}
+    free = {form: FREE for form in kernel.prices if form is not Form.AMX}
+    free |= {Form.SMALL: DEAR, Form.DIFFERENCES: DEAR, Form.BITS: DEAR}
     prices = {
         "lists": free | {Form.LISTS: 1, Form.QUADS: DEAR},
         "quads": free | {Form.LISTS: DEAR, Form.QUADS: 1},

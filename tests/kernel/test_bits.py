@@ -104,6 +104,27 @@ def test_rows_of_one_code_fill_lists_and_counters_to_the_brim(path, markers):
 
 
 @on_paths
+@pytest.mark.parametrize("coding", [DOSAGE, CENTRED])
+@pytest.mark.parametrize("markers", [1, 3585, 104_448])
+def test_a_difference_by_a_sum_is_exact_for_all_sixteen_pairs_of_codes_and_for_any(path, coding, markers):
+    def shares(blocks):
+        return [Share(blocks, weights, coding) for weights in ([1, LARGEST - 1], [1, 1])]
+
+    long, one = (
+        shares([[plain.constant(each, count)] for each in np.divmod(np.arange(16), 4)])
+        for count in (markers, 1)
+    )
+    assert np.array_equal(by_bits(path, *long, markers), markers * expected(*one, 1) % LARGEST)
+    rng, markers = np.random.default_rng(markers), min(markers, 4000)
+    frequencies = rng.random(markers)
+    left, right = (
+        shares([population(rng, frequencies, height, 0.05) for _ in range(2)])[side]
+        for side, height in enumerate((530, 300))
+    )
+    assert np.array_equal(by_bits(path, right, left, markers), expected(right, left, markers))
+
+
+@on_paths
 def test_the_most_markers_do_not_overflow(path):
     markers, codes = 1 << 27, [0, 1, 2]
     rows = [np.full((1, markers // 4), 0x55 * code, np.uint8) for code in codes]
@@ -121,7 +142,7 @@ def test_every_kernel_has_kings_product_under_any_weights(kernel, u, v):
         kernel.product(left, replace(right, coding=DOSAGE), 4001, 65521)
 
 
-@pytest.mark.parametrize(("u", "v"), [((1,), (1,)), ((1, -1), (1, 2))])
+@pytest.mark.parametrize(("u", "v"), [((1,), (1,)), ((1, -1), (1, 2)), ((1, 1), (1, -1))])
 @pytest.mark.parametrize(
     ("heights", "markers", "levels"),
     [((1, 2), 1, [7]), ((300, 1030), 1201, [0, 1, 62]), ((9, 5), 140_001, [33, 1 << 14]), ((3, 3), 99, [0])],
@@ -140,7 +161,8 @@ def test_a_weighted_product_is_exact(kernel, u, v, heights, markers, levels):
         )
         for share, each in zip(shares, (u, v), strict=True)
     )
-    assert np.array_equal(kernel.weighted_product(*shares, weights), a * weights @ b.T)
+    for form in Form.BITS, Form.AMX:
+        assert np.array_equal(kernel.weighted_product(*shares, weights, None, form), a * weights @ b.T)
 
 
 def test_a_weighted_product_may_pass_32_bits(kernel):

@@ -160,7 +160,11 @@ def test_tall_shares_are_cut_and_can_be_stopped(kernel, form):
     [*((2, spare, {Form.BITS, Form.DIFFERENCES}) for spare in (0, 1)), (3, 0, {Form.SMALL})],
 )
 @on_compiled_paths
-def test_a_spare_makes_one_product(kernel, forms_used, p, spare, forms):
+@pytest.mark.parametrize("may_use_amx", [False, True])
+def test_a_spare_makes_one_product(kernel, forms_used, p, spare, forms, may_use_amx, monkeypatch):
+    if not may_use_amx:
+        monkeypatch.setattr(library, "has_amx", lambda: False)
+    forms = forms | {Form.AMX} if kernel.has_amx else forms
     rng = np.random.default_rng(0)
     frequencies = rng.choice([0.1, 0.9], 4096)
     left, right = (

@@ -67,3 +67,12 @@ def test_a_paused_sum_of_terms_waits_and_then_ends(kernel):
         ended = wait([sums], timeout=0.1).done
         stop.pause(False)
     assert not ended and np.array_equal(sums.result(), np.full((4, 4), 100))
+
+
+def test_terms_that_ignore_the_left_genotype_still_leave_out_its_missing_calls(kernel):
+    rng = np.random.default_rng(0)
+    left, right = rng.integers(0, 4, (2, 70, 2049))
+    terms = rng.integers(-(1 << 31), 1 << 31, (2049, 1, 3), np.int32).repeat(3, axis=1)
+    assert np.array_equal(
+        kernel.sum_terms([pack(left)], [[pack(right)]], [terms]), plainly(left, right, terms)
+    )

@@ -28,7 +28,7 @@ def test_the_proof_reaches_every_form_with_long_rows(monkeypatch, path):
     monkeypatch.setattr(library, "call", watched)
     monkeypatch.setattr(trial, "product", path.product)
     kernel.prove()
-    assert reached == set(path.prices) - {None}
+    assert reached == set(path.prices) - {None, None if path.has_amx else Form.AMX}
 
 
 @pytest.mark.parametrize("operation", ["product", "combine", "count_codes", "invert", "reduce"])

@@ -11,6 +11,7 @@ WEIGHED = 512  # markers in a run that has one weight, as in c/kernel.h
 SHORT_SIDE = 96  # under this, other forms win on any genotypes
 COMMON_DENSITIES = 0.37, 0.09  # of ONES and TWOS, if allele frequencies are uniform from 0.05 to 0.95
 _COUNTER = 0.012  # a list's counter takes as long as if the list had this share of the markers more
+_DIFFERENCE_BY_SUM = 0.87  # what `add_difference_by_sum` in c/bits/bits.h leaves of a price
 
 
 def by_weight(weights: NDArray[np.int32]) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
@@ -52,7 +53,10 @@ class Cycles:
             own.height * len(own.weights) * self.reading + (own.twos and self._term(own, other, own.twos, 1))
             for own, other in ((left, right), (right, left))
         )
-        return (ones + rest) / (self.usual * left.height * right.height), swapped, group
+        price = (ones + rest) / (self.usual * left.height * right.height)
+        if {left.weights, right.weights} == {(1, -1), (1, 1)}:
+            return _DIFFERENCE_BY_SUM * price, left.weights == (1, 1), 1
+        return price, swapped, group
 
     def _term(self, listed: Factor, tabled: Factor, density: float, rows: int) -> float:
         blocks = len(listed.weights)

@@ -26,7 +26,12 @@ class Kernel(Protocol):
         prefer: Form | None = None,
     ) -> Residues: ...
     def weighted_product(
-        self, left: Share, right: Share, weights: NDArray[np.int32], stop: Stop | None = None
+        self,
+        left: Share,
+        right: Share,
+        weights: NDArray[np.int32],
+        stop: Stop | None = None,
+        prefer: Form | None = None,
     ) -> NDArray[np.int64]: ...
     def sum_terms(
         self, left: Rows, right: Sequence[Rows], terms: Sequence[Terms], stop: Stop | None = None

@@ -21,17 +21,18 @@ class Form(IntEnum):
     LISTS = 1
     DIFFERENCES = 2
     QUADS = 3
-    SMALL = 4
-    BYTES = 5
-    WORDS = 6
-    SPLIT = 7
+    AMX = 4
+    SMALL = 5
+    BYTES = 6
+    WORDS = 7
+    SPLIT = 8
 
 
 @dataclass(frozen=True)
 class Arithmetic:
     form: Form
     prime: int
-    run: int = 0  # steps of four bytes or two words between reductions; the first four forms have no runs
+    run: int = 0  # steps of four bytes or two words between reductions; the first five forms have no runs
     group: int = 1  # in BITS: the left rows that are listed together
 
 

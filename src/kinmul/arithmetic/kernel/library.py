@@ -27,6 +27,7 @@ class CArithmetic(ctypes.Structure):
         *((name, c_int32) for name in ("form", "prime", "run", "group")),
         ("scratch", c_void_p),
         ("weights", c_void_p),
+        ("values", c_void_p),
     ]
 
 
@@ -105,7 +106,7 @@ def several(arrays: Sequence[Residues]) -> "ctypes.Array[CResidues]":
 
 @contextmanager
 def scratch() -> Iterator[int]:
-    """Lends the address of scratch space for one call of BITS, which touches 2 to 22 MiB of it.
+    """Lends the address of scratch space for one call of BITS or AMX, which touches 2 to 22 MiB of it.
 
     There is one for each call that has ever run at once. They are kept, and in huge pages, because fresh
     memory from malloc made a product a fifth slower.
@@ -121,6 +122,12 @@ def scratch() -> Iterator[int]:
         yield -(-address(np.frombuffer(space, np.uint8)) // _HUGE_PAGE) * _HUGE_PAGE
     finally:
         _idle_scratch.append(space)
+
+
+@cache
+def has_amx() -> bool:
+    """Asked only once, since a virtual machine answers slowly."""
+    return usable("amx")
 
 
 def usable(path: str) -> bool:
@@ -150,6 +157,6 @@ def _library() -> ctypes.CDLL | None:
     """None if the package was installed without a compiler."""
     spec = importlib.util.find_spec("kinmul.arithmetic.kernel._compiled")
     library = ctypes.CDLL(spec.origin) if spec else None
-    if library and not hasattr(library, "interface_3"):
+    if library and not hasattr(library, "interface_4"):
         raise ImportError("the compiled kernel is of another version of kinmul; run `make install`")
     return library

@@ -8,10 +8,11 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.arithmetic.kernel import bits, forms, library, portable
+from kinmul.arithmetic.kernel import amx, bits, forms, library, portable
 from kinmul.arithmetic.kernel.forms import Arithmetic, Form
 from kinmul.arithmetic.kernel.library import AddressedRows, CArithmetic, CPieces, CShare
 from kinmul.arithmetic.kernel.operand import (
+    CALLED,
     DOSAGE,
     WIDE,
     Entries,
@@ -68,6 +69,10 @@ class Native:
     def name(self) -> str:
         return self.path
 
+    @property
+    def has_amx(self) -> bool:
+        return Form.AMX in self.prices and library.has_amx()
+
     def product(
         self,
         left: Share,
@@ -82,6 +87,8 @@ class Native:
         ways = [*self._block_by_block(left, right, markers, prime)]
         if not (ways and left.raw and right.raw):
             ways += self._in_one_go(left, right, markers, prime)
+        if forms.suits_integers(left, right, markers, prime):
+            ways += self._by_amx(left, right, markers, prime)
         if is_king(left, right):
             ways = [way for way in ways if way.how.form is Form.BITS]
         way = min(ways, key=lambda way: (way.how.form is not prefer, way.price), default=None)
@@ -90,7 +97,12 @@ class Native:
         return (self._expand if way.expands else self._multiply)(way, left, right, markers, stop)
 
     def weighted_product(
-        self, left: Share, right: Share, weights: NDArray[np.int32], stop: Stop | None = None
+        self,
+        left: Share,
+        right: Share,
+        weights: NDArray[np.int32],
+        stop: Stop | None = None,
+        prefer: Form | None = None,
     ) -> NDArray[np.int64]:
         reach, blocks = weighted_reach(left, right, weights), max(len(left.blocks), len(right.blocks))
         suits = blocks <= bits.LARGEST_GROUP and forms.suits_integers(left, right, 1, WIDE)
@@ -105,7 +117,8 @@ class Native:
                 replace(share, blocks=[self._reorder(block, start, end, order) for block in share.blocks])
                 for share in (left, right)
             )
-            way = self._by_bits(a, b, len(order), WIDE)
+            ways = self._by_bits(a, b, len(order), WIDE), *self._by_amx(a, b, len(order), WIDE)
+            way = min(ways, key=lambda way: (way.how.form is not prefer, way.price))
             total += signed(self._multiply(way, a, b, len(order), stop, levels))
             start = end
             del a, b  # or they would still be held while the next are made
@@ -126,6 +139,35 @@ class Native:
     ) -> NDArray[np.int64]:
         if len(terms) != len(right) or len({height(block) for block in right}) != 1:
             raise ValueError("a sum of terms needs right blocks of one height, and terms for each")
+        markers = len(terms[0])
+        tall = min(height(_unpadded(left)), height(_unpadded(right[0]))) >= amx.SHORT_SIDE
+        if tall and len(right) == 1 and markers <= amx.MOST_TERM_MARKERS and self.has_amx:
+            digits = list(itertools.islice(amx.digits(terms[0]), amx.MOST_DIGITS + 1))
+            if len(digits) <= amx.MOST_DIGITS:
+                out = self._sum_by_lists(left, right, [terms[0][:, [0, 0, 0]]], stop)
+                return self._add_digits(out, left, right[0], digits, markers, stop)
+        return self._sum_by_lists(left, right, terms, stop)
+
+    def _add_digits(
+        self,
+        out: NDArray[np.int64],
+        left: Rows,
+        right: Rows,
+        digits: Sequence[amx.Digit],
+        markers: int,
+        stop: Stop | None,
+    ) -> NDArray[np.int64]:
+        way = _Way(Arithmetic(Form.AMX, WIDE), False, 0)
+        for coding, place, values in digits:
+            shares = Share([left], [1], coding), Share([right], [1])
+            sums = signed(self._multiply(way, *shares, markers, stop, values=values))
+            for band in _even(len(out), max(1, (1 << 15) // out.shape[1])):  # which stays in the cache
+                out[band] += sums[band] * np.int64(256**place)
+        return out
+
+    def _sum_by_lists(
+        self, left: Rows, right: Sequence[Rows], terms: Sequence[Terms], stop: Stop | None
+    ) -> NDArray[np.int64]:
         reach = term_reach(terms)
         add_up = partial(self._sum_small_terms, left, right, len(reach), stop)
         if not (large := (reach >= _SMALL_TERMS)[:, None, None]).any():
@@ -146,10 +188,14 @@ class Native:
         by_code = np.zeros((len(right), 4 * first.width, 4, 4), np.int32)
         for block, each in enumerate(terms):
             by_code[block, :markers, :3, :3] = each
-        usual, flag, raw = _usual_row(left, first.width), (stop or Stop()).flag, np.empty((0, 0), np.uint8)
+        flag, raw = (stop or Stop()).flag, np.empty((0, 0), np.uint8)
+        if (by_code[:, :, 1:3] == by_code[:, :, :1]).all():  # then only missing calls need to be listed
+            coding, usual = CALLED, np.zeros(first.width, np.uint8)
+        else:
+            coding, usual = DOSAGE, _usual_row(left, first.width)
         bands = _even(height(left), _MOST_LISTS), _even(breadth, _MOST_SUMS // 2 // _MOST_LISTS, 64)
         for rows, columns in itertools.product(*bands):
-            listed = first.share(rows.start, rows.stop, 1, raw, DOSAGE)
+            listed = first.share(rows.start, rows.stop, 1, raw, coding)
             tabled = second.share(columns.start, columns.stop, len(right), raw, DOSAGE)
             part = library.residues_of(out[rows, columns])
             library.call(self.path, "sum_terms", listed, tabled, by_code, usual, part, flag)
@@ -253,6 +299,11 @@ class Native:
         price, swapped, group = self.bit_cycles.cheapest(factor(left), factor(right))
         return _Way(Arithmetic(Form.BITS, prime, group=group), swapped, self.prices[Form.BITS] * price)
 
+    def _by_amx(self, left: Share, right: Share, markers: int, prime: int) -> Iterator[_Way]:
+        if self.has_amx and amx.suits(left, right, prime):
+            price = amx.price(self.prices[Form.AMX], left, right, markers)
+            yield _Way(Arithmetic(Form.AMX, prime), False, price)
+
     def _by_lists(self, how: Arithmetic, left: Share, right: Share, markers: int, *, swapped: bool) -> _Way:
         """Priced by a few rows' lists. A bad guess costs only time."""
         listed, tabled = (right, left) if swapped else (left, right)
@@ -272,6 +323,7 @@ class Native:
         markers: int,
         stop: Stop | None,
         weights: NDArray[np.int32] | None = None,
+        values: NDArray[np.int8] | None = None,
     ) -> Residues:
         how, swapped = way.how, way.swapped
         first, second = (_Side(side, markers, how) for side in ((right, left) if swapped else (left, right)))
@@ -281,6 +333,7 @@ class Native:
         with library.scratch() as scratch:
             arithmetic = CArithmetic(how.form, how.prime, how.run, how.group, scratch)
             arithmetic.weights = None if weights is None else library.address(weights)
+            arithmetic.values = None if values is None else library.address(values)
             for rows, columns in _cut(first.filled, second.filled, how.form):
                 part = library.residues_of(out[columns, rows] if swapped else out[rows, columns])
                 library.call(
@@ -306,6 +359,7 @@ PATHS = (
             Form.LISTS: 1,
             Form.DIFFERENCES: 1.05,
             Form.QUADS: 2.5,
+            Form.AMX: 1.25,  # 0.8 on a core of its own, and 2 if the core's other thread is busy
             Form.SMALL: 4.2,
             Form.BYTES: 4.2,
             Form.WORDS: 8.4,
@@ -386,6 +440,8 @@ def _add_multiple(out: Residues, weight: int, term: Residues, prime: int) -> Non
 
 def _cut(short: int, tall: int, form: Form) -> Iterator[tuple[slice, slice]]:
     """Parts of a product that each fit in the scratch space."""
+    if form is Form.AMX:  # which cuts them itself
+        return iter([(slice(0, short), slice(0, tall))])
     if form is Form.BITS:
         rows, columns = (_even(side, bits.MOST_ROWS, bits.MOST_ROWS) for side in (short, tall))
         return itertools.product(rows, columns)

@@ -64,7 +64,11 @@ def product(
 
 
 def weighted_product(
-    left: Share, right: Share, weights: NDArray[np.int32], stop: Stop | None = None
+    left: Share,
+    right: Share,
+    weights: NDArray[np.int32],
+    stop: Stop | None = None,
+    prefer: Form | None = None,
 ) -> NDArray[np.int64]:
     """left · diag(weights) · rightᵀ over the integers. The shares' own weights are given modulo WIDE.
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.arithmetic.kernel.amx import SHORT_SIDE
 from kinmul.arithmetic.kernel.chosen import (
     combine,
     count_codes,
@@ -85,6 +86,7 @@ def prove() -> None:
     _prove_few_blocks(_draw_rows(_MARKERS[0]))
     _prove_terms(_draw_rows(_MARKERS[0]), 8)
     _prove_terms(short, 150)
+    _prove_linear_terms(short)
     _prove_combining()
     _prove_residues()
 
@@ -92,7 +94,7 @@ def prove() -> None:
 def _prove_raw(rows: _Rows, left: GenotypeCoding, right: GenotypeCoding) -> None:
     # The lists leave most markers alone for all eight rows, and turn or centre many for the last four.
     lists = itertools.product((Form.BITS, Form.LISTS), (slice(8), slice(4, 8)))
-    for form, chosen in (*lists, (Form.QUADS, slice(8))):
+    for form, chosen in (*lists, (Form.QUADS, slice(8)), (Form.AMX, slice(8))):
         shares = [Share([[rows.packed[chosen]]], [1], coding) for coding in (left, right)]
         wanted = rows.times(rows.values(left)[chosen], rows.values(right)[chosen]) % _LARGEST_PRIME
         got = product(shares[0], shares[1], rows.markers, _LARGEST_PRIME, None, form)
@@ -102,8 +104,11 @@ def _prove_raw(rows: _Rows, left: GenotypeCoding, right: GenotypeCoding) -> None
 def _prove_spares(rows: _Rows, coding: GenotypeCoding) -> None:
     """A difference of two blocks, and shares that fill an unsigned and a signed byte."""
     for form, *weights in (
+        (Form.BITS, (1, -1), (1, 1)),
         (Form.BITS, (1, -1), (1, 2)),
         (Form.DIFFERENCES, (1, -1), (1, 2)),
+        (Form.AMX, (63,), (1, -2)),
+        (Form.AMX, (2, 1), (-7, -56)),
         (Form.SMALL, (120, -7), (1, -2)),
         (Form.SMALL, (2, 1), (-7, 120)),
     ):
@@ -145,7 +150,7 @@ def _prove_many_rows(rows: _Rows) -> None:
     """More than one table or panel of any kernel, in a random order that shows a misplaced row."""
     rng = np.random.default_rng(0)
     tall, short = rng.integers(0, 8, 601), rng.integers(3, 8, 41)
-    for form in (Form.BITS, Form.LISTS, Form.QUADS, Form.DIFFERENCES, Form.SMALL):
+    for form in (Form.BITS, Form.LISTS, Form.QUADS, Form.DIFFERENCES, Form.AMX, Form.SMALL):
         weights = ((1,), (1,)) if form in (Form.LISTS, Form.QUADS) else ((1, -2), (1, -1))
         (left, a), (right, b) = _mix(rows, tall, weights[0]), _mix(rows, short, weights[1])
         got = product(left, right, rows.markers, _LARGEST_PRIME, None, form)
@@ -165,8 +170,9 @@ def _prove_king(rows: _Rows) -> None:
 def _prove_weights(rows: _Rows) -> None:
     weights = np.random.default_rng(0).choice(np.array([0, 33, 62, 15_872], np.int32), (_COLUMNS, 4))
     share, values = Share([[rows.packed]], [1], CENTRED), rows.values(CENTRED)
-    got = weighted_product(share, share, weights[rows.drawn].ravel()[: rows.markers])
-    _expect("a weighted product", got, rows.times(values * weights.ravel(), values))
+    for form in Form.BITS, Form.AMX:
+        got = weighted_product(share, share, weights[rows.drawn].ravel()[: rows.markers], None, form)
+        _expect("a weighted product", got, rows.times(values * weights.ravel(), values))
 
 
 def _prove_terms(rows: _Rows, height: int) -> None:
@@ -182,6 +188,19 @@ def _prove_terms(rows: _Rows, height: int) -> None:
     got = sum_terms([rows.packed[left]], blocks, list(terms[:, each_marker, :3, :3]), None)
     wanted = sums[0][left][:, right[0]] + sums[1][left][:, right[1]]
     _expect(f"a sum of terms at {rows.markers:,} markers", got, wanted)
+
+
+def _prove_linear_terms(rows: _Rows) -> None:
+    """Terms like a standardised matrix's, and enough rows for the matrix unit to take them."""
+    rng, columns = np.random.default_rng(0), np.arange(4 * _COLUMNS)
+    start, slope = rng.integers(-(1 << 27), 1 << 27, (2, len(columns), 1, 3))
+    terms = np.zeros((len(columns), 4, 4), np.int32)
+    terms[:, :3, :3] = start + slope * np.arange(3)[:, None] + rng.integers(0, 2, (len(columns), 3, 3))
+    sums = terms[columns, rows.codes[:, None], rows.codes] @ rows.repeats
+    left, right = rng.integers(0, 8, (2, SHORT_SIDE))
+    each_marker = (4 * rows.drawn[:, None] + np.arange(4)).ravel()[: rows.markers]
+    got = sum_terms([rows.packed[left]], [[rows.packed[right]]], [terms[each_marker, :3, :3]], None)
+    _expect("a sum of linear terms", got, sums[left][:, right])
 
 
 def _prove_combining() -> None:

@@ -20,6 +20,11 @@ INLINE vec lift(vec x, struct field field) { return add(x, OP(srai_epi32)(x, 31)
 
 INLINE vec residue(vec x, struct field field) { return lift(shrink(shrink(x, field), field), field); }
 
+/* The same, but sooner under the largest prime, which is more than the size of any sum. */
+INLINE vec near_residue(vec x, int32_t prime, struct field field) {
+    return prime == INT32_MAX ? lift(x, field) : residue(x, field);
+}
+
 /* The number nearest to zero that a residue stands for. */
 INLINE vec centre(vec x, int32_t modulus) {
     return subtract(x, OP(srai_epi32)(subtract(all(modulus / 2), x), 31) & all(modulus));

@@ -11,6 +11,13 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+/* Assemblers have known the matrix unit since 2020, and only Linux is asked for leave to use it. */
+#if defined(__x86_64__) && defined(__linux__) && (__GNUC__ >= 11 || __clang_major__ >= 12)
+#define KNOWS_AMX 1
+#else
+#define KNOWS_AMX 0
+#endif
+
 enum status { DONE, STOPPED, NO_MEMORY, SINGULAR };
 enum { SCRATCH_BYTES = 22 << 20, WEIGHED = 512 };
 enum flag { GO, STOP, PAUSE }; /* what another thread asks of a product */
@@ -23,6 +30,7 @@ enum form {
     DIFFERENCES, /* as LISTS, with one block less another on the left and a share of three bits on the right
                   */
     QUADS,       /* two genotypes in each 16-bit word, so that one multiplication makes four products */
+    AMX,         /* as SMALL, on the matrix unit */
     SMALL,       /* shares whose weights are so small that they fit a byte as they are */
     /* These reduce as they go. */
     BYTES, /* unsigned by signed residues; only with VNNI, as other byte products saturate */
@@ -35,8 +43,11 @@ struct arithmetic {
     int32_t prime;
     int32_t run; /* steps, of four bytes a factor, that a sum can take before it is reduced or widened */
     int32_t group; /* in BITS: the left rows whose ONES are listed together */
-    void *scratch; /* for BITS: SCRATCH_BYTES that no other call uses, aligned to a page */
-    const int32_t *weights; /* for BITS: null, or what each WEIGHED markers in turn are multiplied by */
+    void *scratch; /* for BITS and AMX: SCRATCH_BYTES that no other call uses, aligned to a page */
+    const int32_t *weights; /* for those: null, or what each WEIGHED markers in turn are multiplied by */
+    /* For AMX: null, or what the right side's codes stand for at each marker, in place of its coding. For
+     * each four packed bytes, up to a multiple of 64: [place in the byte][byte][code]. */
+    const int8_t *values;
 };
 
 struct share {

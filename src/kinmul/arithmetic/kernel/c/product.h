@@ -1,6 +1,7 @@
 /* left · rightᵀ modulo a prime. For each slab the whole left side is prepared once, and passes by one part
  * of the right side after another, each made into the L2 cache. The caller bounds the heights. */
 #pragma once
+#include "amx.h"
 #include "bits/bits.h"
 #include "bits/reorder.h"
 #include "lines.h"
@@ -158,6 +159,9 @@ INLINE struct room plan_lists(struct product *p, const struct share *left, const
 int ENTRY(product)(const struct arithmetic *how, const struct share *left, const struct share *right,
                    const struct residues *out, int64_t transposed, const int32_t *stop) {
     if (how->form == BITS) return multiply_by_bits(how, left, right, out, transposed, stop);
+#if KNOWS_AMX && WIDTH == 64
+    if (how->form == AMX) return multiply_by_amx(how, left, right, out, stop);
+#endif
     struct product p = {.how = how, .stop = stop};
     struct room room = by_lists(how->form) ? plan_lists(&p, left, right) : plan_tiles(&p, left, right);
     int64_t sums = p.panels * p.lines * p.cell;

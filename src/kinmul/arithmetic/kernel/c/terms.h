@@ -114,12 +114,14 @@ INLINE uint16_t *cut_list(const struct term_job *job, const struct term_range *r
 APART uint16_t *list_terms(const struct term_job *job, const struct term_listing *listing, int64_t at,
                            int64_t end, uint16_t *list) {
     const uint64_t each = 0x0001000100010001;
+    int only_missing = job->left->coding[0]; /* CALLED, not DOSAGE: every genotype is then read as 0 */
     for (int64_t row = 0; row < job->left->height; row++) {
         const uint8_t *packed = job->left->rows[row];
         __builtin_prefetch(job->left->rows[row + AHEAD] + end - 1);
         uint16_t entries[4 * TERM_RUN], *next = entries;
         for (int64_t byte = at; byte < end; byte++) {
-            uint8_t changes = packed[byte] ^ job->usual[byte];
+            uint8_t codes = only_missing ? (packed[byte] & packed[byte] >> 1 & 0x55) * 3 : packed[byte];
+            uint8_t changes = codes ^ job->usual[byte];
             uint64_t four = listing->entries[changes] + (byte - at) * 12 * each;
             memcpy(next, &four, sizeof four);
             next += listing->counts[changes];

@@ -98,10 +98,9 @@ APART int list_group(struct bit_job *job, const struct bit_listing *listing, con
     return listed;
 }
 
-/* Adds `weight` times the product of a plane of `own` with the table. */
-INLINE void add_groups(struct bit_job *job, struct listed *own, const vec *plane, int group, int weight,
-                       int across) {
-    const struct share *share = own->side.share;
+/* Adds `weight` times the product of a plane of `own` with the table. `share` weighs the plane's sources. */
+INLINE void add_groups(struct bit_job *job, struct listed *own, const struct share *share, const vec *plane,
+                       int group, int weight, int across) {
     int blocks = share->blocks, sources = share->height * blocks, skipped = 0, lengths[SUBSETS];
     for (int subset = 1; subset < 1 << group; subset++) skipped |= cancels(share, subset) << subset;
     for (int first = 0; first < sources; first += group) {
@@ -137,6 +136,12 @@ INLINE void add_groups(struct bit_job *job, struct listed *own, const vec *plane
     }
 }
 
+APART void add_plane(struct bit_job *job, struct listed *own, const struct share *share, const vec *plane,
+                     int rows, int weight) {
+    EACH(i, WIDEST) /* so that each width has loops of its own */
+        if (own->across == i + 1) add_groups(job, own, share, plane, rows * share->blocks, weight, i + 1);
+}
+
 INLINE vec *plane_of(const struct bit_job *job, int side, int plane) {
     return job->sides[side].planes + plane * sources_of(job->sides[side].side.share) * job->markers.vectors;
 }
@@ -160,10 +165,62 @@ APART void add_term(struct bit_job *job, int lister, int listed, int tabled, int
         int weight = job->markers.weight * weight_of(other->share, block) * (listed == ONES ? 1 : 2);
         make_bit_table(other->share, plane_of(job, !lister, tabled), job->markers.vectors, block, own->across,
                        job->table);
-        EACH(i, WIDEST) /* so that each width has loops of its own */
-            if (own->across == i + 1)
-                add_groups(job, own, plane_of(job, lister, listed), rows * own->side.share->blocks, weight,
-                           i + 1);
+        add_plane(job, own, own->side.share, plane_of(job, lister, listed), rows, weight);
+    }
+}
+
+/* Whether the left is one block less another, and the right the sum of two. */
+INLINE int is_difference_by_sum(const struct share *left, const struct share *right) {
+    return left->blocks == 2 && right->blocks == 2 && !is_king(left) && weight_of(left, 0) == 1 &&
+           weight_of(left, 1) == -1 && weight_of(right, 0) == 1 && weight_of(right, 1) == 1;
+}
+
+/* Puts the planes of the difference d and the sum s in place of those of their blocks.
+ *
+ *     left    ONES: d = 1, d = -1     TWOS: d = 2, d = -2     ANY: d is odd, d < 0
+ *     right   ONES: s's two low bits  TWOS: its third bit, as the plane of a share of one block */
+APART void mix_planes(const struct bit_job *job) {
+    int64_t vectors = job->markers.vectors;
+    for (int side = 0; side < 2; side++) {
+        const struct share *share = job->sides[side].side.share;
+        vec *ones = plane_of(job, side, ONES), *twos = plane_of(job, side, TWOS),
+            *any = plane_of(job, side, ANY);
+        for (int64_t row = 0; row < share->height; row++)
+            for (int64_t v = 0, i = 2 * row * vectors, j = i + vectors; v < vectors; v++, i++, j++) {
+                vec one = ones[i], two = twos[i], other_one = ones[j], other_two = twos[j];
+                if (side == 0) {
+                    vec zero = ~(one | two), other_zero = ~(other_one | other_two);
+                    ones[i] = (one & other_zero) | (two & other_one), twos[i] = two & other_zero;
+                    ones[j] = (other_one & zero) | (other_two & one), twos[j] = other_two & zero;
+                    any[i] = one ^ other_one, any[j] = ones[j] | twos[j];
+                } else {
+                    ones[i] = one ^ other_one, ones[j] = (one & other_one) | (two ^ other_two);
+                    twos[row * vectors + v] = two & other_two;
+                }
+            }
+    }
+}
+
+/* One slab of the first spare of the 2 x 2 code, with fewer entries and lists than block by block. Half of
+ * all differences are 0, and they meet only the low bits of s. Its third bit is rare, and so is listed. */
+APART void add_difference_by_sum(struct bit_job *job, int rows) {
+    struct listed *left = job->sides, *right = left + 1;
+    const struct share *difference = left->side.share, *sum = right->side.share;
+    int vectors = job->markers.vectors, weight = job->markers.weight;
+    mix_planes(job);
+    for (int bit = 0; bit < 2; bit++) {
+        make_bit_table(sum, plane_of(job, 1, ONES), vectors, bit, left->across, job->table);
+        add_plane(job, left, difference, plane_of(job, 0, ONES), rows, weight << bit);
+        add_plane(job, left, difference, plane_of(job, 0, TWOS), 1, 2 * weight << bit);
+    }
+    static const struct {
+        int plane, block, weight;
+    } of_d[] = {{ANY, 0, 1}, {TWOS, 0, 2}, {ANY, 1, -2}};
+    const struct share third_bits = {.height = sum->height, .blocks = 1};
+    for (int i = 0; i < 3; i++) {
+        make_bit_table(difference, plane_of(job, 0, of_d[i].plane), vectors, of_d[i].block, right->across,
+                       job->table);
+        add_plane(job, right, &third_bits, plane_of(job, 1, TWOS), 1, 4 * weight * of_d[i].weight);
     }
 }
 
@@ -207,7 +264,8 @@ APART void store_square(struct bit_job *job, const struct listed *left, const st
         for (int column = 0; column < breadth; column += LANES) {
             vec x = from_recoded(sides, sides + 1, markers, top + row, first + column,
                                  numbers[column / LANES][row % LANES]);
-            store_residues(&to, top + row, first + column, residue(x, field), breadth - column);
+            __builtin_prefetch(to.first + (top + row + 4) * to.stride + (first + column) * to.size, 1, 2);
+            store_residues(&to, top + row, first + column, near_residue(x, prime, field), breadth - column);
         }
     }
 }
@@ -226,7 +284,8 @@ APART int multiply_by_bits(const struct arithmetic *how, const struct share *lef
     int64_t weight = 0;
     for (int64_t first = 0; first < 4 * left->width; first += VECTOR_BITS)
         weight += VECTOR_BITS * (int64_t)(how->weights ? how->weights[first / WEIGHED] : 1);
-    /* `add_to_row` bounds a counter by under twice its group's markers. The terms' weights add up to 5. */
+    /* `add_to_row` bounds a counter by under twice its group's markers. The terms' weights add up to 5, and
+     * `add_difference_by_sum` adds no more. */
     int depth = least(32, digits_of(2 * weight * 5 * size_of(left) * size_of(right))) | 1;
     int across[2] = {parts(right->height, VECTOR_BITS), parts(left->height, VECTOR_BITS)};
     int64_t planes[2] = {3 * SLAB_VECTORS * sources_of(left), 3 * SLAB_VECTORS * sources_of(right)};
@@ -247,6 +306,10 @@ APART int multiply_by_bits(const struct arithmetic *how, const struct share *lef
     for (int64_t at = 0; at < left->width && !told_to_stop(stop); at += job->markers.vectors * 2 * WIDTH) {
         turn_markers(&job->sides[0].side, at, how->weights, &job->markers);
         EACH(i, 2) read_slab(job, i);
+        if (is_difference_by_sum(left, right)) {
+            add_difference_by_sum(job, how->group);
+            continue;
+        }
         add_term(job, 0, ONES, ONES, how->group);
         if (turns) add_term(job, 0, TWOS, ANY, 1);
         if (any_twos) add_term(job, 1, TWOS, ANY, 1);
