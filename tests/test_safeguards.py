@@ -468,6 +468,13 @@ POLICIES = {
         "0 * neighbours",
         "test_placement.py",
     ),
+    "a machine serves neighbours": ("placement.py", "group // together", "group", "test_placement.py"),
+    "neighbours' regions are compact": (
+        "regions.py",
+        "unit = together if",
+        "unit = 1 if",
+        "test_placement.py",
+    ),
     "spares divide the blocks": ("policies/tiles.py", "OTHER_BLOCK = 8", "OTHER_BLOCK = 0", "spares_divide"),
     "idle members relieve the spares": (
         "job.py",

@@ -1,6 +1,7 @@
 """Which workers a job gets, and which rows each of them then reads."""
 
 import random
+from collections import defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.scheduling import placement, regions
+from kinmul.scheduling.job import JobScheduler
 from tests.scheduling.examples import cohort, pool
 
 POOL = [replace(w, link_bytes_s=120e6) for w in pool(600, cores=0.25, per_machine=4)]
@@ -87,3 +89,16 @@ def test_regions_are_equal_and_about_square(parts):
 def test_a_region_begins_with_the_stripes_that_need_the_fewest_rows():
     (region,) = regions.divide([(n // 10, n % 10, n) for n in range(100)], 1)
     assert sorted(region[:9]) == [0, 1, 2, 10, 11, 12, 20, 21, 22]
+
+
+def test_the_workers_of_a_machine_need_mostly_the_same_rows():
+    workers = pool(600, per_machine=8)
+    plan = replace(planner.plan(Request(a=cohort(200_000), b=cohort(200_000, name="b")), workers), groups=96)
+    bands = defaultdict(set)
+    for batch in JobScheduler("job", 1, plan, (), workers, 0).state.stripes:
+        for tile in batch.tiles.values():
+            for number in tile.index, *batch.tiles_after(tile):
+                bands[batch.group.members[tile.point].machine] |= {*enumerate(plan.bands_of(number))}
+    rows = [sum(plan.tile_shape[side] for side, _ in each) for each in bands.values()]
+    # Half of each side of a square that is eight groups' share of the table.
+    assert max(rows) < 1.25 * 200_000 * (8 / plan.groups) ** 0.5

@@ -1,6 +1,9 @@
 """Which of the live workers a job gets, and at which points."""
 
-from collections.abc import Sequence
+import statistics
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from functools import cache
 
 import numpy as np
 import xxhash
@@ -9,6 +12,7 @@ from numpy.typing import NDArray
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 
+WITHIN_MACHINE = 1e-6  # the weight of a worker's own hash, which only chooses among a machine's workers
 # Penalties that are subtracted from a worker's rendezvous hash, which lies between 0 and 1.
 SLOW = 3.0  # it was short of CPU a moment ago
 BUSY, BUSY_S = 2.0, 2.0  # at most, for a backlog of much more than so many seconds
@@ -21,10 +25,21 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
     Rendezvous hashing on the larger cohort gives a machine the same rows of it each time, whatever the other
     cohort is. So a popular panel stays resident on the pool, in slices. Places are first drawn as if all
     workers were well, so that one that is not costs one cache, and does not displace a chain of others.
+
+    A machine's workers share its link and its cache. So they get the same point in neighbouring groups, whose
+    regions have most of their rows in common.
     """
     panel = panel_of(plan)
-    keys = np.array([xxhash.xxh3_64_intdigest(f"{panel}{each.name}".encode()) for each in pool], np.uint64)
-    machines = np.unique([each.machine for each in pool], return_inverse=True)[1]
+    keys, machine_keys = (
+        _keys(panel, (each.name for each in pool)),
+        _keys(panel, (each.machine for each in pool)),
+    )
+    machines, together = np.unique(machine_keys, return_inverse=True)[1], neighbourhood(pool)
+
+    @cache
+    def liking(neighbours: int, point: int) -> NDArray[np.float64]:
+        return _hashes(machine_keys, f"{groups}/{neighbours}/{point}")
+
     refill_s = _refill_s(plan, groups, pool[0])
     waiting = np.array([_waiting(each.backlog_s, refill_s) for each in pool])
     impaired = np.array([SLOW * each.slow if each.live else np.inf for each in pool])
@@ -39,7 +54,8 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
         for group, point in dict.fromkeys([*chosen, *places[::-1]]):
             if (group, point) not in chosen:
                 score = (
-                    _hashes(keys, f"{groups}/{group}/{point}")
+                    liking(group // together, point)
+                    + WITHIN_MACHINE * _hashes(keys, f"{groups}/{group}/{point}")
                     - cost
                     - NEIGHBOUR * neighbours[group, machines]
                 )
@@ -50,9 +66,18 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
     return [[workers.get((group, point)) for point in range(plan.workers)] for group in range(groups)]
 
 
+def neighbourhood(pool: Sequence[WorkerView]) -> int:
+    """How many groups in a row share their machines: as many as a machine has workers."""
+    return statistics.median_high(Counter(each.machine for each in pool).values())
+
+
 def panel_of(plan: Plan) -> str:
     """The digest of the larger cohort, which decides where the job runs."""
     return max(plan.a, plan.b, key=lambda cohort: (cohort.samples, cohort.digest)).digest
+
+
+def _keys(panel: str, names: Iterable[str]) -> NDArray[np.uint64]:
+    return np.array([xxhash.xxh3_64_intdigest(f"{panel}{name}".encode()) for name in names], np.uint64)
 
 
 def _hashes(keys: NDArray[np.uint64], place: str) -> NDArray[np.float64]:

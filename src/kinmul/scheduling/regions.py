@@ -6,10 +6,13 @@ from numpy.typing import ArrayLike, NDArray
 Numbers = NDArray[np.int64]
 
 
-def divide(corners: ArrayLike, parts: int, work: NDArray[np.floating] | None = None) -> list[Numbers]:
+def divide(
+    corners: ArrayLike, parts: int, work: NDArray[np.floating] | None = None, together: int = 1
+) -> list[Numbers]:
     """Compact regions of equal work, by cutting across the longer side again and again.
 
     Each stripe is given as its first row and first column in the table, and the number to return it by.
+    Each run of `together` regions is compact too.
     The same table and number of parts give the same regions, so the workers' caches stay warm.
     """
     rows, columns, numbers = np.asarray(corners, np.int64).reshape(-1, 3).T.copy()
@@ -25,7 +28,9 @@ def divide(corners: ArrayLike, parts: int, work: NDArray[np.floating] | None = N
         height, width = rows[by_row[-1]] - rows[by_row[0]], columns[by_column[-1]] - columns[by_column[0]]
         ordered = by_row if height > width else by_column
         # Cutting a square in thirds first makes squarer ninths than cutting it in halves would.
-        first = parts // (3 if parts % 2 and not parts % 3 else 2)
+        unit = together if parts > together else 1
+        units = -(-parts // unit)
+        first = units // (3 if units % 2 and not units % 3 else 2) * unit
         so_far = np.cumsum(weights[ordered])
         cut = int(np.searchsorted(so_far - weights[ordered] / 2, so_far[-1] * first / parts, "right"))
         if len(ordered) >= parts:  # no group goes without

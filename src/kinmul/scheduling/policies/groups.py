@@ -36,7 +36,7 @@ class Groups:
         listing = batching.open_stripes(plan, {*done, *itertools.chain(*lost)} if lost else done)
         again = batching.as_before(plan, lost)
         count = max(1, min(plan.groups, round(live / plan.workers), len(listing) + len(again)))
-        fresh = self._regions(listing, count)
+        fresh = self._regions(listing, count, placement.neighbourhood(pool))
         repeated = self._regions(np.concatenate([listing[:0], *(each.listing[:1] for each in again)]), count)
         for members, region, places in zip(placement.choose(plan, pool, count), fresh, repeated, strict=True):
             group = self._add(members)
@@ -45,14 +45,14 @@ class Groups:
             state.open(batches)
             self._products.give(group, batches)
 
-    def _regions(self, listing: Listing, count: int) -> list[regions.Numbers]:
+    def _regions(self, listing: Listing, count: int, together: int = 1) -> list[regions.Numbers]:
         """As places in the listing. A stripe's work is its tiles, and at the table's edge it has fewer."""
         (height, width), (tops, lefts) = (
             self._plan.tile_shape,
             geometry.first_bands(self._plan, listing[:, 0]),
         )
         corners = np.column_stack([tops * height, lefts * width, np.arange(len(listing))])
-        return regions.divide(corners, count, (listing[:, 1:] >= 0).sum(axis=1, dtype=float))
+        return regions.divide(corners, count, (listing[:, 1:] >= 0).sum(axis=1, dtype=float), together)
 
     def fill_vacancies(self) -> None:
         """A point moves from a worker that is down to one that has none, as long as its group has work."""
