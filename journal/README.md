@@ -131,6 +131,8 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [The field's words, a typed interface, and a quick test run](names-and-types.md), with a table of the older entries' words
 - [A stranger's reading](a-strangers-reading.md)
 - [Tests that went with their mechanism](tests-that-went-with-their-mechanism.md)
+- [The third design on a quarter of the target pool](a-quarter-of-the-pool.md)
+- [A machine's workers get neighbouring regions](neighbouring-regions.md)
 - [The third design beside the second, until the answer is read](the-third-design-until-read.md)
 - [A review of segments, and of the tests that changed](review-of-segments-and-changed-tests.md)
 - [The tests that kept the second design from landing](landing-the-second-design.md)

@@ -9,3 +9,25 @@ One machine has no network that costs CPU, no store that is slower than the work
 3. At what rate does a cohort go in, beside the store's raw rate?
 
 The smallest cluster that shows all three is a quarter of the target: 19 machines of eight one-core workers, and seven store nodes.
+
+## The first run, at 76497ef
+
+One coordinator and its gateway on eight cores, a four-core head, one ledger, Ceph on seven two-core nodes, one eight-core client, no TLS. The machines were virtual and shared (EPYC with AVX-512),
+a round trip took 2 ms, and their tunnels used their own cores. `benchmarks.many_machines` made the figures, at 60,000 common markers. Every answer that it compared was right.
+
+| seconds until accepted, done and read | cold | warm | warm, uncoded | 9484253 on 150 workers, done and read |
+| --- | --- | --- | --- | --- |
+| 2,000² | 0.06, 0.59, 1.84 | 0.05, 0.21, 0.27 (twice) | 0.05, 0.17, 0.24 | 0.3, 1.0 |
+| 15,000² | 0.09, 2.6, 2.7 | 0.12, 0.81, 0.87 and 0.90 | 0.06, 0.73, 0.76 and 0.93 | 1.4, 6.2 |
+| 60,000² | 0.20, 9.7, 10.9 | 0.15, 4.5, 4.7 | | 7.7, 25 |
+| 100,000², above a threshold | 0.12, 18.3, 18.5 | 0.11, 10.4, 10.8 and 10.9 | | |
+
+The last column is the customer's run on other machines, which read three blocks, so it is no race.
+
+1. **The sparse job took 1.8 times its kernel's time.** Its products used 933 s of CPU, or 6.1 s of the pool. Eight workers had no place in it. Its groups ended between 7.2 and 9.6 s:
+   regions had equal numbers of stripes, but those at the table's edge have half the tiles. Checks took 6% of the CPU, and the network about a tenth.
+2. **Accepting and reading no longer show**, but for a process's first read, which took 1.2 s.
+3. **One client uploaded 66 to 102 MB/s** of packed genotypes.
+4. **What we had not asked: a cold job takes twice as long as a warm one,** and every new cohort is cold. Each machine served eight groups with unrelated regions, and so fetched nearly both cohorts.
+   See [neighbouring regions](neighbouring-regions.md).
+5. The owner took 0.75 ms of the coordinator for each task, and the driver as much again. That is what bounds 15,000², whose products are 0.2 s of the pool.
