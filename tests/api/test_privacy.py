@@ -95,10 +95,10 @@ def test_no_url_lets_a_researcher_change_what_is_stored(ann: Caller):
     [part], upload = packed_chunks(A), ann.begin(A)["id"]
     staged = ann.put(upload, 0, part)
     ann.ask("POST", f"/uploads/{upload}/complete", digests=[digest(part)])
-    httpx.put(staged, content=bytes(len(part)), trust_env=False)
+    assert httpx.put(staged, content=bytes(len(part)), trust_env=False).status_code == 404
     job = ann.finish(upload)["id"]
     [[readable]] = ann.ask("POST", f"/jobs/{job}/urls", chunks=[0])["urls"]
-    moved = staged.replace(f"staging/{upload}/0", f"cohorts/{upload}/{digest(part)}")
+    moved = staged.replace(httpx.URL(staged).path, f"/cohorts/{upload}/{digest(part)}")
     for method, url in (("PUT", moved), ("PUT", readable), ("DELETE", readable)):
         assert httpx.request(method, url, trust_env=False).status_code == 403
     assert np.array_equal(ann.table(job), product(A, A))

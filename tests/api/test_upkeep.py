@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
+import httpx
 import numpy as np
 import psycopg
 import pytest
@@ -105,7 +106,7 @@ def test_abandoned_uploads_and_expired_tables_are_collected(cluster: Cluster, an
     assert round(period.total_seconds()) == 3600
     age(cluster, "cohorts", "touched_at", f"id = '{upload}'")
     age(cluster, "jobs", "expires_at", f"id = '{job['id']}'")
-    wait_until_collected(cluster, f"staging/{upload}", f"tables/{job['id']}")
+    wait_until_collected(cluster, f"cohorts/{upload}", f"tables/{job['id']}")
     ann.refused("not-found", "GET", f"/jobs/{job['id']}")
     ann.refused("not-found", "POST", f"/uploads/{upload}/complete", digests=digests)
 
@@ -130,7 +131,8 @@ def test_new_contents_under_one_chunks_number_count_against_the_quota(
     upload, answers = ann.begin(genotypes(0, *shape))["id"], []
     for seed in range(8):
         data, _ = packed_chunks(genotypes(seed, *shape))
-        ann.put(upload, 0, data)
+        [[url, *_]] = ann.ask("POST", f"/uploads/{upload}/urls", chunks=[0])["urls"]
+        assert (f"{QUOTA:,}" in httpx.put(url, content=data, trust_env=False).text) == (seed >= 4)
         named = {
             "arrived": {"chunks": [{"chunk": 0, "digest": digest(data)}]},
             "complete": {"digests": [digest(data), digest(b"")]},

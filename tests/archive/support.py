@@ -1,17 +1,19 @@
 """Jobs that are done while the store is down, so that their tiles certainly lie only on workers."""
 
 import contextlib
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+import psutil
 
 import kinmul
 from kinmul.ledger.connect import short_connection
 from kinmul.protocol.models import Submission
 from tests import matrices
-from tests.cluster import Cluster, Node, command_line, wait_until
+from tests.cluster import Cluster, Node, command_line, signal_all, wait_until
 
 A, B = matrices.cohort(2500, 300, 1), matrices.cohort(2100, 300, 2)
 
@@ -96,10 +98,15 @@ def segments(cluster: Cluster, job: kinmul.Job) -> set[str]:
     return {digest for digest, _ in rows}
 
 
+def gateways_of(node: Node) -> list[psutil.Process]:
+    found = [each for each in node.processes() if command_line(each)[-1] == "gateway"]
+    assert found
+    return found
+
+
 def kill_gateways(cluster: Cluster) -> None:
     for node in cluster.role("coordinator"):
-        [gateway] = [each for each in node.processes() if command_line(each)[-1] == "gateway"]
-        gateway.kill()
+        signal_all(gateways_of(node), signal.SIGKILL)
 
 
 def restart(cluster: Cluster, *workers: Node) -> None:

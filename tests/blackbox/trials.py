@@ -146,14 +146,14 @@ class Trials:
             "a writing URL takes no other size": ("PUT", writing, bytes(9)),
             "a writing URL takes no other key": ("PUT", writing.replace("/0?", "/1?"), bytes(8)),
             "a URL cannot be made to last": ("GET", reading.replace("expires=", "expires=9"), None),
-            "nor can one for writing": ("PUT", writing.replace("Expires=900", "Expires=9000"), bytes(8)),
+            "nor can one for writing": ("PUT", writing.replace("expires=", "expires=9"), bytes(8)),
         }.items():
             status = httpx.request(method, url, content=body).status_code
             self.trial(46, what, status in (400, 403), status)
         copying = {"x-amz-copy-source": f"/kinmul/{self.keys(job.id)[0]}"}
         httpx.put(writing, content=bytes(8), headers=copying)
-        staged = bytes(self.bucket.get(self.keys(upload)[0]).bytes())
-        self.trial(46, "a writing URL cannot copy", staged == bytes(8))
+        stored = {bytes(self.bucket.get(key).bytes()) for key in self.keys(upload)}
+        self.trial(46, "a writing URL cannot copy", stored == {bytes(8)})
 
     def ports(self):
         for node in self.cluster.role("store"):

@@ -2,12 +2,11 @@
 
 import pytest
 
-from kinmul.client.transport.service import ServiceConnection
-from kinmul.client.transport.transfer import Transfer
-from kinmul.errors import Refused
+from kinmul.data.chunks import digest
+from kinmul.errors import Refused, Unavailable
 from kinmul.ops.configure import fresh, with_settings
-from kinmul.protocol import models
 from kinmul.store import durability
+from kinmul.store.input_chunks import ChunkWriter
 from kinmul.supervision.children import NodeFailed
 from tests.buckets.mock import config_for, serving
 
@@ -17,20 +16,16 @@ def error(status, code, message=""):
 
 
 @pytest.mark.parametrize(
-    ("answer", "reason", "words"),
+    ("answer", "kind", "words"),
     [
-        (error(403, "AccessDenied"), "unauthorized", r"denied the upload.*operator"),
-        (error(400, "XMinioAdminBucketQuotaExceeded"), "no-room", "the store is full"),
+        (error(403, "AccessDenied"), Unavailable, "HTTP 403 AccessDenied"),
+        (error(400, "XMinioAdminBucketQuotaExceeded"), Refused, "the store is full"),
     ],
 )
-def test_an_uploader_is_told_a_denial_from_a_full_store(monkeypatch, answer, reason, words):
-    """N371."""
-    with serving(lambda _: answer) as s3:
-        service = ServiceConnection(s3.url, "token", ca=None, timeout_s=20)
-        monkeypatch.setattr(service, "call", lambda *_: models.Urls(urls=[[f"{s3.url}/kinmul/staging/a/0"]]))
-        with pytest.raises(Refused, match=words) as refusal:
-            Transfer(service, "/urls").put(0, b"chunk")
-    assert refusal.value.reason == reason
+async def test_an_uploader_is_told_a_denial_from_a_full_store(answer, kind, words):
+    """N371. A gateway passes these words on."""
+    with serving(lambda _: answer) as s3, pytest.raises(kind, match=words):
+        await ChunkWriter(config_for(s3.url), deadline_s=1).put("a", digest(b"chunk"), b"chunk")
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,6 @@ from blake3 import blake3
 
 import kinmul
 from kinmul.config import Config
-from kinmul.data.chunks import chunk_bytes
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.net import certificates
 from kinmul.ops import configure
@@ -189,7 +188,6 @@ def test_expired_urls_are_signed_again_though_ceph_does_not_say_why_it_refuses_t
 ) -> None:
     store, small = Store(cluster.config), cohort(30, 20, 1)
     stale = {
-        "uploads": store.upload_urls([(STAGED, chunk_bytes(*small.shape, 0))], 1)[0],
         "jobs": asyncio.run(store.download_urls(["tables/none/none"], 1))[0],
     }
     wait_until(lambda: http.get(stale["jobs"][0]).status_code == 403, "the URLs to expire")

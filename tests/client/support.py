@@ -1,14 +1,17 @@
 """Inputs, expected answers and sabotage for the tests of the client and the command line."""
 
 import asyncio
+import json
 import os
 import subprocess
 from pathlib import Path
 
 import bed_reader
+import httpx
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.gateway.signing import Signer
 from kinmul.ledger.connect import short_connection
 from kinmul.store import keys
 from kinmul.store.client import Store, connect
@@ -65,3 +68,12 @@ def run(env: dict[str, str], *arguments: object, status: int = 0) -> subprocess.
     assert done.returncode == status, done.stderr
     assert "Traceback" not in done.stderr
     return done
+
+
+def expired_like(cluster, url):
+    """The same gateway's URL for the same thing, rightly signed, whose time has passed."""
+    old = httpx.URL(url)
+    [node] = [each for each in cluster.config.nodes_of("coordinator") if each.gateway_port == old.port]
+    setup = json.loads((cluster.dir / node.name / "run" / "gateway.json").read_text())
+    signed = Signer(cluster.config, setup["node_start"]).sign(old.path, old.params["user"], -2)
+    return f"{old.scheme}://{old.netloc.decode()}{signed}"

@@ -1,6 +1,5 @@
 """The client while coordinators freeze, die, or act and then lose their answer."""
 
-import asyncio
 import itertools
 import json
 import re
@@ -13,15 +12,12 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client.cohorts import upload
-from kinmul.client.transport.transfer import Transfer
-from kinmul.data.chunks import chunk_count, compress
-from kinmul.data.cohorts.sources import open_source
+from kinmul.client.cohorts.sending import Sender
+from kinmul.data.chunks import chunk_count
 from kinmul.store import keys
-from kinmul.store.client import Store
 from tests import matrices
 from tests.client.relay import relay
-from tests.client.support import erase, overwrite
+from tests.client.support import erase, expired_like
 from tests.cluster import running, wait_until
 
 SMALL = matrices.cohort(50, 40, seed=1)
@@ -38,13 +34,13 @@ def cluster():
 @pytest.fixture
 def sent(monkeypatch):
     """The numbers of the chunks that reach the store."""
-    numbers, put = [], Transfer.put
+    numbers, put = [], Sender.put
 
-    def counting(self, chunk, data):
-        put(self, chunk, data)
+    def counting(self, chunk, data, digest):
+        put(self, chunk, data, digest)
         numbers.append(chunk)
 
-    monkeypatch.setattr(Transfer, "put", counting)
+    monkeypatch.setattr(Sender, "put", counting)
     return numbers
 
 
@@ -159,23 +155,13 @@ def test_a_lost_refusal_does_not_cost_an_old_user_their_token(cluster):
 
 
 def test_expired_urls_are_signed_again(cluster):
-    expired, size = {}, len(compress(open_source(SMALL).packed(0, len(SMALL)).tobytes()))
+    expired = {}
 
     def meddle(method, path, answer):
         """The first URLs of the upload and of the table are real ones whose second has passed."""
         if not path.endswith("/urls") or (kind := path.split("/")[2]) in expired:
             return answer
-        if kind == "uploads":
-            verb, sizes = "PUT", [(keys.staged("none", 0), size)]
-            expired[kind] = Store(cluster.config).upload_urls(sizes, 1)
-        else:
-            verb = "GET"
-            expired[kind] = asyncio.run(Store(cluster.config).download_urls(["tables/none/none"], 1))
-        body = bytes(size) if verb == "PUT" else None
-        wait_until(
-            lambda: httpx.request(verb, expired[kind][0][0], content=body).status_code == 403,
-            "the URL to expire",
-        )
+        expired[kind] = [[expired_like(cluster, json.loads(answer)["urls"][0][0])]]
         return json.dumps({"urls": expired[kind] * len(json.loads(answer)["urls"])}).encode()
 
     with through(cluster, meddle) as url:
@@ -243,9 +229,7 @@ def test_an_upload_does_not_take_the_name_or_the_sharing_of_an_interrupted_one(c
     assert (cohort.name, cohort.info.shared) == ("mine", False)
 
 
-@pytest.mark.parametrize("fate", ["lost", "spoilt"])
-def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster, fate, monkeypatch):
-    monkeypatch.setattr(upload._Arrivals, "add", lambda *_: None)  # or they might be safe already
+def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster):
     uploads = []
 
     def note(method, path, answer):
@@ -253,10 +237,8 @@ def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster, fa
         return answer
 
     def sabotage(done, total):
-        if done == total and fate == "lost":
-            erase(cluster, f"staging/{uploads[0]}/")
-        elif done == total:
-            overwrite(cluster, keys.staged(uploads[0], 3), bytes(2 * 4096))
+        if done == total:
+            erase(cluster, keys.chunks_of(uploads[0]))
 
     with through(cluster, note) as url:
         client = kinmul.connect(url, new_user(cluster))

@@ -9,6 +9,7 @@ import pytest
 
 import kinmul
 from kinmul.client.cohorts import deriving
+from kinmul.client.cohorts.sending import Sender
 from kinmul.client.transport.transfer import Transfer
 from kinmul.protocol import numbers
 from tests import matrices
@@ -78,6 +79,7 @@ def test_a_stored_cohort_and_its_files_give_the_same_cohort_and_no_genotype_trav
     client = user("ann")
     stored, expected = (client.upload(files[0], missing="pairwise", **each) for each in ({}, options))
     monkeypatch.delattr(Transfer, "_request")
+    monkeypatch.delattr(Sender, "put")
     derived = stored.filter(**options)
     assert (derived.info.digest, derived.info.missing) == (expected.info.digest, expected.info.missing)
     ours, theirs = derived.labels(), expected.labels()

@@ -13,8 +13,9 @@ import pytest
 import zstandard
 
 import kinmul
+from kinmul.client.cohorts import sending
+from kinmul.client.cohorts.sending import Sender
 from kinmul.client.transport.service import ServiceConnection
-from kinmul.client.transport.transfer import Transfer
 from kinmul.data import chunks
 from kinmul.protocol import models
 from kinmul.store import keys
@@ -42,13 +43,13 @@ def client(cluster):
 @pytest.fixture
 def sent(monkeypatch):
     """The sizes of the chunks that reach the store, by number."""
-    sizes, put = {}, Transfer.put
+    sizes, put = {}, Sender.put
 
-    def counting(self, chunk, data):
-        put(self, chunk, data)
+    def counting(self, chunk, data, digest):
+        put(self, chunk, data, digest)
         sizes[chunk] = len(data)
 
-    monkeypatch.setattr(Transfer, "put", counting)
+    monkeypatch.setattr(Sender, "put", counting)
     return sizes
 
 
@@ -65,22 +66,27 @@ def remove(cluster, cohort):
     wait_until(lambda: not stored(cluster, cohort.id), "the cohort's chunks to go")
 
 
-def test_chunks_are_sent_and_stored_compressed(cluster, client, sent):
-    cohort = client.upload(A)
-    size = len(in_store(cluster, lambda store: store.get(keys.cohort_chunk(cohort.id, DIGESTS[0]))))
-    assert sent[0] == size < 0.9 * chunks.chunk_bytes(*A.shape, 0)
-    assert holds(client, cohort, A)
+@pytest.mark.parametrize(("variants", "slow"), [("rare", False), ("common", False), ("common", True)])
+def test_chunks_are_sent_and_stored_compressed_where_that_pays(
+    cluster, client, sent, monkeypatch, variants, slow
+):
+    monkeypatch.setattr(sending, "SLOW_S", 0 if slow else 600)
+    calls = np.random.default_rng(1).binomial(2, 0.03 if variants == "rare" else 0.4, (20 * ROWS, 8))
+    cohort, last = client.upload(calls), packed_chunks(calls)[-1]
+    size = len(in_store(cluster, lambda store: store.get(keys.cohort_chunk(cohort.id, chunks.digest(last)))))
+    assert sent[19] == size and (size < 0.9 * len(last)) == (variants == "rare" or slow)
+    assert holds(client, cohort, calls)
 
 
 def test_chunks_are_confirmed_before_the_last_is_sent(cluster, client, monkeypatch):
-    before, put = set(stored(cluster)), Transfer.put
+    before, put = set(stored(cluster)), Sender.put
 
-    def holding_back(self, chunk, data):
+    def holding_back(self, chunk, data, digest):
         if chunk == 4:
             wait_until(lambda: len(set(stored(cluster)) - before) == 4, "the other chunks to be stored", 60)
-        put(self, chunk, data)
+        put(self, chunk, data, digest)
 
-    monkeypatch.setattr(Transfer, "put", holding_back)
+    monkeypatch.setattr(Sender, "put", holding_back)
     assert holds(client, client.upload(A), A)
 
 
@@ -128,13 +134,13 @@ def test_a_frame_that_expands_to_another_size_is_refused(cluster, rows):
     path, frame = f"/uploads/{bob.begin(A[:ROWS])['id']}", zstandard.compress(packed)
     bob.refused("bad-input", "POST", f"{path}/urls", chunks=[0], sizes=[2 * ROWS + 1])
     [[url, *_]] = bob.ask("POST", f"{path}/urls", chunks=[0], sizes=[len(frame)])["urls"]
-    assert httpx.put(url, content=frame, trust_env=False).is_success
+    assert httpx.put(url, content=frame, trust_env=False).status_code == 400
     assert "bad" in bob.refused("bad-input", "POST", f"{path}/complete", digests=[chunks.digest(packed)])
 
 
 def test_two_cohorts_are_uploaded_side_by_side(client, monkeypatch):
-    both, put = threading.Barrier(2, timeout=60), Transfer.put
-    monkeypatch.setattr(Transfer, "put", lambda *arguments: (both.wait(), put(*arguments)))
+    both, put = threading.Barrier(2, timeout=60), Sender.put
+    monkeypatch.setattr(Sender, "put", lambda *arguments: (both.wait(), put(*arguments)))
     assert np.array_equal(kinmul.multiply(A[:9], PROBE, client), matrices.product(A[:9], PROBE))
 
 

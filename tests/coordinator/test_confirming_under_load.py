@@ -60,7 +60,7 @@ class Service:
         )
 
     async def get_chunk(self, key, _, size=None):
-        self.reads[key] += size is not None
+        self.reads[key] += key.startswith("staging/")
         await self.open.wait()
         if self.lost:
             raise Missing(key)

@@ -7,10 +7,10 @@ import msgspec
 import pytest
 
 from kinmul.coordinator.cohorts import confirming
+from kinmul.data import chunk_counts
 from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
 from kinmul.protocol.tasks import Confirmed
-from kinmul.worker.requests import confirming as worker
 from tests.coordinator.test_confirming_under_load import CHUNK, MARKERS, Service
 
 MISCOUNT = Confirmed(missing=1)
@@ -81,10 +81,10 @@ async def test_a_count_on_which_two_machines_differ_is_not_stored():
 
 @pytest.mark.parametrize("once", [1, 2])
 async def test_a_passing_miscount_on_one_of_two_machines_is_not_remembered(monkeypatch, once):
-    service, counts, measure = Machines(2, 0, None), itertools.count(1), worker._measure
+    service, counts, measure = Machines(2, 0, None), itertools.count(1), chunk_counts.count
     service.faulty = None
     monkeypatch.setattr(
-        worker, "_measure", lambda *given: (0, 1) if next(counts) == once else measure(*given)
+        chunk_counts, "count", lambda *given: (0, 1) if next(counts) == once else measure(*given)
     )
     assert (await service.confirm()).missing == 0
 

@@ -8,15 +8,9 @@ import ssl
 import httpx
 import msgspec
 
-from kinmul.bundled.folder.access import Access, boot_clock
-from kinmul.bundled.folder.messages import Refusal
-from kinmul.client.transport.service import ServiceConnection
-from kinmul.client.transport.transfer import Transfer
 from kinmul.net import certificates
-from kinmul.protocol import models
 from kinmul.store import keys
 from kinmul.store.client import Store
-from tests.buckets.mock import config_for, serving
 from tests.cluster import wait_until
 from tests.store.rig import Stores, chunk
 
@@ -101,23 +95,3 @@ async def test_with_tls_a_url_outlasts_a_restart(tmp_path):
         stores.kill(NAME)
         stores.start(NAME)
         assert httpx.get(get, verify=ssl.create_default_context(cadata=tls.authority)).content == SECRET
-
-
-def test_a_client_gets_a_new_url_after_each_of_two_restarts(monkeypatch):
-    def sign(*_):
-        signed.append(Store(config_for(s3.url)).upload_urls([(STAGED, 5)], 600))
-        return models.Urls(urls=signed[-1])
-
-    def answer(request):
-        access = Access("dummykey", "dummysecret", boot_clock() + 1 if len(signed) <= 2 else None)
-        headers = {name.lower(): value for name, value in request.headers.items()}
-        try:
-            return access.require("PUT", request.path, httpx.URL(request.path).params, headers)
-        except Refusal as refusal:
-            return refusal.status, {}, refusal.document
-
-    with serving(answer) as s3:
-        service, signed = ServiceConnection(s3.url, "token", ca=None, timeout_s=20), []
-        monkeypatch.setattr(service, "call", sign)
-        Transfer(service, "/urls").put(0, b"chunk")
-    assert len(signed) == 3

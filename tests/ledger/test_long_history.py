@@ -26,6 +26,7 @@ from kinmul.ledger.records.jobs import Jobs
 from kinmul.ledger.records.ownership import JobProgress, Ownership
 from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
+from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
 from tests.ledger.desk import TILES, Desk, job_request
 
 # The smallest set that grows with the history is the busiest user's 900 or so cohorts.
@@ -144,7 +145,9 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.cohorts.beginning_with(BUSIEST, "0" * 64)
     upload = await ledger.cohorts.begin(BUSIEST, "key", 1, 1, 1)
     await ledger.cohorts.touch(BUSIEST, upload.id)
-    await ledger.cohorts.reserve_chunks(BUSIEST, upload.id, {0: "0" * 64}, 1)
+    await ledger.upload_chunks.reserve(sent := Upload(BUSIEST, upload.id, 1, 1), {0: "0" * 64}, anew=True)
+    await ledger.upload_chunks.record(sent, [CountedChunk(0, "0" * 64, 0, 0)])
+    await ledger.upload_chunks.noted(upload.id)
     await ledger.archive.is_anyone_uploading()
     await ledger.archive.stored_among(job_id(0), {0: "0" * 64})
     await ledger.cohorts.change(BUSIEST, cohort.id, "renamed", None)

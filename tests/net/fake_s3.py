@@ -25,6 +25,7 @@ class FakeS3:
         self.requests: Counter[tuple[str, int]] = Counter()  # by method and port
         self.received = self.sent = 0  # bytes of bodies
         self.frozen: set[int] = set()  # ports
+        self.frozen_keys: set[str] = set()  # as if they lay on a frozen disk
         self.write_error: tuple[int, str] | None = None  # a status and S3's code, given after the body
         self.conditional_writes = True
         self.signed: dict[str, object] = {}  # what it adds to its answer when it stands in for a coordinator
@@ -38,7 +39,7 @@ class FakeS3:
     async def handle(self, request: web.Request) -> web.StreamResponse:
         port, key = request.get_extra_info("sockname")[1], request.path.split("/", 2)[2]
         self.requests[request.method, port] += 1
-        while port in self.frozen:
+        while port in self.frozen or key in self.frozen_keys:
             await asyncio.sleep(0.05)
         if request.method == "PUT":
             return await self._put(request, key)
@@ -84,6 +85,10 @@ class FakeS3:
     async def _get(self, request: web.Request, key: str) -> web.StreamResponse:
         if (body := self.objects.get(key)) is None:
             return _error(404, "NoSuchKey")
+        if request.headers.get("Range") == "bytes=0-0":
+            return web.Response(
+                status=206, body=body[:1], headers={**HEADERS, "Content-Range": f"bytes 0-0/{len(body)}"}
+            )
         response = web.StreamResponse(headers={**HEADERS, "Content-Length": str(len(body))})
         await response.prepare(request)
         with contextlib.suppress(ConnectionError):

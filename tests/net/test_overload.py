@@ -16,6 +16,7 @@ from kinmul.data.chunks import digest
 from kinmul.errors import Refused, Unavailable
 from kinmul.net import certificates
 from kinmul.store.client import Store
+from kinmul.store.input_chunks import ChunkWriter
 from tests.cluster import local_configuration
 from tests.net.fake_s3 import FakeS3, fake_s3
 
@@ -168,7 +169,7 @@ async def test_an_operators_full_store_is_a_refusal(error):
         with pytest.raises(Refused, match="the store is full"):
             await Store(external(s3)).put(*tile(KB))
         with pytest.raises(Refused, match="the store is full"):
-            Transfer(researcher(s3), "/urls", [0]).put(0, b"chunk")
+            await ChunkWriter(external(s3)).put("cohort", digest(b"chunk"), b"chunk")
 
 
 async def test_an_operators_own_authority_is_trusted_by_workers_and_for_signed_urls(tmp_path):

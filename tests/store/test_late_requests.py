@@ -11,7 +11,7 @@ import psycopg
 import pytest
 
 import kinmul
-from kinmul.client.transport.transfer import Transfer
+from kinmul.client.cohorts.sending import Sender
 from kinmul.data import chunks
 from kinmul.ledger import connect
 from kinmul.protocol import numbers
@@ -192,8 +192,8 @@ def test_what_late_puts_bring_back_is_deleted_again(s3: Stores, years_late: bool
         client = site.cluster.connect()
         job = archived(client.submit(cohort := client.upload(A)))
         site.delete(job, cohort)
-        wait_until(lambda: not site.stored(), "the staged chunk to be deleted too")
-        assert {key.partition("/")[0] for key in proxy.held()} == {"staging", "cohorts", "tables"}
+        wait_until(lambda: not site.stored(), "everything to be deleted")
+        assert {key.partition("/")[0] for key in proxy.held()} == {"cohorts", "tables"}
         if years_late:
             site.sql("UPDATE tombstones SET scans = 25, due_at = now() + interval '5 years'")
         proxy.release()
@@ -204,20 +204,20 @@ def test_a_complete_upload_takes_no_more_chunks_and_its_client_still_gets_the_co
     s3: Stores, monkeypatch: pytest.MonkeyPatch
 ):
     with late_proxy(s3.config.store_urls[0], "DELETE") as proxy, site_on(s3, proxy) as site:
-        client, api, put = site.cluster.connect(), Caller(site.cluster), Transfer.put
+        client, api, put = site.cluster.connect(), Caller(site.cluster), Sender.put
         [data], overtaken = packed_chunks(A), []
 
-        def complete_first(transfer: Transfer, chunk: int, compressed: bytes) -> None:
+        def complete_first(transfer: Sender, chunk: int, compressed: bytes, digest: str) -> None:
             """As the request of an interrupted run may, while the next run is sending."""
-            monkeypatch.setattr(Transfer, "put", put)
+            monkeypatch.setattr(Sender, "put", put)
             [[upload]] = site.sql("SELECT id FROM cohorts")
             api.put(upload, 0, data)
             overtaken.append(api.ask("POST", f"/uploads/{upload}/complete", digests=[chunks.digest(data)]))
-            put(transfer, chunk, compressed)
+            put(transfer, chunk, compressed, digest)
 
-        monkeypatch.setattr(Transfer, "put", complete_first)
+        monkeypatch.setattr(Sender, "put", complete_first)
         cohort = client.upload(A)
-        assert proxy.writes(keys.staging_of(overtaken[0]["id"])) == 1
+        assert proxy.writes(keys.chunks_of(overtaken[0]["id"])) == 2  # the chunk and the index
         for each in cohort, client.cohort(overtaken[0]["id"]):
             assert_cohort(client, each, A)
 

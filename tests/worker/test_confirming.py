@@ -18,7 +18,7 @@ PACKED = bytes(4096)
 async def test_a_chunk_that_a_worker_compresses_wrongly_is_not_confirmed(monkeypatch, miscompresses):
     compress, store = chunks.compress, AsyncMock()
     if miscompresses:
-        monkeypatch.setattr(chunks, "compress", lambda packed, _: compress(b"\1" + packed[1:]))
+        monkeypatch.setattr(chunks, "compress", lambda packed, *_: compress(b"\1" + packed[1:]))
     store.get_chunk.return_value = chunks.Chunk(PACKED, PACKED)  # as it is sent by a user with curl
     worker = Confirmations(SimpleNamespace(store=store, inputs=AsyncMock(), name="worker-0"))
     answer = await worker.answer(Confirm("cohort", len(PACKED), 4, 0, chunks.digest(PACKED)))

@@ -79,7 +79,7 @@ def test_an_input_that_rots_in_the_store_fails_the_job_with_the_reason(cluster):
     for worker in cluster.workers:
         worker.wipe()
     cluster.wait_for_state("down")
-    stored = chunks.compress(open_source(a).packed(0, len(a)).tobytes())
+    stored = chunks.compress(open_source(a).packed(0, len(a)).tobytes(), 4000, chunks.WORTHWHILE_SAVING)
     assert flip_on_disk(cluster.role("store")[0].dir, stored[:1000])
     for worker in cluster.workers:
         worker.restart()

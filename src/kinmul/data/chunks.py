@@ -16,6 +16,10 @@ _HEADER = struct.Struct("<8sQQ")
 _RELATIVE = b"kmx1"  # begins a chunk whose rows are stored relative to a typical row
 _RELATIVE_HEADER = struct.Struct("<4sI")  # with the bytes of a row
 _VOTERS = 27  # rows that choose the typical one, by three rounds of two against one
+_SAMPLE_BYTES = 1 << 15
+# Compressing a chunk takes as long as sending it over 2.5 Gbit/s, and so does each expanding of it. Common
+# variants would save a fifth, and rare ones 60%. See journal/uploads-through-gateways.md.
+WORTHWHILE_SAVING = 0.4
 
 Bytes = bytes | bytearray | memoryview
 
@@ -29,40 +33,51 @@ def digest(data: Bytes) -> str:
     return blake3(data).hexdigest()
 
 
-def compress(packed: Bytes, markers: int | None = None) -> Bytes:
-    """Never larger than `packed`. Higher levels of zstd take longer and save nothing on genotypes.
+def compress(packed: Bytes, markers: int | None = None, least_saving: float = 0) -> Bytes:
+    """Never larger than `packed`, and `packed` itself if a sample of it shrinks by under `least_saving`.
 
     zstd uses one code for all columns, so a marker at which most samples have a 2 costs as much as a rare
     genotype would. Given `markers`, rows are therefore stored as their XOR with a typical row, if a sample of
     them then compresses better. That saves a fifth where variants are rare.
     """
     # Short matches among genotypes are chance, and looking for them takes longer than all the rest.
+    # Higher levels take longer and save nothing.
     settings = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=8)
     zstd = zstandard.ZstdCompressor(compression_params=settings).compress
-    if markers and len(packed) >= 2 * _VOTERS * row_bytes(markers):
-        rows = np.frombuffer(packed, np.uint8).reshape(-1, row_bytes(markers))
-        typical = rows[:_VOTERS]
+    rows = np.frombuffer(packed, np.uint8).reshape(-1, row_bytes(markers) if markers else 1)
+    sample = rows[-max(1, _SAMPLE_BYTES // rows.shape[1]) :, :_SAMPLE_BYTES]
+    plain_bytes = relative_bytes = len(zstd(sample.tobytes()))
+    typical = rows[:_VOTERS]
+    if markers and len(rows) >= 2 * _VOTERS:
         while len(typical) > 1:
             a, b, c = np.split(typical, 3)
             typical = a & b | c & (a | b)
-        if len(zstd((rows[-4:] ^ typical).tobytes())) < 0.95 * len(zstd(rows[-4:].tobytes())):
-            relative = np.concatenate([typical, rows])
-            relative[1:] ^= typical
-            header = _RELATIVE_HEADER.pack(_RELATIVE, rows.shape[1])
-            return min(packed, header + zstd(relative.ravel().data), key=len)
+        relative_bytes = len(zstd((sample ^ typical[:, :_SAMPLE_BYTES]).tobytes()))
+    if least_saving and min(plain_bytes, relative_bytes) > (1 - least_saving) * sample.size:
+        return packed
+    if relative_bytes < 0.95 * plain_bytes:
+        relative = np.concatenate([typical, rows])
+        relative[1:] ^= typical
+        header = _RELATIVE_HEADER.pack(_RELATIVE, rows.shape[1])
+        return min(packed, header + zstd(relative.ravel().data), key=len)
     return min(packed, zstd(packed), key=len)
 
 
 def expand(stored: Bytes, wanted: str, most_bytes: int = LARGEST_CHUNK) -> Chunk | None:
-    """The chunk with the digest `wanted`, or None. A frame must state its size, so that it can be refused.
+    """The chunk with the digest `wanted`, or None.
 
     Packed genotypes may begin like a frame, so it is the digest that says which of the two this is.
     """
-    with contextlib.suppress(zstandard.ZstdError, struct.error, ValueError):
-        unpack = _from_relative if stored[: len(_RELATIVE)] == _RELATIVE else _from_frame
-        if digest(packed := unpack(stored, most_bytes)) == wanted:
-            return Chunk(packed, stored)
+    if (packed := unpacked(stored, most_bytes)) is not None and digest(packed) == wanted:
+        return Chunk(packed, stored)
     return Chunk(stored, stored) if digest(stored) == wanted else None
+
+
+def unpacked(stored: Bytes, most_bytes: int) -> Bytes | None:
+    """None unless `stored` is compressed. A frame must state its size, so that it can be refused."""
+    with contextlib.suppress(zstandard.ZstdError, struct.error, ValueError):
+        return (_from_relative if stored[: len(_RELATIVE)] == _RELATIVE else _from_frame)(stored, most_bytes)
+    return None
 
 
 def _from_frame(frame: Bytes, most_bytes: int) -> Bytes:

@@ -1,1 +1,1 @@
-"""A gateway: it carries results from the workers or the store to their readers, and keeps nothing."""
+"""A gateway: it carries uploads in and results out, and keeps nothing."""

@@ -1,4 +1,4 @@
-"""A gateway's process, and the routes that its signed URLs open.
+"""A gateway's process, and the routes that its signed URLs open. `receiving.py` has that of uploads.
 
 GET /tables/TABLE/segments/SEGMENT/tiles/TILE
     200 with the stored tile; 404 if it is missing, and 500 if it has rotted; 503 while it is out of reach.
@@ -21,7 +21,9 @@ from kinmul.config import MIB, Config, Node
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.gateway.packing import Packer
 from kinmul.gateway.reading import Reader, Wanted
+from kinmul.gateway.receiving import Receiver
 from kinmul.gateway.signing import Signer
+from kinmul.gateway.uploading import Intake
 from kinmul.ledger.database import Database
 from kinmul.ledger.records.segments import Segments
 from kinmul.net import http, tls
@@ -47,23 +49,26 @@ _decode_tiles = msgspec.msgpack.Decoder(Annotated[list[_Tile], msgspec.Meta(max_
 
 async def serve(config: Config, node: Node, node_start: str, folder: Path) -> None:
     """Runs until cancelled. `folder` is shared with the node's coordinator."""
-    segments, store = Segments(Database(config, size=4)), Store(config)
+    database, store = Database(config, size=4), Store(config)
+    segments, intake = Segments(database), Intake(config, node, database)
     reader = Reader(config, segments, store)
-    await Gateway(Signer(config, node_start), segments, reader).listen(config, node)
+    await Gateway(Signer(config, node_start), segments, reader, intake).listen(config, node)
     await Packer(reader, store).listen(folder)
     await asyncio.Future()
 
 
 class Gateway:
-    def __init__(self, signer: Signer, segments: Segments, reader: Reader) -> None:
+    def __init__(self, signer: Signer, segments: Segments, reader: Reader, intake: Intake) -> None:
         self._signer, self._segments, self._reader = signer, segments, reader
         self._listener = Listener()
+        self._receiver = Receiver(signer, intake, self._listener)
         self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(AT_ONCE_PER_USER))
 
     async def listen(self, config: Config, node: Node) -> None:
         app = web.Application()
         app.router.add_get(r"/tables/{table}/segments/{segment}/tiles/{tile}", self._serve, allow_head=False)
         app.router.add_post("/tables/{table}/bundle", self._serve)
+        app.add_routes(self._receiver.routes())
         app.router.add_route("*", "/{path:.*}", _forbid)
         await (runner := http.app_runner(app)).setup()
         assert runner.server

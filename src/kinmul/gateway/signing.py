@@ -1,4 +1,4 @@
-"""Signed URLs of gateways. A coordinator signs one for a user who may read, and the gateway trusts that.
+"""Signed URLs of gateways. A coordinator signs one for a user who may read or upload.
 
 Each start of a gateway's node has a key of its own. So whoever takes the port of a stopped gateway hears only
 URLs that no gateway will ever honour. Workers know too little to make a key.
@@ -30,15 +30,26 @@ def bundle_path(table_id: str) -> str:
     return f"/tables/{table_id}/bundle"
 
 
+def chunk_path(upload_id: str, samples: int, markers: int, chunk: int) -> str:
+    return f"/uploads/{upload_id}/{samples}/{markers}/{chunk}"
+
+
 class Signer:
     def __init__(self, config: Config, node_start: str) -> None:
         secret = f"{config.secrets.admin_token} {node_start}".encode()
         self._key = blake3(secret, derive_key_context="kinmul gateway URLs").digest()
+        self._is_plain = not config.tls
 
     def sign(self, path: str, user: str, seconds: float) -> str:
-        """The path with its query."""
+        """The path with its query. Without TLS, an upload's also has its `proof` as a fragment."""
         expires = str(int(time.time() + seconds))
-        return f"{path}?user={quote(user)}&expires={expires}&signature={self._signature(path, user, expires)}"
+        signature = self._signature(path, user, expires)
+        fragment = f"#{self.proof(signature)}" if self._is_plain and path.startswith("/uploads/") else ""
+        return f"{path}?user={quote(user)}&expires={expires}&signature={signature}{fragment}"
+
+    def proof(self, signature: str) -> str:
+        """What only this gateway can tell the holder of a URL. See `net/proof.py`."""
+        return self._signature("proof", "", signature)
 
     def user_of(self, path: str, query: Mapping[str, str]) -> str | None:
         """None unless this was signed here, and has not expired."""

@@ -18,6 +18,7 @@ from kinmul.ledger.records.members import Members, known_machines
 from kinmul.ledger.records.ownership import Ownership
 from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
+from kinmul.ledger.records.upload_chunks import UploadChunks
 
 
 class Ledger:
@@ -31,6 +32,7 @@ class Ledger:
         self.audit = Audit(self._requests)
         self.erasure = Erasure(self._requests)
         self.cohorts = Cohorts(self._requests, config.policy, room.configured_bytes(config))
+        self.upload_chunks = UploadChunks(self._requests, config)
         self.ownership = Ownership(self._running, config)
         self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config))
         self.tables = Tables(self._requests)

@@ -104,6 +104,18 @@ def _client_waits(request: web.Request) -> bool:
     return False
 
 
+async def receive(request: web.Request, stalled_s: float = STALLED_S) -> bytes:
+    """A body whose stated length the caller has approved. Raises `TimeoutError` or `ConnectionError`."""
+    parts, left = [], request.content_length or 0
+    while left:
+        async with asyncio.timeout(stalled_s):
+            if not (part := await request.content.read(left)):
+                raise ConnectionResetError("the body was cut short")
+        parts.append(part)
+        left -= len(part)
+    return b"".join(parts)
+
+
 async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
     body = memoryview(reply.body)
     if len(body) <= SLICE // 16:  # one write for headers and body saves more than this copy costs

@@ -1,4 +1,4 @@
-"""How a coordinator without TLS shows that it is one, before it is sent a token.
+"""How a coordinator or gateway without TLS shows that it is one, before it is sent a token or genotypes.
 
 Any account of a machine can listen on a free port. So each connection begins with a challenge, whose answer
 takes the token's hash. The answer also describes the connection as the coordinator sees it, which shows
@@ -12,6 +12,7 @@ import ipaddress
 import os
 import secrets
 import socket
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from http.client import HTTPException, HTTPResponse
 from typing import Any
@@ -26,6 +27,7 @@ Address = tuple[str, int]
 
 ID_DIGITS = 16  # of a token's hash, which name it in a challenge; the other 192 bits stay secret
 ROOT = "kinmul_root"  # a request's extension: the path under which a proxy has put the service
+PROOF_HEADER = "Kinmul-Proof"  # of a gateway's answer to a HEAD of an upload's URL
 _LONGEST_ANSWER = 1 << 16
 _PRIVILEGED_PORTS = 1024
 _UNPROVED = (
@@ -91,7 +93,7 @@ class ChallengingClient(httpx.Client):
 
     def send(self, request: httpx.Request, **options: Any) -> httpx.Response:
         if request.url.scheme == "http" and "Authorization" in request.headers:
-            request.extensions["trace"] = _Guard(request, self._allow_proxy)
+            request.extensions["trace"] = _TokenGuard(request, self._allow_proxy)
         try:
             return super().send(request, **options)
         except _Declined as declined:
@@ -102,15 +104,11 @@ class _Declined(Exception):
     """Holds the status and the body."""
 
 
-class _Guard:
+class _Guard(ABC):
     """Follows one request, and steps in before it is written to a new connection."""
 
-    def __init__(self, request: httpx.Request, allow_proxy: bool) -> None:
-        self._url, self._allow_proxy = request.url, allow_proxy
-        self._hashed = token_hash(request.headers["Authorization"].removeprefix("Bearer "))
-        self._timeout_s = request.extensions["timeout"]["read"]
-        path = request.url.raw_path
-        self._root: bytes = request.extensions.get(ROOT, path[: max(0, path.find(b"/v1/"))])
+    def __init__(self, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
         self._new: socket.socket | None = None
 
     def __call__(self, event: str, details: dict[str, Any]) -> None:
@@ -122,6 +120,60 @@ class _Guard:
                 self._examine(self._new, details["request"])
             except (OSError, HTTPException) as error:
                 raise httpx.ConnectError(str(error) or type(error).__name__) from error
+
+    @abstractmethod
+    def _examine(self, connection: socket.socket, request: Any) -> None:
+        """Raises unless the request may be written to this connection."""
+
+    def _send(
+        self, connection: socket.socket, request: Any, method: str, target: bytes
+    ) -> tuple[HTTPResponse, bytes]:
+        """Makes a request of its own, which goes where `request` will. Raises unless it succeeds."""
+        kept = [
+            b"%b: %b" % each for each in request.headers if each[0].lower().startswith((b"host", b"proxy-"))
+        ]
+        connection.sendall(b"\r\n".join([b"%b %b HTTP/1.1" % (method.encode(), target), *kept, b"", b""]))
+        with HTTPResponse(connection, method=method) as response:
+            response.begin()
+            body = response.read(_LONGEST_ANSWER)
+        if response.status >= httpx.codes.MULTIPLE_CHOICES:
+            raise _Declined(response.status, body)
+        return response, body
+
+    def _reconnect(self, connection: socket.socket, far: Address) -> None:
+        """For a proxy that takes one request on a connection."""
+        with socket.create_connection(far, self._timeout_s) as again:
+            os.dup2(again.fileno(), connection.fileno(), inheritable=False)
+
+
+class GatewayGuard(_Guard):
+    """The `trace` of an upload. `proof` is its URL's fragment, which is never sent.
+
+    Only the gateway that the URL was signed for can give the proof. Its node holds the port for as long as
+    its key lasts, so whoever else listens there has nobody to pass the question on to.
+    """
+
+    def __init__(self, proof: str, timeout_s: float) -> None:
+        super().__init__(timeout_s)
+        self._proof = proof
+
+    def _examine(self, connection: socket.socket, request: Any) -> None:
+        far = connection.getpeername()[:2]
+        response, _ = self._send(connection, request, "HEAD", request.url.target)
+        given = response.getheader(PROOF_HEADER, "").encode(errors="replace")
+        if not (self._proof and hmac.compare_digest(given, self._proof.encode())):
+            raise ConnectionError("what listens there is not this service's gateway, so it got no genotypes")
+        if response.will_close:
+            self._reconnect(connection, far)
+
+
+class _TokenGuard(_Guard):
+    def __init__(self, request: httpx.Request, allow_proxy: bool) -> None:
+        super().__init__(request.extensions["timeout"]["read"])
+        self._url, self._allow_proxy = request.url, allow_proxy
+        self._hashed = token_hash(request.headers["Authorization"].removeprefix("Bearer "))
+        path = request.url.raw_path
+        self._root: bytes = request.extensions.get(ROOT, path[: max(0, path.find(b"/v1/"))])
 
     def _examine(self, connection: socket.socket, request: Any) -> None:
         near, far = connection.getsockname()[:2], connection.getpeername()[:2]
@@ -141,9 +193,8 @@ class _Guard:
             return
         if not self._allow_proxy:
             raise ConnectionError(_RELAYED)
-        if closes:  # this proxy takes one request on a connection
-            with socket.create_connection(far, self._timeout_s) as again:
-                os.dup2(again.fileno(), connection.fileno(), inheritable=False)
+        if closes:
+            self._reconnect(connection, far)
         if not named and far[1] >= _PRIVILEGED_PORTS:
             _require_trusted(owners.account_at(connection), view.account if same_network else 0)
 
@@ -151,16 +202,9 @@ class _Guard:
         """Also says whether the listener closes the connection after its answer."""
         target, query = request.url.target, urlencode(msgspec.structs.asdict(asked)).encode()
         origin = b"" if target.startswith(b"/") else b"http://" + self._url.netloc
-        kept = [
-            b"%b: %b" % each for each in request.headers if each[0].lower().startswith((b"host", b"proxy-"))
-        ]
-        lines = [b"GET %b%b/healthz?%b HTTP/1.1" % (origin, self._root, query), *kept, b"", b""]
-        connection.sendall(b"\r\n".join(lines))
-        with HTTPResponse(connection) as response:
-            response.begin()
-            body = response.read(_LONGEST_ANSWER)
-        if response.status >= httpx.codes.MULTIPLE_CHOICES:
-            raise _Declined(response.status, body)
+        response, body = self._send(
+            connection, request, "GET", b"%b%b/healthz?%b" % (origin, self._root, query)
+        )
         try:
             given = msgspec.json.decode(body, type=Answer)
         except (msgspec.DecodeError, UnicodeError, RecursionError):

@@ -70,6 +70,7 @@ from kinmul.analyses.grm import Method
 from kinmul.analyses.interface import Kind
 from kinmul.errors import Reason
 
+DIGEST_HEADER = "Kinmul-Digest"  # of an uploaded chunk, so that a gateway can refuse a damaged one
 MAX_BATCH = 1024  # chunks in one request for URLs
 MAX_BUNDLE = 128  # tiles in one request for their contents
 MAX_TALLIED = 1 << 19  # samples in one request for their tallies
@@ -268,7 +269,7 @@ class Chunks(RequestBody):
 
 class UploadChunks(Chunks):
     sizes: Annotated[list[Count], Field(max_length=MAX_BATCH, fail_fast=True)] | None = Field(
-        default=None, description="The bytes of each chunk, if it is sent compressed."
+        default=None, description="The bytes of each chunk, if it is sent compressed. It is not needed."
     )
 
 

@@ -30,7 +30,7 @@ from kinmul.net import s3_errors
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import credentials, signatures
 from kinmul.store.connection import connect
-from kinmul.store.keys import PROBES, digest_of, holds, is_staged
+from kinmul.store.keys import PROBES, digest_of, holds, is_staged, places_of
 
 # obstore otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
 os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
@@ -174,9 +174,10 @@ class Store:
         """Whether the first byte of an object can be read. A HEAD would succeed on its name alone."""
 
         async def look(bucket: S3Store, _: Attempt) -> bool:
-            with contextlib.suppress(Missing, _Broken), _translating(key):
-                await obstore.get_range_async(bucket, key, start=0, end=1)
-                return True
+            for place in places_of(key):
+                with contextlib.suppress(Missing, _Broken), _translating(place):
+                    await obstore.get_range_async(bucket, place, start=0, end=1)
+                    return True
             return False
 
         return await self._call(self._listings, key, look)
@@ -186,14 +187,18 @@ class Store:
 
         An object larger than `size` is not read at all: an S3 that ignores a signed length takes any.
         """
-        return await self._read_or_give_up(key, digest, size)
+        return await _from_any_place(key, lambda place: self._read_or_give_up(place, digest, size))
 
     async def get_chunk(self, key: str, digest: str, size: int = chunks.LARGEST_CHUNK) -> chunks.Chunk:
         """As `get_checked`, for an input chunk that is at most `size` bytes when it is expanded."""
-        stored = await self._read_or_give_up(key, None, size)
-        if chunk := await asyncio.to_thread(chunks.expand, stored, digest, size):
-            return chunk
-        raise Mismatch(f"the store's copy of {key} fails its hash")
+
+        async def read(place: str) -> chunks.Chunk:
+            stored = await self._read_or_give_up(place, None, size)
+            if chunk := await asyncio.to_thread(chunks.expand, stored, digest, size):
+                return chunk
+            raise Mismatch(f"the store's copy of {place} fails its hash")
+
+        return await _from_any_place(key, read)
 
     async def keys(self, prefix: str) -> list[str]:
         async def listing(bucket: S3Store, attempt: Attempt) -> list[str]:
@@ -358,6 +363,17 @@ class Store:
 
 def _is_input(key: str) -> bool:
     return key.startswith("cohorts/")
+
+
+async def _from_any_place(key: str, read: Callable[[str], Awaitable[T]]) -> T:
+    """The first sound copy. A write that lost its race was never checked, so it may be damaged."""
+    errors = []
+    for place in places_of(key):
+        try:
+            return await read(place)
+        except Corrupt as error:
+            errors.append(error)
+    raise min(errors, key=lambda error: (not isinstance(error, GivenUp), isinstance(error, Missing)))
 
 
 async def again_if_changed(read_and_put: Callable[[], Awaitable[T]]) -> T:

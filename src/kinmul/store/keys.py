@@ -14,6 +14,7 @@ PROBES = "probes/"  # a few bytes that show whether the store works
 LEDGERS = "ledgers/"  # a marker for each ledger that has put data into the bucket
 MARKS = "marks/"  # how far the ledger had got
 RESTORES = "restores/"  # for each restore into it, the first snapshot of its history, and a list of prefixes
+PLACES = 3  # if a tenth of the writes meet a slow node, one in a thousand does so in all of these
 DATA = ("cohorts/", STAGING, "tables/")
 
 
@@ -22,7 +23,7 @@ def staging_of(cohort_id: str) -> str:
 
 
 def staged(cohort_id: str, index: int) -> str:
-    """The only keys that a researcher can write."""
+    """A chunk that a worker has derived, until it is confirmed."""
     return f"{staging_of(cohort_id)}{index}"
 
 
@@ -33,6 +34,13 @@ def chunks_of(cohort_id: str) -> str:
 def cohort_chunk(cohort_id: str, digest: str) -> str:
     """A chunk of a cohort, or its index."""
     return f"{chunks_of(cohort_id)}{digest}"
+
+
+def places_of(key: str) -> list[str]:
+    """Where an object may lie. A late write of an input chunk is raced under further keys of its prefix."""
+    if not (key.startswith("cohorts/") and (digest := digest_of(key))):
+        return [key]
+    return [key, *(f"{prefix_of(key)}/{place}/{digest}" for place in range(1, PLACES))]
 
 
 def table_tile(job_id: str, digest: str) -> str:

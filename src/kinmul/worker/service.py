@@ -125,7 +125,9 @@ class Worker:
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
         self._watch = watching.Watch(site.name, self._equipment.peers.probe)
         actor = f"{site.name}/{secrets.token_hex(6)}"
-        self._server = _server(self._config, self._equipment, calls.Answerer(actor, self.handle))
+        self._server = _server(
+            self._config, self._equipment, calls.Answerer(actor, self.handle), self._confirmations
+        )
         port = await self._server.start(site.host, site.port)
         self._watching = asyncio.create_task(self._look_for_news())
         self._beating = asyncio.create_task(self._pulse.beat())
@@ -306,9 +308,11 @@ def _caches_beside(directory: Path) -> list[Path]:
     return [cache for cache in directory.parents[1].glob("*/*/cache") if cache.parent != directory]
 
 
-def _server(config: Config, equipment: Equipment, answerer: calls.Answerer) -> http.HttpServer:
+def _server(
+    config: Config, equipment: Equipment, answerer: calls.Answerer, uploads: confirming.Confirmations
+) -> http.HttpServer:
     routes = peers.routes(equipment.inputs.answer, partial(gathering.own_answer, equipment), equipment.store)
-    routes |= serving.routes(equipment.tiles)
+    routes |= serving.routes(equipment.tiles) | uploads.routes()
     for_all, for_calls = tls.server_context(config), tls.control_context(config, server=True)
     return http.HttpServer(config.secrets.pool_key, for_all, routes, {calls.ROUTE: answerer.serve}, for_calls)
 

@@ -5,20 +5,25 @@ import re
 import threading
 import time
 import uuid
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
+from kinmul.client.cohorts.sending import Sender
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
-from kinmul.client.transport.transfer import Progress, Transfer, in_parallel
+from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.chromosomes import needed_pedigree
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, models
 
+FIRST_STREAMS, STREAMS = 8, 32  # a stream idles for a round trip and the store's own delay after each chunk
+HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
+SAVING_ON_SLOW_LINKS = 0.03
 WORTH_RESUMING = 8  # chunks
 CONFIRMED_BYTES_S = 50e6  # a cautious guess, which only decides when another coordinator is asked as well
 LOOK_AGAIN_S = 10.0
@@ -61,7 +66,7 @@ def abandon(service: ServiceConnection, upload: models.Upload) -> None:
 
 
 class _Arrivals:
-    """Tells the service of chunks as they arrive, so that it confirms them while the rest are being sent."""
+    """Names the chunks that an earlier cohort has, so that they are copied while the rest are being sent."""
 
     def __init__(self, service: ServiceConnection, upload_id: str, earlier: str | None) -> None:
         self._call = partial(service.call, type(None), "POST", f"/uploads/{upload_id}/arrived")
@@ -129,30 +134,65 @@ class _Upload:
 
     def _send_all(self, upload: models.Upload, progress: Progress | None) -> None:
         """Chunks that are not sent are still hashed: the service compares its own with this source's."""
-        transfer = Transfer(self._service, f"/uploads/{upload.id}/urls")
+        sender = Sender(self._service, upload)
         staged, stored = set(upload.staged), set(upload.earlier.digests if upload.earlier else ())
         with closing(
             _Arrivals(self._service, upload.id, upload.earlier.id if upload.earlier else None)
         ) as arrivals:
 
-            def send(number: int) -> str:
-                digest = chunks.digest(packed := self._packed(number))
+            def send(number: int) -> None:
+                self._digests[number] = digest = chunks.digest(packed := self._packed(number))
                 if number not in staged and digest not in stored:
-                    transfer.put(number, bytes(chunks.compress(packed, self._source.markers)))
-                if upload.chunks > 1:
+                    self._put(sender, number, packed)
+                elif number not in staged and upload.chunks > 1:
                     arrivals.add(number, digest)
-                return digest
 
-            self._digests = list(in_parallel(send, range(upload.chunks), progress))
+            self._for_each(send, range(upload.chunks), progress)
 
     def _send_again(self, upload: models.Upload, numbers: Sequence[int]) -> None:
-        transfer = Transfer(self._service, f"/uploads/{upload.id}/urls")
+        sender = Sender(self._service, upload)
 
         def send(number: int) -> None:
             self._digests[number] = chunks.digest(packed := self._packed(number))
-            transfer.put(number, bytes(chunks.compress(packed, self._source.markers)))
+            self._put(sender, number, packed)
 
-        list(in_parallel(send, numbers))
+        self._for_each(send, numbers)
+
+    def _put(self, sender: Sender, number: int, packed: memoryview) -> None:
+        least_saving = SAVING_ON_SLOW_LINKS if sender.is_slow else chunks.WORTHWHILE_SAVING
+        sender.put(number, chunks.compress(packed, self._source.markers, least_saving), self._digests[number])
+
+    def _for_each(
+        self, send: Callable[[int], None], numbers: Sequence[int], progress: Progress | None = None
+    ) -> None:
+        """A late chunk holds up only its own stream. Streams are added as chunks arrive, so that little goes
+        over a slow link uncompressed.
+        """
+        size = chunks.chunk_bytes(self._source.samples, self._source.markers, 0)
+        most = max(2, min(STREAMS, HELD_BYTES // size))
+        pool, window = ThreadPoolExecutor(most, "kinmul-chunk"), threading.Semaphore(min(most, FIRST_STREAMS))
+        sending: deque[Future[None]] = deque()
+        done = 0
+
+        def report(wait: bool) -> None:
+            nonlocal done
+            while sending and (wait or sending[0].done()):
+                sending.popleft().result()
+                done += 1
+                if progress:
+                    progress(done, len(numbers))
+
+        try:
+            for count, number in enumerate(numbers):
+                window.acquire()
+                report(wait=False)
+                sending.append(pool.submit(send, number))
+                sending[-1].add_done_callback(
+                    partial(lambda n, _: window.release(n), 1 + (count < most - FIRST_STREAMS))
+                )
+            report(wait=True)
+        finally:
+            pool.shutdown(wait=False, cancel_futures=True)
 
     def _complete(self, upload: models.Upload, completion: models.Completion) -> models.CohortInfo:
         """Sends again what the store has lost meanwhile, or what went with the earlier cohort."""

@@ -95,6 +95,9 @@ class Connections:
         self.chunks = Policy(
             "gateway or endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30
         )
+        # Uploads have connections of their own, since each is challenged before it carries genotypes.
+        self.sending = _http(trust)
+        self.uploads = Policy("gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, in_flight=64)
         self._by_authority = {"": self.http}
 
     def trusting(self, authority: str) -> httpx.Client:
@@ -107,7 +110,7 @@ class Connections:
 
     def close(self) -> None:
         self.pid = None  # a table that outlives its client makes new ones
-        for http in self._by_authority.values():
+        for http in self.sending, *self._by_authority.values():
             http.close()
 
 

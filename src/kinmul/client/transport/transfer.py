@@ -1,4 +1,4 @@
-"""Chunks to the store and tiles from the gateways, by signed URLs and through whichever endpoint answers."""
+"""Tiles from the gateways, by signed URLs and through whichever gateway answers."""
 
 import contextlib
 import logging
@@ -16,7 +16,6 @@ import httpx
 from kinmul.client.transport.service import ServiceConnection, address, translating
 from kinmul.data import chunks
 from kinmul.errors import Refused, Unavailable
-from kinmul.net import s3_errors
 from kinmul.net.policy import Attempt, TryAgain
 from kinmul.protocol import models
 
@@ -97,35 +96,18 @@ class _Streams:
 
 
 class Transfer:
-    """Moves chunks of one upload or table. Their URLs are signed at `path`, in batches.
-
-    A batch has the next tiles in `order`, or whichever chunks have become ready to be sent meanwhile.
-    """
+    """Fetches tiles of one table. Their URLs are signed at `path`, in batches of the next in `order`."""
 
     def __init__(self, service: ServiceConnection, path: str, order: Iterable[int] = ()) -> None:
         self._service, self._path = service, path
         self._signing = threading.Lock()
         self._unsigned = dict.fromkeys(order)
         self._signed: dict[int, list[str]] = {}
-        self._sizes: dict[int, int] = {}  # of the chunks that are sent
         self._authority = ""
         self._unsigned_because: Unavailable | None = None  # the latest failure to sign
         # A few tiles are fetched at once. A long download keeps to the share that the service gives it.
         self._download = secrets.token_hex(8) if len(self._unsigned) > STREAMS else None
         self._streams, self._renew_at = _Streams(), math.inf
-
-    def put(self, chunk: int, data: bytes) -> None:
-        def judge(status: int, body: bytes) -> None:
-            if s3_errors.is_full(status, _text(body)):
-                raise s3_errors.no_room("this upload")
-            if s3_errors.code(_text(body)) == "AccessDenied":
-                advice = "ask the operator to check the bucket's policy, and to run `kinmul doctor`"
-                raise Refused("unauthorized", f"the store denied the upload (AccessDenied); {advice}")
-            if not httpx.codes.is_success(status):
-                raise TryAgain(s3_errors.describe(status, _text(body)))
-
-        self._sizes[chunk], self._unsigned[chunk] = len(data), None
-        self._request("PUT", chunk, data, judge)
 
     def get(self, chunk: int, digest: str) -> bytes:
         """Bytes that have this digest, or else `Unreadable`."""
@@ -227,7 +209,8 @@ class Transfer:
 
     def _sign(self, batch: list[int]) -> None:
         try:
-            signed = self._service.call(models.Urls, "POST", self._path, self._request_for(batch))
+            asked = models.TileRequest(chunks=batch, download=self._download)
+            signed = self._service.call(models.Urls, "POST", self._path, asked)
         except Unavailable as error:
             self._unsigned_because = error
             raise
@@ -238,11 +221,6 @@ class Transfer:
         for each, urls in zip(batch, signed.urls, strict=True):
             self._unsigned.pop(each, None)
             self._signed[each] = urls
-
-    def _request_for(self, batch: list[int]) -> models.Chunks:
-        if not self._sizes:
-            return models.TileRequest(chunks=batch, download=self._download)
-        return models.UploadChunks(chunks=batch, sizes=[self._sizes[each] for each in batch])
 
 
 def _exchange(

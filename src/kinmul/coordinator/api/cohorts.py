@@ -9,19 +9,21 @@ from fastapi import APIRouter, Request, Response
 
 from kinmul.coordinator.api import completion
 from kinmul.coordinator.cohorts import labels
+from kinmul.coordinator.cohorts.confirming import stored_digests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
 from kinmul.data.chunks import (
     MAX_MARKERS,
     chunk_bytes,
     chunk_count,
     cohort_digest,
-    index_bytes,
     read_index,
     row_bytes,
 )
 from kinmul.errors import KinmulError, Refused
+from kinmul.gateway import signing
 from kinmul.integrity import bucket, marks
 from kinmul.ledger.records.cohorts import CohortRecord, UploadRecord
+from kinmul.ledger.records.upload_chunks import Upload
 from kinmul.protocol import models
 from kinmul.protocol.tasks import Confirm
 from kinmul.store import keys
@@ -57,19 +59,18 @@ async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -
     if upload.state == "ready":
         cohort = await find_cohort(service, user.name, upload.id)
         return models.Upload(id=upload.id, chunks=chunks, staged=[], cohort=_info(cohort))
-    present = [] if upload.fresh else await service.store.keys(keys.staging_of(upload.id))
-    staged = sorted(int(key.rpartition("/")[2]) for key in present)
+    staged = [] if upload.fresh else await _arrived(service, upload)
     earlier = await _earlier(service, user.name, asked.first_chunk) if asked.first_chunk else None
     return models.Upload(id=upload.id, chunks=chunks, staged=staged, earlier=earlier, namings=upload.namings)
 
 
 @router.post("/uploads/{upload_id}/urls")
 async def upload_urls(
-    upload_id: Reference, asked: models.UploadChunks, user: Caller, service: Served
+    upload_id: Reference, asked: models.UploadChunks, request: Request, user: Caller, service: Served
 ) -> models.Urls:
-    """Returns signed URLs to PUT input chunks to. Each accepts only a body of its chunk's exact size.
+    """Returns signed URLs to PUT input chunks to. There is one at each gateway for each chunk.
 
-    The URLs write to a staging area, which no job reads. It is deleted when the upload is complete.
+    Each accepts only a body that is of its chunk's exact size, or expands to it.
     """
     upload = await find_upload(service, user.name, upload_id)
     if upload.state != "staging":
@@ -79,18 +80,15 @@ async def upload_urls(
         raise Refused(
             "bad-input", f"{len(asked.chunks):,} chunks need as many sizes, not {len(asked.sizes):,}"
         )
-    sizes = []
-    for at, index in enumerate(asked.chunks):
-        packed = chunk_bytes(upload.samples, upload.markers, index)
-        if (size := asked.sizes[at] if asked.sizes else packed) > packed:
+    for index, size in zip(asked.chunks, asked.sizes or (), strict=False):
+        if size > (packed := chunk_bytes(upload.samples, upload.markers, index)):
             raise Refused(
                 "bad-input", f"chunk {index:,} has {packed:,} bytes, not {size:,}; send it uncompressed"
             )
-        sizes.append((keys.staged(upload.id, index), size))
     await service.upload_guard.require_safe(service.config)
     await claim_bucket_once(service)
-    urls = service.store.upload_urls(sizes, models.URL_LIFE_S)
-    return models.Urls(urls=urls, authority=service.config.external.store_authority)
+    paths = [signing.chunk_path(upload.id, upload.samples, upload.markers, index) for index in asked.chunks]
+    return models.Urls(urls=service.gateways.urls(paths, user.name, request.url.hostname))
 
 
 @router.post("/uploads/{upload_id}/arrived", status_code=204)
@@ -105,9 +103,9 @@ async def confirm_arrived(upload_id: Reference, asked: models.Arrived, user: Cal
     if upload.state == "staging" and await _reserve(service, user.name, upload, digests):
         await claim_bucket_once(service)
         earlier = await _own(service, user.name, asked.earlier)
-        requests = [
-            Confirm(upload.id, upload.samples, upload.markers, *each, earlier) for each in digests.items()
-        ]
+        noted = await service.ledger.upload_chunks.noted(upload.id, list(digests))
+        uncounted = [(each.chunk, each.digest) for each in noted if each.missing is None]
+        requests = [Confirm(upload.id, upload.samples, upload.markers, *each, earlier) for each in uncounted]
         await service.runner.confirmer.confirm_chunks(user.name, requests)
 
 
@@ -115,7 +113,7 @@ async def confirm_arrived(upload_id: Reference, asked: models.Arrived, user: Cal
 async def complete_upload(
     upload_id: Reference, request: Request, user: Caller, service: Served
 ) -> models.CohortInfo:
-    """Completes an upload. Workers check the staged chunks against their digests and store them durably."""
+    """Completes an upload. The store must have a chunk with each of these digests."""
     upload, body = await find_upload(service, user.name, upload_id), await request.body()
     shape = upload.samples, upload.markers
     asked = await service.offload.run(user.name, len(body), completion.read, body, *shape)
@@ -224,7 +222,7 @@ def _require_chunks(upload: UploadRecord, numbers: Iterable[int]) -> None:
 
 
 async def claim_bucket_once(service: Service) -> None:
-    """Before chunks are staged. Nothing is promised yet, so an earlier answer will do until `_confirm`.
+    """Before chunks are stored. Nothing is promised yet, so an earlier answer will do until `_confirm`.
 
     All data begins with an upload or a restore, so a cluster that is only started claims nothing.
     """
@@ -254,13 +252,21 @@ async def _own(service: Service, user: str, cohort_id: str | None) -> str:
 
 
 async def _reserve(service: Service, user: str, upload: UploadRecord, digests: dict[int, str]) -> bool:
-    """Reserves room for these chunks. False if the upload has ended meanwhile.
+    """Reserves room for these chunks. False if the upload has ended meanwhile."""
+    return await service.ledger.upload_chunks.reserve(
+        Upload(user, upload.id, upload.samples, upload.markers), digests
+    )
 
-    A chunk that is sent with new contents is stored beside the former one, and can bring a new index with it.
-    """
-    shape = upload.samples, upload.markers
-    each = chunk_bytes(*shape, 0) + index_bytes(*shape)
-    return await service.ledger.cohorts.reserve_chunks(user, upload.id, digests, each)
+
+async def _arrived(service: Service, upload: UploadRecord) -> list[int]:
+    """The numbers of the chunks that the store has."""
+    noted, stored = (
+        await service.ledger.upload_chunks.noted(upload.id),
+        await stored_digests(service.store, upload.id),
+    )
+    derived = await service.store.keys(keys.staging_of(upload.id)) if upload.parent else []
+    numbers = {each.chunk for each in noted if each.digest in stored}
+    return sorted(numbers.union(int(key.rpartition("/")[2]) for key in derived))
 
 
 async def _confirm(
@@ -268,8 +274,9 @@ async def _confirm(
 ) -> CohortRecord:
     await bucket.claim(service.ledger, service.store)
     shape, earlier = (upload.samples, upload.markers), await _own(service, user, asked.earlier)
+    noted = await service.ledger.upload_chunks.noted(upload.id)
     try:
-        facts = await service.runner.confirmer.confirm(upload.id, *shape, asked.digests, user, earlier)
+        facts = await service.runner.confirmer.confirm(upload.id, *shape, asked.digests, user, earlier, noted)
     except Refused:
         # Another coordinator may have served a copy of this request, and then deleted the staged chunks.
         if completed := (await service.ledger.cohorts.find(user, upload.id)).get(upload.id):

@@ -1,4 +1,7 @@
-"""Having each chunk of an upload confirmed: by its first home, or by the next if that worker is late.
+"""Having those chunks of an upload confirmed that a gateway and a worker have not both counted already.
+
+They were derived, are to be copied from an earlier cohort, or met a fault. Each goes to its first home, or to
+the next if that worker is late.
 
 A client that has waited long asks another coordinator too. All coordinators therefore send a chunk to the
 same worker, which does it once: a store that is already too busy must not be given the same work again.
@@ -22,6 +25,7 @@ from kinmul.data import chunks
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.records.members import Members
+from kinmul.ledger.records.upload_chunks import CountedChunk
 from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.sessions import Pool
@@ -73,6 +77,7 @@ class Confirmer:
         digests: list[str],
         user: str = "",
         earlier: str = "",
+        noted: Sequence[CountedChunk] = (),
     ) -> CohortFacts:
         """Stores the cohort's index, and confirms every chunk that has not been confirmed on its arrival."""
         requests = [Confirm(cohort_id, samples, markers, *each, earlier) for each in enumerate(digests)]
@@ -82,8 +87,10 @@ class Confirmer:
             self._store.put(keys.cohort_chunk(cohort_id, digest), index, check=True)
         )
         try:
-            await self._forget_absent(cohort_id, requests)
-            results = await self.confirm_chunks(user, requests)
+            results = await self._still_stored(cohort_id, requests, noted)
+            results |= await self.confirm_chunks(
+                user, [each for each in requests if each.index not in results]
+            )
             if bad := sorted((number, result.bad) for number, result in results.items() if result.bad):
                 named = "; ".join(f"chunk {number} {why}" for number, why in bad[:5])
                 raise Refused(
@@ -128,13 +135,22 @@ class Confirmer:
                 task.cancel()
         return results
 
-    async def _forget_absent(self, cohort_id: str, requests: Sequence[Confirm]) -> None:
-        """A restore puts another store at the same address, and that has no chunks of unfinished uploads."""
-        if remembered := [each for each in requests if each in self._confirmed]:
-            stored = set(await self._store.keys(keys.chunks_of(cohort_id)))
-            for each in remembered:
-                if keys.cohort_chunk(cohort_id, each.digest) not in stored:
-                    self._confirmed.pop(each, None)
+    async def _still_stored(
+        self, cohort_id: str, requests: Sequence[Confirm], noted: Sequence[CountedChunk]
+    ) -> dict[int, Confirmed]:
+        """The chunks that were confirmed on their arrival, by number, unless the store lacks them now.
+
+        A restore puts another store at the same address, and that has no chunks of unfinished uploads.
+        """
+        known = {each.index: self._confirmed[each] for each in requests if each in self._confirmed}
+        for number, digest, max_square_norm, missing in noted:
+            if max_square_norm is not None and missing is not None and requests[number].digest == digest:
+                known[number] = Confirmed(max_square_norm, missing)
+        stored = await stored_digests(self._store, cohort_id) if known else set()
+        for number in [number for number in known if requests[number].digest not in stored]:
+            del known[number]
+            self._confirmed.pop(requests[number], None)
+        return known
 
     async def _adopt(self, request: Adopt) -> None:
         """Nothing waits for this. If it fails, the first job reads the index from the store."""
@@ -258,6 +274,10 @@ class Confirmer:
 
     def _is_live(self, name: str) -> bool:
         return name in self._pool.sessions and self._pool.sessions[name].live
+
+
+async def stored_digests(store: Store, cohort_id: str) -> set[str | None]:
+    return set(map(keys.digest_of, await store.keys(keys.chunks_of(cohort_id))))
 
 
 async def call_while_live(

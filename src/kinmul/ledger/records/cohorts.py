@@ -70,9 +70,9 @@ _NOT_WITHDRAWN = f"""(borrowed_from IS NULL OR EXISTS (
     SELECT FROM cohorts original WHERE original.id = cohorts.borrowed_from AND {readable_by("%(user)s")}
     OFFSET 0))"""
 VISIBLE = f"{readable_by('%(user)s')} AND {_NOT_WITHDRAWN}"
-_OWN = "id = %(id)s AND user_name = %(user)s"
+OWN = "id = %(id)s AND user_name = %(user)s"
 _OPEN = "(SELECT count(*) FROM cohorts WHERE user_name = %(user)s AND state = 'staging')"
-_ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free"
+ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free"
 
 # The server draws the ID, so that a late copy of this call cannot bring back one that has been deleted.
 _NEW_ID = "'c-' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 20)"
@@ -93,31 +93,9 @@ UNION ALL SELECT {_UPLOAD}, false FROM cohorts WHERE user_name = %(user)s AND ke
 ORDER BY fresh DESC
 """
 
-_STAGING = f"EXISTS (SELECT FROM cohorts WHERE {_OWN} AND state = 'staging')"
-_GIVEN = "unnest(%(chunks)s::int[], %(digests)s::text[]) AS given (chunk, digest)"
-_REPLACED = (
-    "upload_id = %(id)s AND upload_chunks.chunk = given.chunk AND upload_chunks.digest <> given.digest"
-)
-
-_NOTE_CHUNKS = f"""
-{ONE_AT_A_TIME}
-INSERT INTO upload_chunks SELECT %(id)s, chunk, digest FROM {_GIVEN} WHERE {_STAGING} ON CONFLICT DO NOTHING;
-SELECT count(*) AS replaced, {_STAGING} AS staging FROM upload_chunks, {_GIVEN} WHERE {_REPLACED}
-"""
-
-_REPLACE_CHUNKS = f"""
-{ONE_AT_A_TIME}
-{RESERVING}
-WITH changed AS (
-    UPDATE upload_chunks SET digest = given.digest FROM {_GIVEN}
-    WHERE {_REPLACED} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} RETURNING 1
-)
-UPDATE cohorts SET size_bytes = size_bytes + %(each)s * (SELECT count(*) FROM changed)
-WHERE {_OWN} AND state = 'staging';
-SELECT count(*) AS refused, {_STAGING} AS staging, {WITHIN_QUOTA} AS fits,
-    stored_bytes(%(user)s) AS stored, {_ROOM_LEFT}
-FROM upload_chunks, {_GIVEN} WHERE {_REPLACED}
-"""
+IS_STAGING = f"EXISTS (SELECT FROM cohorts WHERE {OWN} AND state = 'staging')"
+TOUCH = f"""UPDATE cohorts SET touched_at = now()
+    WHERE {OWN} AND state = 'staging' AND touched_at < now() - interval '1 s';"""
 
 
 def _given_since(namings: str) -> str:
@@ -134,13 +112,13 @@ def _naming(condition: str, changes: str, first: str = "") -> str:
     namesake = "user_name = %(user)s AND name = %(name)s AND state = 'ready' AND id <> %(id)s"
     return f"""
         {ONE_AT_A_TIME}
-        SELECT FROM cohorts WHERE ({_OWN}) OR ({namesake}) ORDER BY id FOR NO KEY UPDATE;
+        SELECT FROM cohorts WHERE ({OWN}) OR ({namesake}) ORDER BY id FOR NO KEY UPDATE;
         UPDATE users SET namings = namings + 1 WHERE name = %(user)s AND %(name)s IS NOT NULL;
         {first}
         UPDATE cohorts SET name = NULL, lost_name = true, revision = revision + 1, namings_seen = {_NAMINGS}
-        WHERE {namesake} AND EXISTS (SELECT FROM cohorts WHERE {_OWN} AND {condition});
+        WHERE {namesake} AND EXISTS (SELECT FROM cohorts WHERE {OWN} AND {condition});
         WITH changed AS (
-            UPDATE cohorts SET {changes}, namings_seen = {_NAMINGS} WHERE {_OWN} AND {condition} RETURNING *
+            UPDATE cohorts SET {changes}, namings_seen = {_NAMINGS} WHERE {OWN} AND {condition} RETURNING *
         ), used AS (
             INSERT INTO used_names SELECT user_name, name, namings_seen FROM changed WHERE name IS NOT NULL
             ON CONFLICT (user_name, name) DO UPDATE SET naming = excluded.naming WHERE %(name)s IS NOT NULL
@@ -168,8 +146,8 @@ _IN_TIME = f"state = 'staging' AND NOT {_given_since('%(namings)s')} AND {WITHIN
 _COMPLETE = f"""
 {_naming(_IN_TIME, _COMPLETED)}
 INSERT INTO tombstones SELECT 'staging/' || id FROM changed ON CONFLICT DO NOTHING;
-DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {_STAGING};
-SELECT {_RECORD} FROM cohorts WHERE {_OWN} AND state = 'ready'
+DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {IS_STAGING};
+SELECT {_RECORD} FROM cohorts WHERE {OWN} AND state = 'ready'
 """
 
 # A filter without a name finds its earlier copy by the key, and its caller may delete that as a scratch copy.
@@ -178,7 +156,7 @@ _CHANGED = """name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, sha
 # If the name has been given since the cohort got its revision, the request may be older than that. A new
 # revision voids every copy of it, and a caller who still waits asks again.
 _VOID_IF_LATE = f"""UPDATE cohorts SET revision = revision + 1, namings_seen = {_NAMINGS}
-    WHERE {_OWN} AND state = 'ready' AND revision = %(revision)s AND {_given_since("namings_seen")};"""
+    WHERE {OWN} AND state = 'ready' AND revision = %(revision)s AND {_given_since("namings_seen")};"""
 _CHANGE = f"""
 {_naming("state = 'ready' AND revision = coalesce(%(revision)s, revision)", _CHANGED, _VOID_IF_LATE)},
 received AS ({record_names("subject = %(id)s", "changed")})
@@ -192,7 +170,7 @@ SELECT {_RECORD} FROM changed
 _DELETE = f"""
 {ONE_AT_A_TIME}
 WITH RECURSIVE family AS (
-    SELECT id FROM cohorts WHERE {_OWN} AND (state = 'staging' OR (state = 'ready' AND NOT %(unfinished)s))
+    SELECT id FROM cohorts WHERE {OWN} AND (state = 'staging' OR (state = 'ready' AND NOT %(unfinished)s))
     UNION SELECT child.id FROM family JOIN cohorts child ON child.parent = family.id
     WHERE child.user_name = %(user)s AND child.name IS NULL AND NOT child.lost_name
         AND child.state IN ('staging', 'ready')
@@ -273,7 +251,7 @@ class Cohorts:
             values |= {"parent": parent.facts.id, "borrowed_from": original}
         for upload in await self._database.read(UploadRecord, _BEGIN, values):
             return upload
-        sql = f"SELECT stored_bytes(%(user)s) AS stored, {_OPEN} AS open, {_ROOM_LEFT}"
+        sql = f"SELECT stored_bytes(%(user)s) AS stored, {_OPEN} AS open, {ROOM_LEFT}"
         [row] = await self._database.run(f"{sql}, {WITHIN_QUOTA} AS fits", values)
         if row["fits"] and row["open"] < OPEN_UPLOADS:
             raise store_full("cohort", size, row["capacity"], row["free"])
@@ -287,31 +265,8 @@ class Cohorts:
 
     async def touch(self, user: str, upload_id: str) -> UploadRecord | None:
         """The upload, which now counts as alive."""
-        sql = f"""
-            UPDATE cohorts SET touched_at = now()
-            WHERE {_OWN} AND state = 'staging' AND touched_at < now() - interval '1 s';
-            SELECT {_UPLOAD} FROM cohorts WHERE {_OWN} AND state IN ('staging', 'ready')"""
+        sql = f"{TOUCH} SELECT {_UPLOAD} FROM cohorts WHERE {OWN} AND state IN ('staging', 'ready')"
         return next(iter(await self._database.read(UploadRecord, sql, {"user": user, "id": upload_id})), None)
-
-    async def reserve_chunks(self, user: str, upload_id: str, digests: dict[int, str], each: int) -> bool:
-        """Whether these chunks may be stored. They may not if the upload has ended meanwhile.
-
-        The upload has room for one of each number. Any that replaces another takes `each` bytes more.
-        """
-        quota = self._policy.quota_bytes
-        if not (quota or self._room):
-            return True
-        values = {"user": user, "id": upload_id, "chunks": list(digests), "digests": list(digests.values())}
-        [row] = await self._database.run(_NOTE_CHUNKS, values)
-        if size := row["replaced"] * each:
-            limits = {"each": each, "size": size, "quota": quota, "room": self._room}
-            [row] = await self._database.run(_REPLACE_CHUNKS, values | limits)
-            what = "change to chunks that were sent before"
-            if row["refused"] and row["fits"]:
-                raise store_full(what, size, row["capacity"], row["free"])
-            if row["refused"]:
-                raise over_quota(what, size, row["stored"], quota)
-        return bool(row["staging"])
 
     async def complete(
         self,
@@ -346,7 +301,7 @@ class Cohorts:
         }
         for cohort in await self._database.read(CohortRecord, _COMPLETE, values):
             return cohort
-        sql = f"SELECT stored_bytes(%(user)s) AS stored WHERE {_STAGING} AND NOT {WITHIN_QUOTA}"
+        sql = f"SELECT stored_bytes(%(user)s) AS stored WHERE {IS_STAGING} AND NOT {WITHIN_QUOTA}"
         for row in await self._database.run(sql, values):
             raise over_quota("cohort's list of sample IDs and markers", size, row["stored"], quota)
         return None

@@ -1,14 +1,21 @@
-"""Turning an upload's staged chunks into a cohort's."""
+"""A worker's part in an upload: it keeps and counts what gateways hand it, and confirms the other chunks.
+
+PUT /uploads/UPLOAD/SAMPLES/MARKERS/CHUNK/DIGEST
+    200 with the chunk's counts; 400 if the body does not have that digest; 507 if no job here could use it.
+"""
 
 import asyncio
 import contextlib
+from http import HTTPStatus
 
-import numpy as np
+import msgspec
+from aiohttp import web
 
-from kinmul.arithmetic import kernel
 from kinmul.config import WorkerSettings
-from kinmul.data import chunks
+from kinmul.data import chunk_counts, chunks
+from kinmul.data.chunk_counts import BadChunk, Counts
 from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.net import http
 from kinmul.protocol.tasks import Confirm, Confirmed
 from kinmul.store import keys
 from kinmul.store.client import Store, again_if_changed
@@ -21,10 +28,6 @@ COPIES = 4  # of a chunk at once: as it is stored, expanded, and twice more whil
 # A chunk of over `CHUNK_BYTES` is one sample. A product holds six samples at least, in 35% of a worker's
 # memory (`planning/memory.py`), so no job could use one that is over this share.
 LARGEST_SHARE = 1 / 16
-
-
-class BadChunk(Exception):
-    """It is not what the uploader said it was."""
 
 
 class Confirmations:
@@ -63,10 +66,38 @@ class Confirmations:
             self._known.discard(request)
         return result
 
-    async def _confirm_within_memory(self, request: Confirm) -> Confirmed:
+    def routes(self) -> dict[tuple[str, str], http.Handler]:
+        async def put(request: web.Request) -> http.Reply:
+            path = request.match_info
+            numbers = int(path["samples"]), int(path["markers"]), int(path["index"])
+            chunk, size = Confirm(path["cohort"], *numbers, path["digest"]), chunks.chunk_bytes(*numbers)
+            if not self._fits(size) or (request.content_length or 0) > size:
+                return http.Reply(HTTPStatus.INSUFFICIENT_STORAGE)
+
+            def examine(body: bytes) -> tuple[chunks.Bytes, Counts]:
+                found = chunks.expand(body, chunk.digest, size)
+                if found is None:
+                    raise BadChunk("fails its hash")
+                return found.stored, chunk_counts.count(found.packed, chunk.markers, chunk.digest)
+
+            with self._rooms[size > chunks.CHUNK_BYTES].claim(rank=0) as claim:
+                await claim.take(COPIES * size)
+                try:
+                    stored, counts = await asyncio.to_thread(examine, await http.receive(request))
+                except (BadChunk, Corrupt, TimeoutError, ConnectionError):
+                    return http.Reply(HTTPStatus.BAD_REQUEST)
+                await _keep(self._equipment, chunk, stored)
+            return http.Reply(HTTPStatus.OK, msgspec.msgpack.encode(counts))
+
+        return {("PUT", "/uploads/{cohort}/{samples}/{markers}/{index}/{digest:[0-9a-f]{64}}"): put}
+
+    def _fits(self, size: int) -> bool:
         """A few bytes can expand to the whole chunk, and its uploader can choose the worker by its digest."""
+        return size <= max(chunks.CHUNK_BYTES, LARGEST_SHARE * self._memory_bytes)
+
+    async def _confirm_within_memory(self, request: Confirm) -> Confirmed:
         size = chunks.chunk_bytes(request.samples, request.markers, request.index)
-        if size > max(chunks.CHUNK_BYTES, LARGEST_SHARE * self._memory_bytes):
+        if not self._fits(size):
             return Confirmed(
                 no_room=f"one sample of {request.markers:,} markers takes {size:,} bytes, which no job "
                 f"could use with worker.memory_bytes = {self._memory_bytes:,}; split the markers and add the "
@@ -99,21 +130,23 @@ async def _confirm_chunk(equipment: Equipment, request: Confirm) -> tuple[int, i
     if stored is packed:
         stored = await asyncio.to_thread(_compress, packed, request)
     await store.put(keys.cohort_chunk(cohort, digest), stored, check=True)
-    await equipment.inputs.adopt(cohort, digest, stored, chunks.chunk_count(request.samples, request.markers))
+    await _keep(equipment, request, stored)
     return figures
 
 
-async def _figures(packed: chunks.Bytes, request: Confirm) -> tuple[int, int]:
-    figures = await asyncio.to_thread(_measure, packed, request.markers)
-    if await asyncio.to_thread(chunks.digest, packed) != request.digest:  # they are kept with the cohort
-        raise Corrupt(f"chunk {request.index:,} has changed while a worker measured it")
-    return figures
+async def _keep(equipment: Equipment, chunk: Confirm, stored: chunks.Bytes) -> None:
+    count = chunks.chunk_count(chunk.samples, chunk.markers)
+    await equipment.inputs.adopt(chunk.cohort, chunk.digest, stored, count)
+
+
+async def _figures(packed: chunks.Bytes, request: Confirm) -> Counts:
+    return await asyncio.to_thread(chunk_counts.count, packed, request.markers, request.digest)
 
 
 async def _read(store: Store, request: Confirm) -> chunks.Chunk:
     """Never from a worker's cache, which has other users' chunks too: knowing a digest must open nothing."""
     size = chunks.chunk_bytes(request.samples, request.markers, request.index)
-    places = [keys.staged(request.cohort, request.index)]
+    places = [keys.staged(request.cohort, request.index), keys.cohort_chunk(request.cohort, request.digest)]
     places += [keys.cohort_chunk(request.earlier, request.digest)] if request.earlier else []
     for key in places:
         with contextlib.suppress(Corrupt):
@@ -124,17 +157,7 @@ async def _read(store: Store, request: Confirm) -> chunks.Chunk:
 
 def _compress(packed: chunks.Bytes, request: Confirm) -> chunks.Bytes:
     """This will be the only copy, so it is expanded once before anybody relies on it."""
-    stored = chunks.compress(packed, request.markers)
+    stored = chunks.compress(packed, request.markers, chunks.WORTHWHILE_SAVING)
     if chunks.expand(stored, request.digest, len(packed)) is None:
         raise Corrupt(f"chunk {request.index:,} has changed while a worker compressed it")
     return stored
-
-
-def _measure(data: chunks.Bytes, markers: int) -> tuple[int, int]:
-    """The largest Σ genotype² of a row, and the number of missing calls."""
-    width, filler = chunks.row_bytes(markers), -markers % 4
-    packed = np.frombuffer(data, np.uint8).reshape(-1, width)
-    if filler and (packed[:, -1] >> (8 - 2 * filler) != 4**filler - 1).any():
-        raise BadChunk("has rows whose last byte is not filled up with code 3")
-    counts = kernel.count_codes(packed)
-    return int((counts[:, 1] + 4 * counts[:, 2]).max()), int(counts[:, 3].sum()) - filler * len(packed)

@@ -1,0 +1,120 @@
+"""Sends an upload's chunks to the gateways, by signed URLs and past those that are down or late."""
+
+import math
+import threading
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import httpx
+
+from kinmul.client.transport.service import ServiceConnection, address, translating
+from kinmul.data import chunks
+from kinmul.errors import Refused, Unavailable
+from kinmul.net.policy import Attempt, TryAgain, Unreachable
+from kinmul.net.proof import GatewayGuard
+from kinmul.protocol import models
+
+BATCH = 128  # chunks signed at once
+PART = 1 << 19  # bytes, after each of which a transfer reports progress and asks if it is still wanted
+# A chunk that takes longer shows a link or a store of under about 100 MB/s, where every byte saved counts.
+SLOW_S = 0.5
+
+
+class _Stale(Unreachable):
+    """The URL has expired, its gateway has restarted, or the upload has ended. A coordinator knows which."""
+
+
+class Sender:
+    def __init__(self, service: ServiceConnection, upload: models.Upload) -> None:
+        self._service, self._upload = service, upload
+        self.is_slow = False  # whether the latest chunk took long
+        self._signing = threading.Lock()
+        self._signed: dict[int, list[list[str]]] = {}  # by batch
+        self._unsigned_because: Unavailable | None = None  # the latest failure to sign
+
+    def put(self, chunk: int, data: chunks.Bytes, digest: str) -> None:
+        """Returns once the store has the chunk. `data` may be compressed."""
+        connections, began, failing_since = self._service.connections, time.monotonic(), math.inf
+        # On a slow link or a busy store, every chunk takes long.
+        timeout_s = self._service.timeout_s + 4 * connections.uploads.hedge_delay_s
+        damaged = 0
+
+        def send(attempt: Attempt) -> None:
+            nonlocal failing_since, damaged
+            urls = self._urls(chunk)
+            url = next((each for each in urls if address(each) == attempt.endpoint), urls[0])
+            try:
+                status, text = _exchange(connections.sending, url, data, digest, attempt, timeout_s)
+                if status in (httpx.codes.FORBIDDEN, httpx.codes.NOT_FOUND):
+                    raise _Stale(text or "it does not take this URL")
+                if status == httpx.codes.INSUFFICIENT_STORAGE:
+                    raise Refused("no-room", text)
+                if status == httpx.codes.BAD_REQUEST and (damaged := damaged + 1) > 2:
+                    raise Refused("bad-input", f"{text}; the network or this machine's memory may be faulty")
+                if not httpx.codes.is_success(status):
+                    raise TryAgain(f"HTTP {status}: {text}")
+            except TryAgain as error:
+                if isinstance(error, _Stale):
+                    self._forget(chunk, urls)
+                # Sending the body again counts as progress, so the policy's own timeout would never end this.
+                failing_since = min(failing_since, attempt.began)
+                if time.monotonic() > failing_since + timeout_s:
+                    raise Unavailable(
+                        f"no gateway took chunk {chunk:,} in {timeout_s:.0f} s ({error})"
+                    ) from None
+                raise
+
+        gateways = [address(url) for url in self._urls(chunk)]
+        first = chunk % len(gateways)
+        # Each is listed twice, since a second attempt may reach another of its processes.
+        connections.uploads.call_blocking(
+            2 * (gateways[first:] + gateways[:first]), send, timeout_s=timeout_s
+        )
+        self.is_slow = time.monotonic() - began > SLOW_S
+
+    def _urls(self, chunk: int) -> list[str]:
+        batch, earlier = chunk // BATCH, self._unsigned_because
+        if not (signed := self._signed.get(batch)):
+            with self._signing:
+                if (failure := self._unsigned_because) and failure is not earlier:
+                    raise Unavailable(str(failure))  # or each thread in turn would wait a whole timeout
+                signed = self._signed.get(batch) or self._sign(batch)
+        return signed[chunk % BATCH]
+
+    def _sign(self, batch: int) -> list[list[str]]:
+        numbers = range(batch * BATCH, min((batch + 1) * BATCH, self._upload.chunks))
+        path, asked = f"/uploads/{self._upload.id}/urls", models.Chunks(chunks=list(numbers))
+        try:
+            self._signed[batch] = urls = self._service.call(models.Urls, "POST", path, asked).urls
+        except Unavailable as error:
+            self._unsigned_because = error
+            raise
+        self._signed.pop(batch - 2, None)
+        return urls
+
+    def _forget(self, chunk: int, stale: list[str]) -> None:
+        """Has the chunk's batch signed anew, unless another thread has seen to that."""
+        if (signed := self._signed.get(chunk // BATCH)) and signed[chunk % BATCH] is stale:
+            self._signed.pop(chunk // BATCH, None)
+
+
+def _exchange(
+    http: httpx.Client, url: str, data: chunks.Bytes, digest: str, attempt: Attempt, timeout_s: float
+) -> tuple[int, str]:
+    def parts() -> Iterator[Any]:
+        for at in range(0, len(data), PART):
+            if attempt.abandoned:
+                raise TryAgain("another attempt was faster")
+            yield memoryview(data)[at : at + PART]
+            attempt.progress()
+
+    url, _, proof = url.partition("#")
+    headers = {"Content-Length": str(len(data)), models.DIGEST_HEADER: digest}
+    guard = {"trace": GatewayGuard(proof, timeout_s)} if url.startswith("http:") else {}
+    request = http.build_request(
+        "PUT", url, content=parts(), headers=headers, timeout=timeout_s, extensions=guard
+    )
+    with translating(url):
+        reply = http.send(request)
+    return reply.status_code, reply.text[:400]

@@ -1,0 +1,77 @@
+"""An upload's way in. Each chunk is hashed and counted here, stored under its digest, and given to a worker.
+
+The uploader names no key, so nothing that is sent later can take a chunk's place. The ledger is told twice:
+before the write, since a chunk that replaces another takes more room, and after it, with the counts.
+"""
+
+import asyncio
+from typing import NamedTuple
+
+from kinmul.config import Config, Node
+from kinmul.data import chunk_counts, chunks
+from kinmul.data.chunk_counts import BadChunk, Counts
+from kinmul.errors import Refused, Unavailable
+from kinmul.gateway.batches import Batches
+from kinmul.gateway.handing import Keepers
+from kinmul.ledger.database import Database
+from kinmul.ledger.records.members import Members
+from kinmul.ledger.records.upload_chunks import CountedChunk, Upload, UploadChunks
+from kinmul.protocol.tasks import Confirm
+from kinmul.store.input_chunks import ChunkWriter
+
+
+class _Examined(NamedTuple):
+    digest: str
+    stored: chunks.Bytes
+    counts: Counts
+
+
+class Intake:
+    def __init__(self, config: Config, node: Node, database: Database) -> None:
+        self._ledger = UploadChunks(database, config)
+        self._writer, self._keepers = ChunkWriter(config), Keepers(config, node, Members(database))
+        self._reservations, self._counts = Batches(self._reserve), Batches(self._ledger.record)
+
+    async def take(self, upload: Upload, number: int, body: chunks.Bytes, claimed: str | None) -> None:
+        """Returns once the store has the chunk. `claimed` is its digest, if the uploader has given one."""
+        try:
+            digest, stored, counts = await asyncio.to_thread(_examine, upload, number, body, claimed)
+        except BadChunk as error:
+            raise Refused("bad-input", f"chunk {number:,} {error}") from None
+        if not await self._reservations.add(upload, (number, digest)):
+            raise Refused("not-found", f"upload {upload.id} is complete or deleted, and takes no more chunks")
+        chunk = Confirm(upload.id, upload.samples, upload.markers, number, digest)
+        recount = asyncio.create_task(self._keepers.hand_over(chunk, stored))
+        try:
+            await self._writer.put(upload.id, digest, stored)
+            if await recount == counts:  # otherwise workers settle it, and quarantine one that is outvoted
+                await self._counts.add(upload, CountedChunk(number, digest, *counts))
+        finally:
+            recount.cancel()
+
+    async def _reserve(self, upload: Upload, given: list[tuple[int, str]]) -> bool:
+        """Two bodies for one number are each charged, so they cannot share a call."""
+        while given:
+            digests = dict(given)
+            if not await self._ledger.reserve(upload, digests, anew=True):
+                return False
+            given = [(number, digest) for number, digest in given if digests[number] != digest]
+        return True
+
+
+def _examine(upload: Upload, number: int, body: chunks.Bytes, claimed: str | None) -> _Examined:
+    size = chunks.chunk_bytes(upload.samples, upload.markers, number)
+    if claimed:
+        chunk, digest = chunks.expand(body, claimed, size), claimed
+    else:
+        packed = chunks.unpacked(body, size)
+        chunk = chunks.Chunk(packed if packed and len(packed) == size else body, body)
+        digest = chunks.digest(chunk.packed)
+    if chunk is None or len(chunk.packed) != size:
+        raise BadChunk(f"is not {size:,} bytes{' that match its hash' * bool(claimed)}, nor a frame of those")
+    counts, stored = chunk_counts.count(chunk.packed, upload.markers, digest), chunk.stored
+    if stored is chunk.packed:
+        stored = chunks.compress(stored, upload.markers, chunks.WORTHWHILE_SAVING)
+        if stored is not chunk.packed and not chunks.expand(stored, digest, size):  # it is the only copy
+            raise Unavailable(f"chunk {number:,} has changed while a gateway compressed it; send it again")
+    return _Examined(digest, stored, counts)

@@ -1,0 +1,84 @@
+"""A gateway's counts stand only if a worker on another machine has given the same."""
+
+import contextlib
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from kinmul.config import Node
+from kinmul.data import chunk_counts, chunks
+from kinmul.gateway import handing, uploading
+from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
+from kinmul.net import http, tls
+from kinmul.protocol.tasks import PROTOCOL
+from kinmul.worker.requests.confirming import Confirmations
+from tests.cluster import local_configuration
+
+PACKED = bytes([0b11_10_01_00, 0b01_01_01_01, 0b10_00_00_10] * 1000)
+UPLOAD, DIGEST = Upload("ann", "c-1", len(PACKED), 4), chunks.digest(PACKED)
+CONFIG = local_configuration({})
+GATEWAY = Node(name="here", role="coordinator", host="127.0.0.1", port=1)
+
+
+@pytest.fixture
+async def stack():
+    async with contextlib.AsyncExitStack() as stack:
+        yield stack
+
+
+async def worker(stack, machine, routes=None, config=CONFIG, **fields):
+    inputs = AsyncMock()
+    routes = routes or Confirmations(SimpleNamespace(inputs=inputs)).routes()
+    server = http.HttpServer(
+        CONFIG.secrets.pool_key, None, routes, optional_tls=tls.control_context(config, server=True)
+    )
+    port = await server.start("127.0.0.1", 0)
+    stack.push_async_callback(server.close)
+    fields = {"protocol": PROTOCOL, "quarantined": None, "draining": False} | fields
+    return SimpleNamespace(
+        name=f"w{port}", machine=machine, host="127.0.0.1", port=port, inputs=inputs, **fields
+    )
+
+
+async def recorded(stack, *pool):
+    """What the ledger is told once the store has the chunk."""
+    ledger = AsyncMock()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(uploading, "UploadChunks", lambda *_: ledger)
+        patch.setattr(uploading, "ChunkWriter", lambda _: AsyncMock())
+        patch.setattr(uploading, "Members", lambda _: SimpleNamespace(all=AsyncMock(return_value=pool)))
+        intake = uploading.Intake(CONFIG, GATEWAY, None)
+    stack.push_async_callback(intake._keepers._http.close)
+    await intake.take(UPLOAD, 0, PACKED, DIGEST)
+    return [each for call in ledger.record.call_args_list for each in call.args[1]]
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    monkeypatch.setattr(handing, "GIVE_UP_S", 60)
+
+
+async def test_only_a_trusted_worker_on_another_machine_is_asked(stack):
+    unfit = [await worker(stack, "here") for _ in range(5)]
+    unfit += [await worker(stack, "there", quarantined="it lied") for _ in range(5)]
+    fit = await worker(stack, "there")
+    assert await recorded(stack, *unfit, fit) == [CountedChunk(0, DIGEST, 8, 1000)]
+    assert fit.inputs.adopt.called and not any(each.inputs.adopt.called for each in unfit)
+
+
+@pytest.mark.parametrize("wrong", [0, 1])
+async def test_counts_on_which_the_gateway_and_the_worker_differ_are_not_recorded(stack, monkeypatch, wrong):
+    count, answers = chunk_counts.count, iter([wrong == 0, wrong == 1])
+    monkeypatch.setattr(
+        chunk_counts, "count", lambda *given: count(*given)._replace(missing=int(next(answers)))
+    )
+    assert await recorded(stack, await worker(stack, "there")) == []
+
+
+async def test_a_stranger_at_a_dead_workers_port_hears_no_genotypes_and_confirms_none(stack, monkeypatch):
+    """N161."""
+    monkeypatch.setattr(handing, "GIVE_UP_S", 1)
+    listen = AsyncMock(return_value=http.Reply(200))
+    stranger = await worker(stack, "there", {("PUT", "/{path:.*}"): listen}, local_configuration({}))
+    assert await recorded(stack, stranger) == [] and not listen.called
