@@ -135,7 +135,7 @@ async def dry_run(service: Service, user: str, asked: models.Submission) -> mode
         plan, cost = stored.plan, Forecast(0, 0, 0, stored.table_bytes, 0)
     else:
         request, _ = await _request(service, resolved)
-        plan, cost = await service.aside(_plan, request, service.runner.census())
+        plan, cost = await _planned(service, request, service.runner.census())
     return models.DryRun(
         plan=plan_info(plan, service.runner.bearable_losses),
         shape=(resolved.a.facts.samples, resolved.b.facts.samples),
@@ -166,7 +166,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         raise too_many(len(before.unfinished))
     request, counts = await _request(service, resolved)
     pool = service.runner.census()
-    plan, cost = await service.aside(_plan, request, pool)
+    plan, cost = await _planned(service, request, pool)
     if plan.marker_counts:
         await _store_counts(service, keys.cohort_chunk(plan.a.id, plan.marker_counts), counts)
     rate = pool.rate
@@ -189,6 +189,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     )
     job = await jobs.accept(resolved.job_request, work)
     service.runner.wake()
+    service.plans.accepted()
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
 
@@ -239,6 +240,13 @@ def room_for(plan: Plan) -> int:
     if plan.reducer.minimum is None and not plan.reducer.within:  # a symmetric table is stored by half
         size = size * tile_count(plan) // math.prod(plan.grid)
     return max(1, size)
+
+
+async def _planned(service: Service, request: Request, pool: Census) -> tuple[Plan, Forecast]:
+    request = service.plans.as_of_now(request)
+    if not (found := service.plans.get(request, pool)):
+        service.plans.keep(request, pool, found := await service.aside(_plan, request, pool))
+    return found
 
 
 def _plan(request: Request, pool: Census) -> tuple[Plan, Forecast]:

@@ -9,12 +9,12 @@ from functools import partial
 from pathlib import Path
 
 import uvicorn
-from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from kinmul.config import Config, Node
 from kinmul.coordinator import maintenance
 from kinmul.coordinator.api import app
 from kinmul.coordinator.api.gate import SERVING
+from kinmul.coordinator.api.parsing import BoundedProtocol
 from kinmul.coordinator.jobs.watchdog import noted_crash
 from kinmul.coordinator.results.examiner import Examiner
 from kinmul.coordinator.results.gateways import Gateways
@@ -47,7 +47,7 @@ class _Server(uvicorn.Server):
         await super().startup(sockets=[])
         config, self._listener = self.config, Listener()
         state = {SERVING: self._listener.serving}
-        protocol = partial(H11Protocol, config, self.server_state, state)  # h11 bounds a request's headers
+        protocol = partial(BoundedProtocol, config, self.server_state, state)
         self._listener.start(config.host, config.port, protocol, config.ssl, reserved=True)
 
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from kinmul.config import Config
 from kinmul.coordinator.cohorts.confirming import Confirmer
 from kinmul.coordinator.cohorts.deriving import Deriver
+from kinmul.coordinator.jobs.endings import Endings
 from kinmul.coordinator.jobs.owned import OwnedJob
 from kinmul.coordinator.jobs.watchdog import Crash, Watchdog
 from kinmul.coordinator.results.archiver import Archiver
@@ -54,6 +55,7 @@ class Runner:
         self, config: Config, name: str, ledger: Ledger, store: Store, engine: Engine, gateway: OwnGateway
     ) -> None:
         self.watchdog = Watchdog()
+        self.endings = Endings()
         self._policy = config.policy
         # A worker's disk must have room for many, and its memory for those that it archives at once.
         self._segment_bytes = min(
@@ -106,6 +108,10 @@ class Runner:
 
     def wake(self) -> None:
         self._woken.set()
+
+    def user_of(self, job_id: str) -> str | None:
+        """Whose job it is, if it runs here. `endings` then hears when it no longer does."""
+        return owned[0].claim.user if (owned := self._owned.get(job_id)) else None
 
     def pool(self) -> list[WorkerView]:
         self._require_ready()
@@ -290,6 +296,7 @@ class Runner:
     def _disown(self, job: OwnedJob, task: asyncio.Task[None]) -> None:
         if self._owned.get(job.claim.job_id) == (job, task):
             del self._owned[job.claim.job_id]
+        self.endings.announce(job.claim.job_id)
         self.wake()
 
 

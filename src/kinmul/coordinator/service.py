@@ -8,9 +8,9 @@ from typing import Annotated, ParamSpec, TypeVar, cast
 from fastapi import Depends, Path, Request
 
 from kinmul.config import Config
-from kinmul.coordinator.jobs.endings import Endings
 from kinmul.coordinator.metrics import Metrics
 from kinmul.coordinator.offload import Offload
+from kinmul.coordinator.plans import RecentPlans
 from kinmul.coordinator.results.examiner import Examiner
 from kinmul.coordinator.results.gateways import Gateways
 from kinmul.coordinator.runner import Runner
@@ -39,7 +39,6 @@ class Service:
     witness: Witness
     gateways: Gateways
     reader: Reader
-    endings: Endings = field(default_factory=Endings)
     metrics: Metrics = field(default_factory=Metrics)
     turns: Turns = field(default_factory=Turns)
     offload: Offload = field(default_factory=Offload)
@@ -47,6 +46,7 @@ class Service:
     migrated: asyncio.Event = field(default_factory=asyncio.Event)
     bucket_claimed: asyncio.Event = field(default_factory=asyncio.Event)
     stored_counts: set[str] = field(default_factory=set)  # the keys of the marker counts that it has stored
+    plans: RecentPlans = field(default_factory=RecentPlans)
     warnings: list[str] = field(default_factory=list)
     # Few, because the threads share the interpreter with running jobs.
     threads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))

@@ -40,7 +40,8 @@ class Turn:
     async def take(self) -> None:
         served = self._slots.served
         try:
-            await asyncio.wait_for(self._slots.acquire(), TIMEOUT_S)
+            async with asyncio.timeout(TIMEOUT_S if self._slots.locked() else None):
+                await self._slots.acquire()
         except TimeoutError:
             raise (Queued if self._slots.served > served else Unavailable)(
                 f"this request waited {TIMEOUT_S} s behind your earlier ones; send fewer at a time"

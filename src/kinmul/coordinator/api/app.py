@@ -1,8 +1,9 @@
 """The HTTP application. `kinmul.protocol.models` lists its routes."""
 
+from functools import cache
 from typing import Any
 
-from fastapi import Depends, FastAPI, Request, Response
+from fastapi import Depends, FastAPI, Request, Response, params
 from fastapi.exceptions import RequestValidationError
 from fastapi.security import HTTPBearer
 from starlette.exceptions import HTTPException
@@ -20,6 +21,17 @@ _PROBLEMS: dict[int | str, dict[str, Any]] = {
 
 
 def create(service: Service) -> FastAPI:
+    app = _routed()
+    # RequestGate checks the tokens. As a dependency, the scheme would be parsed again for every request.
+    app.openapi = cache(lambda: _routed(Depends(HTTPBearer(auto_error=False))).openapi())  # type: ignore[method-assign]
+    app.state.service = service
+    app.add_middleware(RequestGate, service=service)
+    app.exception_handler(RequestValidationError)(_invalid)
+    app.exception_handler(HTTPException)(_unrouted)
+    return app
+
+
+def _routed(*security: params.Depends) -> FastAPI:
     app = FastAPI(
         title="kinmul",
         version=kinmul.__version__,
@@ -28,15 +40,10 @@ def create(service: Service) -> FastAPI:
         redirect_slashes=False,
         generate_unique_id_function=lambda route: route.name,
     )
-    app.state.service = service
-    described = [Depends(HTTPBearer(auto_error=False))]  # for OpenAPI; RequestGate checks the tokens
-    for routes in (cohorts, deriving, jobs, tables, sparse, access, users, operation):
-        app.include_router(routes.router, dependencies=described, responses=_PROBLEMS)
+    for routes in (jobs, tables, cohorts, deriving, sparse, access, users, operation):  # the busiest first
+        app.include_router(routes.router, dependencies=security, responses=_PROBLEMS)
     app.include_router(operation.open_router, responses=_PROBLEMS)
     app.include_router(page.router)
-    app.add_middleware(RequestGate, service=service)
-    app.exception_handler(RequestValidationError)(_invalid)
-    app.exception_handler(HTTPException)(_unrouted)
     return app
 
 

@@ -206,6 +206,8 @@ class RequestGate:
         raise Refused("unauthorized", _UNKNOWN)
 
     async def _body_of(self, request: Request, user: User, held: ExitStack) -> bytes:
+        if "content-length" not in request.headers and "transfer-encoding" not in request.headers:
+            return b""
         limit = _body_limit(_request_line(request.scope))
         body = bytearray()
         try:

@@ -1,7 +1,6 @@
 """Routes for jobs."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from typing import Annotated
@@ -11,10 +10,12 @@ from fastapi import APIRouter, Header, Query
 from kinmul.coordinator import admission
 from kinmul.coordinator.api.tables import prepare_for_manifest
 from kinmul.coordinator.reports import report, reports
-from kinmul.coordinator.service import Caller, Reference, Served, Whose, not_found
+from kinmul.coordinator.service import Caller, Reference, Served, Service, Whose, not_found
+from kinmul.ledger.records.jobs import JobRecord
 from kinmul.protocol import models
 
 RECHECK_S = 2.0  # a long poll looks again this often, in case a notification was lost
+UNASKED_S = 0.25  # for which a job that runs here is waited for before the ledger is asked about it
 
 Limit = Annotated[int, Query(ge=1, le=1000)]
 
@@ -94,22 +95,35 @@ async def get_job(
 
     With `archived`, a job that is done is also waited for until its whole table is in the store.
     """
-    deadline = time.monotonic() + min(wait, models.MAX_WAIT_S)
-    with service.endings.watching(job_id) as ended:
-        while job := await service.ledger.jobs.get(whose, job_id):
+    return report(service, await _awaited(service, whose, job_id, min(wait, models.MAX_WAIT_S), archived))
+
+
+async def _awaited(
+    service: Service, user: str | None, job_id: str, wait_s: float, archived: bool
+) -> JobRecord:
+    deadline = time.monotonic() + wait_s
+    with service.runner.endings.watching(job_id) as ended:
+        if wait_s and service.runner.user_of(job_id) == user is not None:  # so it has not ended
+            await _pause(ended, min(wait_s, UNASKED_S))
+        while job := await service.ledger.jobs.get(user, job_id):
             left = deadline - time.monotonic()
             archiving = archived and job.state == "done" and job.tiles_unarchived
             if left <= 0 or (job.state in models.ENDED and not job.repairing and not archiving):
-                return report(service, job)
+                return job
             if archiving:
                 service.runner.archiver.hurry([job.table_id])
                 left = min(left, 0.5)  # the notification names the job that computed the table
             if job.repairing:  # its other tiles are readable, so wait just enough to slow a busy loop
                 deadline, left = 0, min(left, 0.5)
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(ended.wait(), min(left, RECHECK_S))
-            ended.clear()
+            await _pause(ended, min(left, RECHECK_S))
     raise not_found("job", job_id)
+
+
+async def _pause(ended: asyncio.Event, seconds: float) -> None:
+    timer = asyncio.get_running_loop().call_later(seconds, ended.set)
+    await ended.wait()
+    timer.cancel()
+    ended.clear()
 
 
 @router.get("/jobs/{job_id}/timeline")
