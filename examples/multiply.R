@@ -29,7 +29,8 @@ fetch <- function(job, number, hash) {
   stop("no intact copy of chunk ", number)
 }
 
-report <- api("POST", "/jobs", list(a = arguments[1], b = arguments[2]))
+# If calls are missing, each entry is summed over the markers called in both samples.
+report <- api("POST", "/jobs", list(a = arguments[1], b = arguments[2], missing = "pairwise"))
 job <- paste0("/jobs/", report$id)
 while (report$state %in% c("queued", "running")) report <- api("GET", paste0(job, "?wait=30"))
 if (report$state != "done") stop("the job is ", report$state, ": ", report$error)

@@ -47,6 +47,13 @@ def data(tmp_path):
     return {name: write_bed(tmp_path / "data" / f"{name}.bed", calls) for name, calls in COHORTS.items()}
 
 
+def with_missing_calls(name, path):
+    """Writes the cohort again with some calls blanked, and returns all cohorts as a product sees them."""
+    blank = np.random.default_rng(0).random(COHORTS[name].shape) < 0.05
+    write_bed(path, np.where(blank, -127, COHORTS[name].astype(np.int8)))
+    return COHORTS | {name: COHORTS[name] * ~blank}
+
+
 def test_the_demo_works_and_leaves_nothing_running(tmp_path):
     shown = run([sys.executable, EXAMPLES / "demo.py"], tmp_path, {"DEMO_UNDER_TEST": str(tmp_path)})
     assert "entries equal numpy's" in shown
@@ -64,13 +71,14 @@ def test_the_python_example_finds_the_largest_entry(cluster, data, tmp_path):
 def test_the_r_example_reads_a_table_over_http(cluster, data, tmp_path):
     if not has_r():
         pytest.skip(needs.packages(R_PACKAGES))
+    cohorts = with_missing_calls("york", data["york"])
     for name, path in data.items():
-        cluster.connect().upload(path, name)
+        cluster.connect().upload(path, name, missing="pairwise")
     for a, b in [("york", "hull"), ("hull", "york"), ("leeds", "leeds")]:  # plain, transposed, symmetric
         run(["Rscript", EXAMPLES / "multiply.R", a, b, "table.tsv"], tmp_path, cluster.env)
         cells = np.loadtxt(tmp_path / "table.tsv", str, delimiter="\t")
         assert (cells[1, 0], cells[0, 1]) == (f"{a}0", f"{b}0")
-        assert np.array_equal(cells[1:, 1:].astype(int), matrices.product(COHORTS[a], COHORTS[b]))
+        assert np.array_equal(cells[1:, 1:].astype(int), matrices.product(cohorts[a], cohorts[b]))
 
 
 def test_the_r_example_keeps_the_samples_apart_in_any_locale(cluster, tmp_path):
@@ -100,10 +108,11 @@ def test_the_r_example_keeps_the_earlier_table_if_the_disk_is_full(cluster, tmp_
 
 @needs.program("snakemake")
 def test_the_snakemake_example_makes_and_verifies_every_table(cluster, data, tmp_path):
+    cohorts = with_missing_calls("york", data["york"])
     run(["snakemake", "--cores", "2", "--snakefile", EXAMPLES / "Snakefile"], tmp_path, cluster.env)
     assert len(list(tmp_path.glob("tables/*/*.verified.json"))) == 3
     table = zarr.open(tmp_path / "tables/hull/york.zarr")
-    assert np.array_equal(table[:], matrices.product(COHORTS["hull"], COHORTS["york"]))
+    assert np.array_equal(table[:], matrices.product(cohorts["hull"], cohorts["york"]))
 
 
 @needs.program("snakemake")
