@@ -60,11 +60,11 @@ class Connection:
     def __init__(self, service):
         self.service, self.requests = service, []
 
-    def call(self, model, method, path, body=None, query=None, work_s=0):
+    def call(self, model, method, path, body=None, work_s=0):
         self.requests.append(f"{method} {path}")
         if path.endswith("/derive"):
             user = SimpleNamespace(name="ann")
-            return asyncio.run(routes.derive_chunks("u", body, user, self.service, **query or {}))
+            return asyncio.run(routes.derive_chunks("u", body, user, self.service))
         if path.endswith("/complete"):
             return SimpleNamespace(id="u", label_digests=label_digests.of_labels(body.labels))
         return models.Upload(id="u", chunks=3, staged=[])
@@ -130,7 +130,7 @@ def test_a_service_that_has_no_checksums_or_receipts_is_refused_in_plain_words(d
 
     connection = ServiceConnection("http://service", "token", ca=None, timeout_s=60)
     connection.connections.http = httpx.Client(transport=httpx.MockTransport(answer))
-    with pytest.raises(Refused, match=r"no 'checksum'.*earlier version"):
+    with pytest.raises(Refused, match="as new as this client"):
         deriving.count_calls(connection, PARENT)
-    with pytest.raises(Refused, match=r"no 'receipts'.*earlier version"):
+    with pytest.raises(Refused, match="as new as this client"):
         derive(connection)

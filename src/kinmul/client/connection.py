@@ -515,7 +515,6 @@ def connect(
     *,
     ca: str | os.PathLike[str] | None = None,
     timeout: float | None = None,
-    patience: float | None = None,
 ) -> Client:
     """Returns a client of the service. Nothing is sent until its first call.
 
@@ -525,10 +524,9 @@ def connect(
         ca: The PEM file of the cluster's certificate authority. The default is $KINMUL_CA.
         timeout: The seconds for which a call is retried before it raises `Unavailable`. The default is
             $KINMUL_TIMEOUT, or 75.
-        patience: The former name of `timeout`. It still works, and so does $KINMUL_PATIENCE.
     """
     setting = os.environ.get
-    seconds = timeout or patience or setting("KINMUL_TIMEOUT") or setting("KINMUL_PATIENCE") or TIMEOUT_S
+    seconds = timeout or setting("KINMUL_TIMEOUT") or TIMEOUT_S
     try:
         timeout_s = float(seconds)
     except ValueError:

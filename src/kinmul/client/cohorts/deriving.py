@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from kinmul.client.cohorts.upload import CONFIRMED_BYTES_S, abandon, has_labels, labels_of, with_labels
-from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, earlier_version, validated
+from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing
@@ -181,11 +181,7 @@ def _make_chunks(
             first_chunk=first, rows=numbers.to_text(rows), columns=columns, swapped=swapped
         )
         path, work_s = f"/uploads/{upload.id}/derive", _work_s(parent, rows)
-        made = service.call(
-            models.DerivedChunks, "POST", path, asked, query={"receipts": True}, work_s=work_s
-        )
-        if made.receipts is None:
-            raise earlier_version("receipts")
+        made = service.call(models.DerivedChunks, "POST", path, asked, work_s=work_s)
         parts = [rows[at : at + step] for at in range(0, len(rows), step)]
         if len(made.digests) != len(parts) or made.receipts != [
             receipts.receipt(markers, first + at, part, made.digests[at]) for at, part in enumerate(parts)

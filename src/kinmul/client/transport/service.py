@@ -47,14 +47,6 @@ def validated(model: type[Asked], **fields: object) -> Asked:
         raise Refused("bad-input", "; ".join(faults)) from None
 
 
-def earlier_version(lacking: str) -> Refused:
-    return _NotKinmul(
-        "bad-input",
-        f"the service's answer has no {lacking!r}, which this client needs, so it probably runs an earlier "
-        "version of kinmul; ask its operator to upgrade it, or use a client of its version",
-    )
-
-
 def path_of(kind: str, name: str) -> str:
     if name in ("", ".", "..") or "/" in name:  # these would name another route
         raise Refused("not-found", f"{name!r} is not the name or ID of any of the {kind.partition('/')[0]}")
@@ -282,9 +274,8 @@ def _read(answer: type[T], response: httpx.Response, refusal: type[Refused]) -> 
     try:
         return cast(T, _reader(cast(Any, answer)).validate_json(response.content or b"null"))
     except ValidationError as error:
-        if missing := [each["loc"][-1] for each in error.errors() if each["type"] == "missing"]:
-            raise earlier_version(str(missing[0])) from None
-        message = f"{address(str(response.url))} does not answer as kinmul does; is KINMUL_URL right?"
+        remedy = "is KINMUL_URL right, and is the service as new as this client?"
+        message = f"{address(str(response.url))} does not answer as kinmul does; {remedy}"
         raise _NotKinmul("bad-input", message) from error
 
 
