@@ -19,7 +19,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 _LANES, _DEPTH = 16, 32
-_SAMPLE = 32  # rows whose means are the columns' margins, and the other way round
 
 
 class Packed(NamedTuple):
@@ -48,10 +47,6 @@ def pack(
     """
     entries = np.ascontiguousarray(entries, "<i4")
     packed = _parts(into[: most_bytes(entries.shape)], entries.shape)
-    columns = (entries[:_SAMPLE].sum(axis=0, dtype=np.int64) // min(_SAMPLE, len(entries))).astype(np.int32)
-    rows = (entries[:, :_SAMPLE] - columns[:_SAMPLE]).sum(axis=1) // min(_SAMPLE, len(columns))
-    for margins, own in (packed.of_rows, rows), (packed.of_columns, columns):
-        margins[: len(own)], margins[len(own) :] = own, own[-1]
     found = np.empty((room, 3), np.int32) if room and 0 < minimum < 1 << 31 else None
     if (count := _call("pack_patches", entries, packed, minimum, found)) is None:
         _pack_in_numpy(entries, packed)
@@ -101,6 +96,9 @@ def _in_patches(entries: NDArray[np.int32]) -> NDArray[np.int32]:
 
 def _pack_in_numpy(entries: NDArray[np.integer], packed: Packed) -> None:
     filled = np.pad(entries, ((0, -len(entries) % _DEPTH), (0, -entries.shape[1] % _LANES)), "edge")
+    packed.of_columns[:] = filled[:_DEPTH].sum(axis=0, dtype=np.int32) // _DEPTH
+    first = np.minimum(np.arange(_DEPTH), entries.shape[1] - 1)
+    packed.of_rows[:] = (filled[:, first] - packed.of_columns[first]).sum(axis=1, dtype=np.int32) // _DEPTH
     rest = _in_patches(filled - packed.of_rows[:, None] - packed.of_columns).reshape(-1, _DEPTH, _LANES)
     packed.heads[:, 0] = rest.min(axis=(1, 2))
     excess = (rest - packed.heads[:, :1, None]).view(np.uint32)

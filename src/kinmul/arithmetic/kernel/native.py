@@ -393,7 +393,9 @@ class _Side:
         self.height = share.height
         self.filled = max(1, *(height(_unpadded(block)) for block in share.blocks))  # the rest are zeros
         self._share = share
-        self._rows = AddressedRows(share.blocks, markers)
+        if markers not in share.addressed:
+            share.addressed[markers] = AddressedRows(share.blocks, markers)
+        self._rows: AddressedRows = share.addressed[markers]
         if how.form > Form.SMALL:
             weights, limbs = np.array(share.weights) % how.prime, residue_type(how.prime).itemsize
         else:
@@ -409,6 +411,8 @@ class _Side:
 
 def _terms(share: Share) -> list[tuple[Share, int]]:
     """Each block as a raw share, with its weight."""
+    if share.raw:
+        return [(share, 1)]
     pairs = zip(share.blocks, share.weights, strict=True)
     return [(Share([block], [1], share.coding), int(weight)) for block, weight in pairs]
 

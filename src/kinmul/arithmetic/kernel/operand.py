@@ -8,7 +8,8 @@ import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import reduce
+from functools import cached_property, reduce
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -69,7 +70,12 @@ class Share:
         if len(self.blocks) != len(self.weights) or len({height(block) for block in self.blocks}) != 1:
             raise ValueError("a share needs blocks of one height, and one weight for each")
 
-    @property
+    @cached_property
+    def addressed(self) -> dict[int, Any]:
+        """For the C kernel to keep its rows' addresses, by the markers. It asks often while it prices."""
+        return {}
+
+    @cached_property
     def height(self) -> int:
         return height(self.blocks[0])
 

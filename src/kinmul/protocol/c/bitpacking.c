@@ -20,7 +20,7 @@ typedef union {
 struct product {
     int32_t *entries;
     int64_t height, width;
-    const int32_t *of_rows, *of_columns; /* the margins, for whole patches */
+    int32_t *of_rows, *of_columns; /* the margins, for whole patches */
     int32_t (*heads)[2];
     line *lines;
     int64_t minimum, room; /* entries of at least this are listed, as far as there is room */
@@ -59,16 +59,40 @@ static int64_t list_large(const struct product *p, int64_t top, int64_t left, in
     return count;
 }
 
+/* A margin is a mean over the first DEPTH rows or columns, of which the last repeats if they are fewer. Only
+ * the bytes depend on it, so its sum may wrap round. */
+INLINE void choose_columns_margins(const struct product *p) {
+    uint32_t *sums = memset(p->of_columns, 0, 4 * p->width);
+    for (int row = 0; row < DEPTH; row++) {
+        const int32_t *entries = p->entries + lesser(row, p->height - 1) * p->width;
+        for (int64_t column = 0; column < p->width; column++) sums[column] += entries[column];
+    }
+    for (int64_t column = 0; column < p->width; column++) p->of_columns[column] >>= 5;
+    for (int64_t column = p->width; column % LANES; column++) sums[column] = sums[column - 1];
+}
+
+INLINE int32_t rows_margin(const struct product *p, int64_t row) {
+    const int32_t *entries = p->entries + lesser(row, p->height - 1) * p->width;
+    uint32_t sum = 0;
+    for (int i = 0; i < DEPTH; i++) {
+        int64_t column = lesser(i, p->width - 1);
+        sum += (uint32_t)entries[column] - p->of_columns[column];
+    }
+    return (int32_t)sum >> 5;
+}
+
 /* Returns how many entries are listed, or more than the room. The minimum must be positive. */
 FOR_EACH_CPU int64_t pack_patches(const struct product *product) {
     struct product p = *product;
     int64_t count = 0;
+    choose_columns_margins(&p);
     for (int64_t top = 0; top < p.height; top += DEPTH)
         for (int64_t left = 0; left < p.width; left += LANES) {
             const int32_t *from = p.entries + top * p.width + left;
             const int32_t *coming =
                 p.entries + (top + DEPTH) * p.width + left * DEPTH; /* in memory's order */
             line margins = *(const line *)(p.of_columns + left), below = ~(line){0};
+            for (int i = 0; !left && i < DEPTH; i++) p.of_rows[top + i] = rows_margin(&p, top + i);
             patch rest;
             int64_t stride = p.width;
             if (top + DEPTH > p.height || left + LANES > p.width) {
