@@ -108,6 +108,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Files that list only variant sites](absent-sites.md)
 - [Reading files near their floor](reading-near-the-floor.md)
+- [Reading a done table by bundles](reading-by-bundles.md)
 - [Kinship as plink2 gives it](kinship-as-plink2-gives-it.md)
 - [Screening kinship by one product](screening-kinship.md)
 - [An unrelated set, degrees of relationship, and verifying a .kin0 file](an-unrelated-set.md)

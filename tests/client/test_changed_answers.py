@@ -12,7 +12,7 @@ import pytest
 import kinmul
 from kinmul.client.cohorts.deriving import TRIES
 from kinmul.client.results.table import Table
-from kinmul.client.tiles.stored import READS
+from kinmul.client.tiles.manifests import READS
 from kinmul.ledger import connect
 from tests import matrices
 from tests.client.relay import relay
@@ -86,7 +86,7 @@ def changing(ending, before, after, times):
 
 @pytest.mark.parametrize(
     ("before", "after"),
-    [(b'"york2"', b'"york3"'), (b'"chunks":{"0"', b'"chunks":{"1"'), (b'"shape":[30', b'"shape":[20')],
+    [(b'"york2"', b'"york3"'), (b'"grid":[', b'"grid":[1'), (b'"shape":[30', b'"shape":[20')],
 )
 def test_a_manifest_that_a_coordinator_changed_is_fetched_again_or_refused(cluster, york, before, after):
     right = kinmul.kinship(york, client=cluster.connect()).manifest
@@ -95,6 +95,25 @@ def test_a_manifest_that_a_coordinator_changed_is_fetched_again_or_refused(clust
         with pytest.raises(kinmul.Corrupt, match="manifest"):
             job.result()
         assert job.result().manifest == right
+
+
+@pytest.mark.parametrize(
+    ("route", "before", "after", "read"),
+    [
+        ("/manifest", b'"chunks":{"0"', b'"chunks":{"1"', lambda table: table.manifest.chunks),
+        ("/bundle-urls", b'"numbers":[0', b'"numbers":[1', lambda table: table[:].tolist()),
+        ("/bundle-urls", b'"parts":', b'"parts":1', lambda table: table[:].tolist()),
+    ],
+)
+def test_so_is_a_list_of_tiles(cluster, route, before, after, read):
+    right = kinmul.multiply(SMALL, client=cluster.connect())
+    meddle = [lambda _, __, answer: answer]
+    with relay(cluster.url, lambda *words: meddle[0](*words)) as url:
+        table = kinmul.connect(url, cluster.token).job(right.outline.job).result()
+        meddle[0] = changing(route, before, after, READS + 1)
+        with pytest.raises(kinmul.Corrupt, match="does not list the tiles"):
+            read(table)
+        assert read(table) == read(right)
 
 
 @pytest.mark.parametrize("where", ["manifest", "ledger"])

@@ -19,9 +19,9 @@ def tiled(entries, height, width):
     def each_block(use, progress):
         return in_parallel(lambda at: use(*at, entries[at[0] :, at[1] :][:height, :width]), corners)
 
-    manifest = SimpleNamespace(symmetric=False)
+    outline = SimpleNamespace(symmetric=False)
     return SimpleNamespace(
-        shape=entries.shape, tile_shape=(height, width), manifest=manifest, each_block=each_block
+        shape=entries.shape, tile_shape=(height, width), outline=outline, each_block=each_block
     )
 
 

@@ -1,6 +1,7 @@
 """Done tables are read through gateways, from the workers or from the store."""
 
 import asyncio
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
@@ -11,13 +12,15 @@ import numpy as np
 import pytest
 
 import kinmul
+from kinmul.client.results.sparse import SparseTable
 from kinmul.client.transport import transfer
 from kinmul.data.chunks import digest
 from kinmul.gateway import signing
 from kinmul.gateway.server import AT_ONCE_PER_USER
 from kinmul.ledger import Ledger
 from kinmul.ledger.connect import short_connection
-from kinmul.protocol.segments import BUNDLE_TILES, EMPTY_TILE_DIGEST
+from kinmul.protocol.bundles import MOST_TILES
+from kinmul.protocol.segments import EMPTY_TILE_DIGEST
 from kinmul.store.client import Store
 from tests import matrices
 from tests.api.caller import Caller
@@ -141,9 +144,15 @@ def test_a_url_opens_one_tile_and_nothing_else(cluster, cohorts):
         url.replace(urlsplit(url).netloc, urlsplit(elsewhere).netloc),
     ):
         assert get(changed).status_code == 403, changed
-    [[bundle, _]] = Caller(cluster).ask("POST", f"/jobs/{job.id}/bundle-urls")["urls"]
-    for asked in "text", [-1], [2**40], [0] * (BUNDLE_TILES + 1):
-        assert httpx.post(bundle, content=msgspec.msgpack.encode(asked), trust_env=False).status_code == 400
+    for asked, wider in ({"chunks": [0]}, "0.0,1.1?"), ({"start": 0, "stop": 1}, "0/2?"):
+        [bundle] = Caller(cluster).ask("POST", f"/jobs/{job.id}/bundle-urls", **asked)["bundles"]
+        signed = bundle["urls"][0]
+        parts = msgspec.msgpack.decode(get(signed).content)
+        assert {number: digest(data) for number, data in parts.items()} == {0: bundle["digests"][0]}
+        for changed in signed.replace(job.id, other.id), re.sub(r"0.[01]\?", wider, signed):
+            assert get(changed).status_code == 403, changed
+    for asked in {"chunks": [-1]}, {"chunks": [2**40]}, {"chunks": [0] * (MOST_TILES + 1)}, {"stop": 2**30}:
+        Caller(cluster).refused("bad-input", "POST", f"/jobs/{job.id}/bundle-urls", **asked)
     job.delete()
     wait_until(lambda: get(url).status_code == 404, "the deleted table to be gone")
 
@@ -217,8 +226,9 @@ def test_a_segment_that_the_ledger_lacks_is_not_taken_for_empty(cluster, cohorts
     job.wait(120, archived=True)
     with short_connection(cluster.config) as ledger:
         ledger.execute("DELETE FROM segments WHERE job_id = %s AND tile = 1", [job.id])
-    with pytest.raises(kinmul.Corrupt, match="does not list the tiles"):
-        job.result()
+    for read in SparseTable.read, lambda result: result.tile(1), lambda result: result.manifest:
+        with pytest.raises(kinmul.Corrupt, match="does not list the tiles"):
+            read(job.result())
 
 
 def test_a_reader_waits_past_its_timeout_while_lost_tiles_are_computed_again(cluster, cohorts):

@@ -7,6 +7,7 @@ from kinmul.ledger import Ledger
 from kinmul.ledger.records.garbage import FIRST_RESCAN_S, SCAN_LEASE_S
 from kinmul.ledger.records.ownership import JobProgress
 from tests.ledger.desk import TILES, Desk, job_request
+from tests.ledger.tables import digests
 
 
 async def test_cancelled_failed_and_deleted_jobs_are_collected_and_no_others(desk: Desk, ledger: Ledger):
@@ -28,7 +29,7 @@ async def test_a_reused_table_lives_until_its_last_job_is_deleted(desk: Desk, le
     third = await ledger.jobs.reuse(job_request(cohort), second.id)
     await ledger.jobs.delete("ann", second.id)
     assert f"tables/{first}" not in await desk.tombstones()
-    assert len((await ledger.tables.get("ann", third.id)).tiles()) == 4
+    assert len(await digests(ledger, third.id)) == 4
     assert (await ledger.users.accounts("ann"))[0].stored_bytes == 80 + 400
     await ledger.jobs.delete("ann", third.id)
     assert f"tables/{first}" in await desk.tombstones()

@@ -6,6 +6,7 @@ from kinmul.ledger import Ledger
 from kinmul.ledger.database import Database
 from kinmul.ledger.records.ownership import Fenced, JobProgress
 from tests.ledger.desk import TILES, Desk, verified
+from tests.ledger.tables import digests
 
 
 async def test_coordinators_that_claim_at_once_never_share_a_job_nor_pass_a_users_limit(desk: Desk):
@@ -53,7 +54,7 @@ async def test_a_takeover_resumes_from_what_was_committed_and_fences_the_old_own
     assert await ledger.jobs.get("ann", job.id) == before
 
     await ledger.ownership.commit(job.id, new.epoch, TILES[1:], JobProgress(), finished=True)
-    assert (await ledger.tables.get("ann", job.id)).tiles() == {each.tile: each.digest for each in TILES}
+    assert await digests(ledger, job.id) == {each.tile: each.digest for each in TILES}
     with pytest.raises(Fenced):
         await ledger.ownership.commit(job.id, old.epoch, forged, JobProgress(), finished=True)
 
@@ -132,7 +133,7 @@ async def test_a_table_stays_done_while_its_lost_tiles_are_recomputed(desk: Desk
         await ledger.ownership.commit(job_id, first.epoch, TILES[1:2], JobProgress(), finished=True)
     job = await ledger.jobs.get("ann", job_id)
     assert (job.state, job.repairing) == ("done", True)
-    assert len((await ledger.tables.get("ann", job_id)).tiles()) == 4
+    assert len(await digests(ledger, job_id)) == 4
 
     await ledger.ownership.commit(job_id, second.epoch, TILES, JobProgress(), finished=True)
     mended = await ledger.jobs.get("ann", job_id)

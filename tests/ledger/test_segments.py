@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from kinmul.errors import Unavailable
 from kinmul.ledger import marks
 from kinmul.ledger.records.ownership import Fenced, JobProgress
+from kinmul.ledger.records.segments import FEW_TILES
 from kinmul.protocol.segments import EMPTY_TILE_DIGEST, MadeTile, Part, write_index
 from tests.ledger.desk import verified
+from tests.ledger.tables import digests
 
 
 def segment(sizes):
@@ -37,8 +39,14 @@ async def test_each_tile_is_found_in_its_segment(desk, ledger):
         2: (2, Part(0, 30, f"{18:064x}")),
         3: (1, Part(0, 50, f"{19:064x}")),
     }
-    table = await ledger.tables.get("ann", job.id)
-    assert table.tiles() == {tile: each.parts[tile].digest for tile, each in placed.items()}
+    assert all(each.part_of(tile) == each.parts[tile] for tile, each in placed.items())
+    assert await ledger.tables.locate("ann", job.id, list(range(FEW_TILES + 1))) == placed
+    assert await digests(ledger, job.id) == {tile: each.parts[tile].digest for tile, each in placed.items()}
+    spans = [await ledger.tables.span("ann", job.id, *ends) for ends in [(0, 4), (0, 2), (3, 4)]]
+    assert [(each.tiles, each.parts) for each in spans] == [(4, 2), (2, 1), (0, 0)]
+    assert [each[:2] for each in spans[0].segments()] == [(1, 50), (2, 100)]
+    assert [each.tile for each in await ledger.segments.between(job.id, 0, 4, 99)] == [1]
+    assert await ledger.tables.span("bob", job.id, 0, 4) is None
 
 
 @pytest.mark.parametrize("others", [[], [segment({1: 9, 0: 9})], [segment({1: 9, 4: 9})]])

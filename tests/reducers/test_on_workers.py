@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.client.transport.transfer import Transfer
+from kinmul.client.tiles.download import Download
 from tests import matrices
 from tests.archive.support import store_down
 from tests.client.support import forge
@@ -42,10 +42,8 @@ def cohorts(client):
 @pytest.fixture
 def fetched(monkeypatch):
     """The tiles that are downloaded from the store."""
-    numbers, get = [], Transfer.get
-    monkeypatch.setattr(
-        Transfer, "get", lambda self, tile, digest: numbers.append(tile) or get(self, tile, digest)
-    )
+    numbers, tiles = [], Download.tiles
+    monkeypatch.setattr(Download, "tiles", lambda self, asked: numbers.extend(asked) or tiles(self, asked))
     return numbers
 
 

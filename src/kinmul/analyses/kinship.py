@@ -199,6 +199,13 @@ def expand(data: bytes, *, within: bool, turned: bool) -> tuple[NDArray[np.void]
     Within one cohort, every sample is given as a row.
     """
     pairs, calls = storage.expand_lists(data, PAIR, CALLS)
+    return as_asked(pairs, calls, within=within, turned=turned)
+
+
+def as_asked(
+    pairs: NDArray[np.void], calls: NDArray[np.void], *, within: bool, turned: bool
+) -> tuple[NDArray[np.void], NDArray[np.void]]:
+    """The second half of `expand`."""
     calls["side"] = 0 if within else calls["side"] ^ turned
     return transposed(pairs) if turned else pairs, calls
 

@@ -52,7 +52,11 @@ def expand_records(data: bytes | memoryview, dtype: np.dtype[np.void]) -> NDArra
 
 def expand_lists(data: bytes | memoryview, *dtypes: np.dtype[np.void]) -> list[NDArray[np.void]]:
     """Lists of records that were laid out end to end. Those beyond the tile's end are empty."""
-    laid_out, offset, lists = expand(data), 0, []
+    return lists_in(expand(data), *dtypes)
+
+
+def lists_in(laid_out: bytes, *dtypes: np.dtype[np.void]) -> list[NDArray[np.void]]:
+    offset, lists = 0, []
     for dtype in dtypes:
         records = np.empty(int.from_bytes(laid_out[offset : offset + 4], "little"), dtype)
         offset += 4

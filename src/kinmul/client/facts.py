@@ -113,7 +113,7 @@ def of_cohort(cohort: models.CohortInfo) -> dict[str, str]:
     }
 
 
-def of_result(manifest: models.Manifest, shape: tuple[int, int]) -> dict[str, str]:
+def of_result(manifest: models.Outline, shape: tuple[int, int]) -> dict[str, str]:
     facts = {
         manifest.reducer: f"{extent(shape)} samples over {manifest.markers:,} markers",
         "job": manifest.job,

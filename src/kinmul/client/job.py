@@ -15,7 +15,8 @@ from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatr
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
-from kinmul.client.tiles.stored import StoredResult, fetch_manifest
+from kinmul.client.tiles.manifests import fetch_outline
+from kinmul.client.tiles.stored import StoredResult, keep_ids
 from kinmul.client.transport.service import ServiceConnection, path_of
 from kinmul.errors import Corrupt, JobFailed, KinmulError, Unavailable
 from kinmul.protocol import models
@@ -89,6 +90,7 @@ class Job(Generic[ResultT]):
 
     def delete(self) -> None:
         """Deletes the job and its result, and stops it first if it is running."""
+        keep_ids(self.id)
         self._service.delete(f"/jobs/{self.id}")
 
     def share_with(self, recipient: str) -> None:
@@ -153,7 +155,7 @@ class Job(Generic[ResultT]):
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         self.wait(timeout, archived=archived, watch=watch)
         try:
-            manifest = fetch_manifest(self._service, self.id, max(deadline - time.monotonic(), MANIFEST_S))
+            manifest = fetch_outline(self._service, self.id, max(deadline - time.monotonic(), MANIFEST_S))
         except Unavailable as error:
             if time.monotonic() < deadline:
                 raise

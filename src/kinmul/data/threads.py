@@ -7,6 +7,7 @@ import sys
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import chain, islice
 from typing import TypeVar
 
 import numpy as np
@@ -36,16 +37,26 @@ def reserve(*shape: int) -> NDArray[np.uint8]:
     return np.frombuffer(mmap.mmap(-1, size or 1, access=mmap.ACCESS_COPY), np.uint8, size).reshape(shape)
 
 
-def in_order(work: Callable[[T], R], items: Iterable[T], threads: int) -> Generator[R, None, None]:
-    """Yields `work(item)` for each item. It takes an item only shortly before a thread is free for it."""
+def in_order(
+    work: Callable[[T], R], items: Iterable[T], threads: int, *, wait: bool = True
+) -> Generator[R, None, None]:
+    """Yields `work(item)` for each item. It takes an item only shortly before a thread is free for it.
+
+    Without `wait`, work that is under way when the caller stops is left to end by itself.
+    """
+    items = iter(items)
+    first = list(islice(items, 2 if threads else 0))
+    if len(first) < 2:  # starting a thread takes longer than a small item does
+        yield from map(work, chain(first, items))
+        return
     pool = ThreadPoolExecutor(threads, thread_name_prefix="kinmul-reading")
     pending: deque[Future[R]] = deque()
     try:
-        for item in items:
+        for item in chain((first.pop(0) for _ in range(2)), items):
             pending.append(pool.submit(work, item))
             if len(pending) > threads + threads // 4:
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
     finally:
-        pool.shutdown(cancel_futures=True)
+        pool.shutdown(wait, cancel_futures=True)

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
+from functools import cached_property
 from http import HTTPStatus
-from typing import NamedTuple
+
+import msgspec
 
 from kinmul.config import MIB, Config
 from kinmul.data.chunks import digest
@@ -23,18 +26,19 @@ LATE_S = 0.05  # after which the second holder is asked too
 SILENT_S = 1.0  # after which the ledger is asked again where the segment lies
 LOOK_AGAIN_S = 0.1
 PARTS_PER_REQUEST = 64  # to a holder. Their names must fit the request's first line
+GAP_BYTES = MIB // 2  # between two parts of an object, which take less time to read than a request does
 AT_ONCE = 32  # requests for one reader
 
 Outcome = bytes | Corrupt | Unavailable
 
 
-class Wanted(NamedTuple):
+class Wanted(msgspec.Struct, frozen=True, dict=True):
     segment: StoredSegment
     tile: int | None = None  # or all of it
 
-    @property
+    @cached_property
     def part(self) -> Part:
-        return self.segment.whole if self.tile is None else self.segment.parts[self.tile]
+        return self.segment.whole if self.tile is None else self.segment.part_of(self.tile)
 
 
 class Reader:
@@ -60,7 +64,7 @@ class Reader:
                 raise Missing("the table was deleted")
             if all(latest[wanted[at].segment.tile] == wanted[at].segment for at in late):
                 await asyncio.sleep(LOOK_AGAIN_S)
-            again = [wanted[at]._replace(segment=latest[wanted[at].segment.tile]) for at in late]
+            again = [Wanted(latest[wanted[at].segment.tile], wanted[at].tile) for at in late]
             for at, each, outcome in zip(late, again, await self.read_once(again), strict=True):
                 wanted[at], outcomes[at] = each, outcome
         return outcomes
@@ -127,9 +131,23 @@ def _requests(wanted: Sequence[Wanted]) -> list[list[int]]:
             by_source[segment.object if segment.is_archived else frozenset(segment.holders)].append(at)
     requests = []
     for source, places in by_source.items():
-        step = len(places) if isinstance(source, str) else PARTS_PER_REQUEST
-        requests += [places[start : start + step] for start in range(0, len(places), step)]
+        if isinstance(source, str):
+            requests += _near_each_other(wanted, places)
+        else:
+            requests += [
+                places[at : at + PARTS_PER_REQUEST] for at in range(0, len(places), PARTS_PER_REQUEST)
+            ]
     return requests
+
+
+def _near_each_other(wanted: Sequence[Wanted], places: list[int]) -> list[list[int]]:
+    runs, end = list[list[int]](), -math.inf
+    for start, at in sorted((wanted[at].segment.start + wanted[at].part.start, at) for at in places):
+        if start > end + GAP_BYTES:
+            runs.append([])
+        runs[-1].append(at)
+        end = start + wanted[at].part.size
+    return runs
 
 
 async def _is(part: Part, data: bytes) -> bool:

@@ -6,7 +6,7 @@ URLs that no gateway will ever honour. Workers know too little to make a key.
 
 import hmac
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from urllib.parse import quote
 
 from blake3 import blake3
@@ -26,8 +26,14 @@ def tile_path(table_id: str, segment: int, tile: int) -> str:
     return f"/tables/{table_id}/segments/{segment}/tiles/{tile}"
 
 
-def bundle_path(table_id: str) -> str:
-    return f"/tables/{table_id}/bundle"
+def tiles_path(table_id: str, segments: Sequence[int], tiles: Sequence[int]) -> str:
+    """Of a bundle of these tiles, which lie in these segments."""
+    return f"/tables/{table_id}/bundle/" + ",".join(map("{}.{}".format, segments, tiles))
+
+
+def segments_path(table_id: str, start: int, stop: int) -> str:
+    """Of a bundle of the small segments whose first tiles are in this range."""
+    return f"/tables/{table_id}/bundle/{start}/{stop}"
 
 
 def chunk_path(upload_id: str, samples: int, markers: int, chunk: int) -> str:

@@ -496,8 +496,8 @@ class Span(ResponseBody):
     outcome: str
 
 
-class Manifest(ResponseBody):
-    """Where a table's tiles lie. The fields call them chunks, as Zarr does.
+class Outline(ResponseBody):
+    """How a table is cut into tiles. The fields call them chunks, as Zarr does.
 
     Tile number = row band · grid[1] + column band. `shape`, `chunk_shape`, `grid` and `chunks` describe the
     table as it is stored. If `transposed`, this job's table is the transpose of that one (for pairs, the two
@@ -514,6 +514,12 @@ class Manifest(ResponseBody):
     grid: Shape
     symmetric: bool  # only tiles with row band <= column band are stored
     transposed: bool
+    size_bytes: int  # of all its tiles, as they are stored
+
+
+class Manifest(Outline):
+    """The outline, with the table's tiles, its sample IDs and its provenance."""
+
     chunks: dict[int, str]  # the digest of each
     empty_chunks: int = 0  # that have no records, and were left out on request
     row_samples: list[str] | None
@@ -524,17 +530,7 @@ class Manifest(ResponseBody):
     row_digest: str | None = None  # of the rows' IDs, from when they were uploaded
     column_digest: str | None = None
     same_as: dict[str, str] = {}  # in a compact manifest: for each list of IDs that is left out, an equal one
-
-    def compacted(self) -> "Manifest":
-        """Leaves out each list of IDs that equals an earlier one.
-
-        One cohort whose FIDs are its IIDs has the same list four times, which can outweigh a sparse answer.
-        """
-        fields = "row_samples", "row_families", "column_samples", "column_families"
-        lists = [getattr(self, field) for field in fields]
-        firsts = {field: fields[lists.index(ids)] for field, ids in zip(fields, lists, strict=True) if ids}
-        same_as = {field: first for field, first in firsts.items() if field != first}
-        return self.model_copy(update=dict.fromkeys(same_as) | {"same_as": same_as})
+    ids_omitted: bool = False  # on request. The provenance then lacks the cohorts' files and filters
 
     def expanded(self) -> "Manifest":
         lists = {field: list(getattr(self, first)) for field, first in self.same_as.items()}

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from kinmul.data.chunks import digest
 
@@ -17,9 +18,8 @@ from kinmul.data.chunks import digest
 EMPTY_TILE = bytes.fromhex("0201360404000000040000001400000000000000")
 EMPTY_TILE_DIGEST = digest(EMPTY_TILE)
 
-BUNDLE_TILES = 16_384  # that one request to a gateway may name
-
 _RECORD = struct.Struct("<II32s")
+INDEX = np.dtype([("tile", "<u4"), ("size", "<u4"), ("digest", "V32")])  # the same records
 
 
 class Part(NamedTuple):
@@ -41,7 +41,7 @@ class MadeTile(NamedTuple):
 
 
 class Bundled(msgspec.Struct, frozen=True):
-    """A small segment, as a gateway sends it to a reader."""
+    """A small segment, with its bytes."""
 
     tile: int
     index: bytes

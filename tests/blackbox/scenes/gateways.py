@@ -108,18 +108,19 @@ def gateway_urls(trials):
     for job in jobs:
         job.wait(120)
     [url, *_], (own, theirs) = signed_tiles(trials.world, token, jobs[0].id), (job.id for job in jobs)
-    bundle = trials.ask(token, "POST", f"/jobs/{own}/bundle-urls").json()["urls"][0][0]
-    (path, query), first_tile = url.split("?"), b"\x91\x00"  # in MessagePack
-    assert httpx.get(url).is_success and httpx.post(bundle, content=first_tile).is_success
+    listed = trials.ask(token, "POST", f"/jobs/{own}/bundle-urls", {"stop": 1}).json()
+    bundle, (path, query) = listed["bundles"][0]["urls"][0], url.split("?")
+    assert httpx.get(url).is_success and httpx.get(bundle).is_success
     for what, (method, changed) in {
         "without its signature": ("GET", path),
         "for another's table": ("GET", url.replace(own, theirs)),
         "for another tile": ("GET", f"{path}1?{query}"),
         "in another's name": ("GET", url.replace(f"={name}&", f"={other}&")),
         "for longer": ("GET", url.replace("expires=", "expires=9")),
-        "for the whole table": ("POST", f"{bundle.partition('?')[0]}?{query}"),
-        "for another's whole table": ("POST", bundle.replace(own, theirs)),
+        "for the whole table": ("GET", bundle.replace("/0/1?", "/0/9999?")),
+        "for a bundle": ("GET", f"{bundle.partition('?')[0]}?{query}"),
+        "for another's bundle": ("GET", bundle.replace(own, theirs)),
     }.items():
         assert changed not in (url, bundle), what
-        status = httpx.request(method, changed, content=first_tile * (method == "POST")).status_code
+        status = httpx.request(method, changed).status_code
         trials.trial(50, f"a gateway's URL does not work {what}", status == 403, status)

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import PAIR, degrees, six_digits
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
+from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import Described
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
@@ -82,8 +83,7 @@ def _sample_lines(pairs: Described, rows: list[int]) -> Iterator[str]:
 
 
 def in_order(tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
-    pairs = np.concatenate([np.empty(0, PAIR), *tiles])
-    return pairs[np.lexsort((pairs["column"], pairs["row"]))]
+    return records.in_order(np.concatenate([np.empty(0, PAIR), *tiles]))
 
 
 def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:

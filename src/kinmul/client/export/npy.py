@@ -27,7 +27,7 @@ def write(table: Table, path: Path, progress: Progress | None) -> None:
         with path.open("r+b") as file:
             os.posix_fallocate(file.fileno(), start, 4 * table.shape[0] * table.shape[1])
     # A symmetric table's tile belongs to two bands, which are far apart.
-    in_bands = not table.manifest.symmetric and 4 * table.tile_shape[0] * table.shape[1] <= MOST_BAND_BYTES
+    in_bands = not table.outline.symmetric and 4 * table.tile_shape[0] * table.shape[1] <= MOST_BAND_BYTES
     (_write_bands if in_bands else _write_tiles)(table, path, start, progress)
 
 

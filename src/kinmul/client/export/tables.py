@@ -28,7 +28,7 @@ def save(table: Table, path: Path, progress: Progress | None) -> None:
 
 def attributes(table: Table) -> dict[str, Any]:
     fields = {"row_samples", "row_families", "column_samples", "column_families", "provenance"}
-    return table.manifest.model_dump(mode="json", include=fields)
+    return table.labelled.model_dump(mode="json", include=fields)
 
 
 def zarr_metadata(table: Table) -> dict[str, Any]:
@@ -52,7 +52,7 @@ def zarr_metadata(table: Table) -> dict[str, Any]:
 
 
 def zarr_chunk(table: Table, stored: bytes, transposed: bool) -> bytes:
-    return compress_tile(expand_tile(stored, table.manifest.chunk_shape).T) if transposed else stored
+    return compress_tile(expand_tile(stored, table.outline.chunk_shape).T) if transposed else stored
 
 
 def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:

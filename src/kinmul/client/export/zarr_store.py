@@ -39,7 +39,7 @@ class TableStore(Store):
         }
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, TableStore) and other._table.manifest.job == self._table.manifest.job
+        return isinstance(other, TableStore) and other._table.outline.job == self._table.outline.job
 
     async def get(
         self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None

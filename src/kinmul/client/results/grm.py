@@ -16,6 +16,7 @@ from kinmul.analyses import grm, storage
 from kinmul.client import facts
 from kinmul.client.export.destinations import check_file, open_text, together
 from kinmul.client.export.grm_notes import method_in
+from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.tiles.tiled import TiledMatrix
 from kinmul.client.transport.service import ServiceConnection
@@ -45,10 +46,10 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
     dtype = np.dtype(np.float64)
 
     def __repr__(self) -> str:
-        return f"<kinmul.RelationshipMatrix of job {self.manifest.job}: {len(self):,} samples>"
+        return f"<kinmul.RelationshipMatrix of job {self.outline.job}: {len(self):,} samples>"
 
     def _repr_html_(self) -> str:
-        return facts.html(facts.of_result(self.manifest, self.shape))
+        return facts.html(facts.of_result(self.outline, self.shape))
 
     @property
     def samples(self) -> list[str] | None:
@@ -101,12 +102,12 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
 
     def _write_triangles(self, paths: Sequence[Path], progress: Progress | None) -> None:
         """One column of stored tiles, transposed and side by side, gives whole rows of the lower triangle."""
-        side, numbers = self.tile_shape[0], _by_column(self.manifest)
+        side, numbers = self.tile_shape[0], _by_column(self.outline)
         tiles = self.each_tile(numbers, lambda _, data: self._layers(data).mT.astype("<f4", "C"), progress)
         step = max(1, _BLOCK_ENTRIES // side**2)
         every_marker = np.full((1, side), _markers(self), "<f4")
         with _Triangle(paths[0]) as entries, _Triangle(paths[1]) as markers:
-            for band in range(self.manifest.grid[1]):
+            for band in range(self.outline.grid[1]):
                 rows = range(band * side, min((band + 1) * side, len(self)))
                 for first in range(0, band + 1, step):
                     values, *shared = zip(*islice(tiles, min(step, band + 1 - first)), strict=True)
@@ -114,7 +115,7 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
                     markers.write(shared[0] if shared else [every_marker] * len(values), rows, first * side)
 
     def _write_square(self, path: Path, progress: Progress | None) -> None:
-        side, (down, across) = self.tile_shape[0], self.manifest.grid
+        side, (down, across) = self.tile_shape[0], self.outline.grid
         line = "\t".join(["%.10g"] * len(self)) + "\n"
         with open_text(path) as file:
             for band in range(down):
@@ -124,22 +125,22 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
 
     def _reaching(self, cutoff: float, progress: Progress | None) -> Iterator[NDArray[np.void]]:
         def select(number: int, data: bytes) -> tuple[int, NDArray[np.void]]:
-            bands, side = divmod(number, self.manifest.grid[1]), self.tile_shape[0]
+            bands, side = divmod(number, self.outline.grid[1]), self.tile_shape[0]
             rows, columns = (range(band * side, min((band + 1) * side, len(self))) for band in bands)
             values, *shared = self._layers(data)[:, : len(rows), : len(columns)]
             return number, grm.select(values, shared[0] if shared else _markers(self), rows, columns, cutoff)
 
-        return _in_order(self.manifest, self.each_tile(_by_column(self.manifest), select, progress))
+        return _in_order(self.outline, self.each_tile(_by_column(self.outline), select, progress))
 
 
 class SparseRelationshipMatrix(StoredResult):
     """The diagonal of a relationship matrix and its entries that reach a cutoff. No others were stored."""
 
     def __repr__(self) -> str:
-        return f"<kinmul.SparseRelationshipMatrix of job {self.manifest.job}: {self.shape[0]:,} samples>"
+        return f"<kinmul.SparseRelationshipMatrix of job {self.outline.job}: {self.shape[0]:,} samples>"
 
     def _repr_html_(self) -> str:
-        return facts.html(facts.of_result(self.manifest, self.shape))
+        return facts.html(facts.of_result(self.outline, self.shape))
 
     @property
     def samples(self) -> list[str] | None:
@@ -167,14 +168,18 @@ class SparseRelationshipMatrix(StoredResult):
             prefix: The files are PREFIX.grm.sp and .grm.id, with the provenance in .grm.json.
             progress: Is called with the number of tiles read, and their total.
         """
-        with _drafts(self, files(Path(prefix), sparse=True), self.manifest.minimum) as drafts:
+        with _drafts(self, files(Path(prefix), sparse=True), self.outline.minimum) as drafts:
             _write_sparse(drafts[0], self._bands(progress))
 
     def _bands(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
+        if self._is_small:
+            parts = self._each_part(grm.RELATIONSHIP, progress=progress)
+            return iter([records.in_order(np.concatenate([some for [some] in parts]))])
+
         def expand(number: int, data: bytes) -> tuple[int, NDArray[np.void]]:
             return number, storage.expand_records(data, grm.RELATIONSHIP)
 
-        return _in_order(self.manifest, self.each_tile(_by_column(self.manifest), expand, progress))
+        return _in_order(self.outline, self.each_tile(_by_column(self.outline), expand, progress))
 
 
 def open_matrix(
@@ -209,12 +214,12 @@ def method_of(result: StoredResult) -> grm.Method:
 def _markers(result: StoredResult) -> int:
     """How many markers count for a pair of samples that has no missing call."""
     rounding = cast(dict[str, int], result.provenance.get("rounding") or {})
-    return rounding.get("markers") or result.manifest.markers
+    return rounding.get("markers") or result.outline.markers
 
 
 def statement(result: StoredResult) -> str:
     """Says which matrix this is, since they are easily mistaken for each other."""
-    method, left_out = method_of(result), result.manifest.markers - _markers(result)
+    method, left_out = method_of(result), result.outline.markers - _markers(result)
     over = (
         f"over {_markers(result):,} markers, with the allele frequencies of its own "
         f"{result.shape[0]:,} samples"
@@ -271,7 +276,7 @@ def id_lines(count: int, samples: list[str] | None, families: list[str] | None) 
 @contextmanager
 def _drafts(result: StoredResult, paths: Sequence[Path], cutoff: float | None) -> Iterator[list[Path]]:
     """Writes the last two of `files`, and yields temporary paths for the others."""
-    lines = id_lines(result.shape[0], result.manifest.row_samples, result.manifest.row_families)
+    lines = id_lines(result.shape[0], result.labelled.row_samples, result.labelled.row_families)
     matrix = result.provenance["inputs"][0]["digest"], method_of(result), lines
     check_prefix(paths, *matrix)
 
@@ -288,18 +293,18 @@ def _drafts(result: StoredResult, paths: Sequence[Path], cutoff: float | None) -
         yield drafts
 
 
-def _by_column(manifest: models.Manifest) -> list[int]:
+def _by_column(manifest: models.Outline) -> list[int]:
     """The stored tiles, which lie on and above the diagonal, in the order of the lower triangle's rows."""
-    return sorted(manifest.chunks, key=lambda number: (number % manifest.grid[1], number))
+    columns, rows = np.tril_indices(manifest.grid[1])
+    return list((rows * manifest.grid[1] + columns).tolist())
 
 
 def _in_order(
-    manifest: models.Manifest, tiles: Iterable[tuple[int, NDArray[np.void]]]
+    manifest: models.Outline, tiles: Iterable[tuple[int, NDArray[np.void]]]
 ) -> Iterator[NDArray[np.void]]:
     """The records of tiles that come `_by_column`, sorted, one band of rows at a time."""
     for _, band in groupby(tiles, key=lambda tile: tile[0] % manifest.grid[1]):
-        records = np.concatenate([each for _, each in band])
-        yield records[np.lexsort((records["column"], records["row"]))]
+        yield records.in_order(np.concatenate([each for _, each in band]))
 
 
 class _Triangle:

@@ -4,7 +4,7 @@ import math
 import os
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
@@ -16,6 +16,7 @@ from kinmul.analyses import kinship, unrelated
 from kinmul.analyses.kinship import CALLS, THIRD_DEGREE, coefficients, degrees
 from kinmul.client import facts
 from kinmul.client.export import kin0
+from kinmul.client.tiles.manifests import stored_tiles
 from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.client.transport.transfer import Progress
 from kinmul.errors import Refused
@@ -28,24 +29,24 @@ NAMED = 20  # samples in a note
 
 
 class Pairs(StoredResult):
-    """Pairs of samples with their counts, as `PAIR` records. Iterating gives them a tile at a time."""
+    """Pairs of samples with their counts, as `PAIR` records. Iterating gives some tiles' at a time."""
 
     def __iter__(self) -> Iterator[NDArray[np.void]]:
         return self.tiles()
 
     def __repr__(self) -> str:
-        return f"<kinmul.Pairs of job {self.manifest.job}: {self.shape[0]:,} x {self.shape[1]:,} samples>"
+        return f"<kinmul.Pairs of job {self.outline.job}: {self.shape[0]:,} x {self.shape[1]:,} samples>"
 
     def _repr_html_(self) -> str:
-        return facts.html(facts.of_result(self.manifest, self.shape))
+        return facts.html(facts.of_result(self.outline, self.shape))
 
     def tiles(self, progress: Progress | None = None) -> Iterator[NDArray[np.void]]:
-        """Yields the pairs of one tile at a time, so that they need not all fit in memory.
+        """Yields the pairs of some tiles at a time, so that they need not all fit in memory.
 
         Args:
             progress: Is called with the number of tiles read, and their total.
         """
-        return self.each_tile(sorted(self.manifest.chunks), lambda *tile: self._expand(*tile)[0], progress)
+        return (pairs for pairs, _ in self._parts(progress))
 
     def read(self) -> NDArray[np.void]:
         """Downloads all pairs, ordered by row and column."""
@@ -83,9 +84,7 @@ class Pairs(StoredResult):
         Args:
             threshold: By default the job's minimum, or 0.0442 if it had none.
         """
-        return poorly_called(
-            self, self._edge_calls, self.manifest.minimum if threshold is None else threshold
-        )
+        return poorly_called(self, self._edge_calls, self.outline.minimum if threshold is None else threshold)
 
     def unrelated(self, threshold: float | None = None) -> list[int]:
         """The row numbers of a large set of samples in which no pair's kinship is above the threshold.
@@ -117,8 +116,8 @@ class Pairs(StoredResult):
         Args:
             threshold: By default the job's minimum, or 0.0442 if it had none.
         """
-        job, minimum = self.manifest.job, self.manifest.minimum
-        if not self.manifest.within:
+        job, minimum = self.outline.job, self.outline.minimum
+        if not self.outline.within:
             raise Refused(
                 "bad-input",
                 f"job {job} has the pairs between two cohorts, and an unrelated set needs those within one",
@@ -132,22 +131,30 @@ class Pairs(StoredResult):
             )
         return threshold
 
-    def _expand(self, number: int, data: bytes) -> tuple[NDArray[np.void], NDArray[np.void]]:
-        return kinship.expand(data, within=self.manifest.within, turned=self.manifest.transposed)
+    def _parts(self, progress: Progress | None = None) -> Iterator[tuple[NDArray[np.void], NDArray[np.void]]]:
+        """Some PAIR and CALLS records at a time."""
+        how = {"within": self.outline.within, "turned": self.outline.transposed}
+        parts = self._each_part(kinship.PAIR, CALLS, progress=progress)
+        return (kinship.as_asked(pairs, calls, **how) for pairs, calls in parts)
 
     @cached_property
     def _edge_calls(self) -> list[NDArray[np.void]]:
-        """The CALLS records of the tiles along the table's top and left edges."""
-        across = self.manifest.grid[1]
-        edges = [number for number in self.manifest.chunks if 0 in divmod(number, across)]
-        return list(self.each_tile(edges, lambda *tile: self._expand(*tile)[1])) if _lists_calls(self) else []
+        """CALLS records, among which are all those of the tiles along the table's top and left edges."""
+        if not _lists_calls(self):
+            return []
+        if self._is_small:
+            return [calls for _, calls in self._parts()]
+        tiles, across = stored_tiles(self.outline), self.outline.grid[1]
+        edges = tiles[(tiles < across) | (tiles % across == 0)].tolist()
+        expand = partial(kinship.expand, within=self.outline.within, turned=self.outline.transposed)
+        return list(self.each_tile(edges, lambda _, data: expand(data)[1]))
 
 
 def poorly_called(
     pairs: Described, calls: Iterable[NDArray[np.void]], threshold: float | None
 ) -> list[PoorlyCalled]:
     """Names the poorly called samples among the tiles' CALLS records."""
-    manifest = pairs.manifest
+    manifest = pairs.labelled
     ids = (manifest.row_families, manifest.row_samples), (manifest.column_families, manifest.column_samples)
     found = kinship.poorly_called(np.concatenate([np.empty(0, CALLS), *calls]), manifest.markers, threshold)
     named = []
@@ -161,7 +168,7 @@ def poorly_called(
 def unrelated_rows(pairs: Pairs, threshold: float) -> list[int]:
     """As `Pairs.unrelated`, without its warning."""
     related, duplicates, called = [], [], dict[int, int]()
-    for tile, calls in pairs.each_tile(sorted(pairs.manifest.chunks), pairs._expand):
+    for tile, calls in pairs._parts():
         _refuse_unlisted_calls(pairs, tile)
         above = tile[coefficients(tile) > threshold]
         related.append(above[["row", "column"]])
@@ -193,9 +200,9 @@ def _lists_calls(pairs: Described) -> bool:
 
 def _refuse_unlisted_calls(pairs: Described, tile: NDArray[np.void]) -> None:
     """Without CALLS records, a pair that shares few calls does not say which sample lacks them."""
-    if not _lists_calls(pairs) and "unknown" in degrees(tile[2 * tile["nsnp"] <= pairs.manifest.markers]):
+    if not _lists_calls(pairs) and "unknown" in degrees(tile[2 * tile["nsnp"] <= pairs.outline.markers]):
         raise Refused(
             "bad-input",
-            f"job {pairs.manifest.job} has samples with too few calls for an unrelated set, and the earlier "
+            f"job {pairs.outline.job} has samples with too few calls for an unrelated set, and the earlier "
             "version that computed it did not record which; submit it again",
         )

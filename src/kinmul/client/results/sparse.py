@@ -9,9 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.above import ENTRY
-from kinmul.analyses.storage import expand_records
 from kinmul.client import facts
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together
+from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.transport.transfer import Progress
 from kinmul.protocol import models
@@ -19,7 +19,7 @@ from kinmul.protocol import models
 _LINES = 1 << 16
 
 
-def as_asked(manifest: models.Manifest, tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
+def as_asked(manifest: models.Outline, tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
     """Turns the entries of the stored tiles into those of the job's own table, ordered by row and column."""
     entries = np.concatenate([np.empty(0, ENTRY), *tiles])
     if manifest.symmetric:  # a tile on the diagonal is stored whole, and the others once
@@ -28,7 +28,7 @@ def as_asked(manifest: models.Manifest, tiles: Iterable[NDArray[np.void]]) -> ND
         entries = np.concatenate([entries, _transposed(mirrored)])
     elif manifest.transposed:
         entries = _transposed(entries)
-    return entries[np.lexsort((entries["column"], entries["row"]))]
+    return records.in_order(entries)
 
 
 def _transposed(entries: NDArray[np.void]) -> NDArray[np.void]:
@@ -41,10 +41,10 @@ class SparseTable(StoredResult):
     """The entries of A·Bᵀ above a threshold. The others were checked too, but never stored."""
 
     def __repr__(self) -> str:
-        return f"<kinmul.SparseTable of job {self.manifest.job}: {facts.extent(self.shape)} samples>"
+        return f"<kinmul.SparseTable of job {self.outline.job}: {facts.extent(self.shape)} samples>"
 
     def _repr_html_(self) -> str:
-        return facts.html(facts.of_result(self.manifest, self.shape))
+        return facts.html(facts.of_result(self.outline, self.shape))
 
     def read(self, progress: Progress | None = None) -> NDArray[np.void]:
         """Downloads the entries, as (row, column, value) records ordered by row and column.
@@ -52,10 +52,7 @@ class SparseTable(StoredResult):
         Args:
             progress: Is called with the number of tiles read, and their total.
         """
-        tiles = self.each_tile(
-            sorted(self.manifest.chunks), lambda _, data: expand_records(data, ENTRY), progress
-        )
-        return as_asked(self.manifest, tiles)
+        return as_asked(self.outline, (entries for [entries] in self._each_part(ENTRY, progress=progress)))
 
     def save(self, path: str | os.PathLike[str], progress: Progress | None = None) -> int:
         """Writes a line for each entry, with its samples' IDs and its value. Returns how many there are.

@@ -15,6 +15,8 @@ from kinmul.analyses.storage import expand_records, expand_tile
 from kinmul.client import facts
 from kinmul.client.export.tables import save
 from kinmul.client.results.sparse import as_asked
+from kinmul.client.tiles.download import Download
+from kinmul.client.tiles.manifests import stored_tiles
 from kinmul.client.tiles.tiled import TiledMatrix
 from kinmul.client.transport.transfer import Progress
 from kinmul.protocol import models
@@ -37,11 +39,11 @@ class Table(TiledMatrix[np.int32]):
     dtype = np.dtype(np.int32)
 
     def __repr__(self) -> str:
-        return f"<kinmul.Table of job {self.manifest.job}: {self.shape[0]:,} x {self.shape[1]:,} int32>"
+        return f"<kinmul.Table of job {self.outline.job}: {self.shape[0]:,} x {self.shape[1]:,} int32>"
 
     def _repr_html_(self) -> str:
         corner = self[:CORNER, :CORNER]
-        return facts.html(facts.of_result(self.manifest, self.shape)) + facts.corner_html(
+        return facts.html(facts.of_result(self.outline, self.shape)) + facts.corner_html(
             corner, self.row_samples, self.column_samples
         )
 
@@ -55,7 +57,7 @@ class Table(TiledMatrix[np.int32]):
             threshold: Only entries greater than this are returned.
             progress: Is called with the number of tiles searched, and their total.
         """
-        minimum, numbers = least_above(threshold), sorted(self.manifest.chunks)
+        minimum, numbers = least_above(threshold), stored_tiles(self.outline).tolist()
         found: dict[int, NDArray[np.void]] = {}
         for start in range(0, len(numbers), models.MAX_BUNDLE):
             asked = models.AboveRequest(
@@ -63,9 +65,10 @@ class Table(TiledMatrix[np.int32]):
             )
             if not (bundled := self._bundled("above", asked)):
                 break  # the workers would only read the next tiles in vain too
+            digests = Download(self._service, self.outline).digests(asked.chunks)
             for number in bundled.keys() & asked.chunks:
                 rows, columns = self._samples_of(number)
-                digest, place = self.manifest.chunks[number], (rows.start, columns.start)
+                digest, place = digests[number], (rows.start, columns.start)
                 if entries := without_receipt(digest, minimum, place, bundled[number]):
                     found[number] = expand_records(entries, ENTRY)
             if progress:
@@ -75,7 +78,7 @@ class Table(TiledMatrix[np.int32]):
             partial(self._select, minimum),
             progress and (lambda done, _: progress(len(found) + done, len(numbers))),
         )
-        return as_asked(self.manifest, chain(found.values(), others))
+        return as_asked(self.outline, chain(found.values(), others))
 
     def save(self, path: str | os.PathLike[str], progress: Progress | None = None) -> None:
         """Downloads the table. The file gets its name only once all of it is on the disk.
@@ -103,14 +106,14 @@ class Table(TiledMatrix[np.int32]):
         return open_xarray(self, chunks)
 
     def _samples_of(self, number: int) -> tuple[range, range]:
-        manifest = self.manifest
+        manifest = self.outline
         places = zip(divmod(number, manifest.grid[1]), manifest.chunk_shape, manifest.shape, strict=True)
         rows, columns = (range(band * side, min((band + 1) * side, size)) for band, side, size in places)
         return rows, columns
 
     def _select(self, minimum: int, number: int, data: bytes) -> NDArray[np.void]:
-        tile = ExactTile([self._expand(data)], *self._samples_of(number), self.manifest.markers)
+        tile = ExactTile([self._expand(data)], *self._samples_of(number), self.outline.markers)
         return AboveReducer(minimum).reduce(tile)
 
     def _expand(self, data: bytes) -> Entries:
-        return expand_tile(data, self.manifest.chunk_shape)
+        return expand_tile(data, self.outline.chunk_shape)

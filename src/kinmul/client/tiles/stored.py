@@ -1,62 +1,74 @@
-"""Reads a finished job's tiles through the gateways, and checks each against its hash in the manifest."""
+"""What all results have in common: their description, and reading their tiles."""
 
 import base64
 import contextlib
 import math
-from collections.abc import Callable, Iterator, Sequence
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cached_property
+from itertools import chain
 from typing import TypeVar, cast
 
-import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from kinmul.client.records import Provenance
-from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection
-from kinmul.client.transport.transfer import Progress, Transfer, Unreadable, in_parallel, intact
+from kinmul.client.tiles import manifests, records
+from kinmul.client.tiles.download import Download
+from kinmul.client.transport.service import ServiceConnection
+from kinmul.client.transport.transfer import Progress
 from kinmul.data.labels import refuse_control_characters
-from kinmul.errors import Corrupt, Unavailable
-from kinmul.protocol import label_digests, models
-from kinmul.protocol.segments import BUNDLE_TILES, EMPTY_TILE, EMPTY_TILE_DIGEST, Bundled
+from kinmul.data.threads import in_order, threads_for
+from kinmul.errors import KinmulError
+from kinmul.protocol import models
+from kinmul.protocol.segments import EMPTY_TILE
 
 R = TypeVar("R")
 
 BUNDLE_S = 4  # that a healthy service may take over a bundle of tiles
-LOOK_S = 2.0
-READS = 3  # tries at a tile that arrives damaged although the service finds it intact
+THREADED_TILE_BYTES = 256 << 10  # a smaller tile is used in less time than it takes to wake a thread
+SMALL_BYTES = 16 << 20  # a sparse answer of up to so many stored bytes is fetched only once
 
 
 class Described:
     """What a result's manifest says of it."""
 
     def __init__(self, manifest: models.Manifest) -> None:
-        self.manifest = manifest
+        self._manifest = manifest
+        self.outline: models.Outline = manifest
+
+    @cached_property
+    def labelled(self) -> models.Manifest:
+        """The manifest with its sample IDs and provenance, but perhaps without its tiles."""
+        return self._manifest
 
     @property
     def shape(self) -> tuple[int, int]:
         """The numbers of samples in the first cohort and in the second."""
-        rows, columns = self.manifest.shape
-        return (columns, rows) if self.manifest.transposed else (rows, columns)
+        rows, columns = self.outline.shape
+        return (columns, rows) if self.outline.transposed else (rows, columns)
 
     @property
     def row_samples(self) -> list[str] | None:
         """The first cohort's sample IDs, if its files had any."""
-        return self.manifest.row_samples
+        return self.labelled.row_samples
 
     @property
     def column_samples(self) -> list[str] | None:
         """The second cohort's sample IDs, if its files had any."""
-        return self.manifest.column_samples
+        return self.labelled.column_samples
 
     @property
     def provenance(self) -> Provenance:
         """A dict of how the result was made. Its `methods` is a paragraph for a paper."""
-        return cast(Provenance, self.manifest.provenance)
+        return cast(Provenance, self.labelled.provenance)
 
     def identities(self) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
         """FID1 and IID1 of each row, and FID2 and IID2 of each column, without FIDs if neither side has any.
 
         Samples without IDs go by their row numbers, from 0. PLINK writes 0 for no family.
         """
-        manifest = self.manifest
+        manifest = self.labelled
 
         def side(number: int, samples: list[str] | None, families: list[str] | None) -> dict[str, list[str]]:
             refuse_control_characters(samples, families)  # which earlier versions stored
@@ -84,8 +96,22 @@ class StoredResult(Described):
     """What tables, lists of pairs and relationship matrices have in common."""
 
     def __init__(self, service: ServiceConnection, manifest: models.Manifest) -> None:
+        """`manifest` is that of `fetch_outline`."""
         super().__init__(manifest)
-        self._service = service
+        self._service, self._small_answer = service, list[bytes]()
+        if manifest.ids_omitted:
+            _LACKING_IDS.add(self)
+
+    @cached_property
+    def labelled(self) -> models.Manifest:
+        """The manifest without its tiles. Many sample IDs are fetched only when they are first needed."""
+        lacks_ids = self._manifest.ids_omitted
+        return manifests.fetch_labelled(self._service, self.outline.job) if lacks_ids else self._manifest
+
+    @cached_property
+    def manifest(self) -> models.Manifest:
+        """The whole manifest, with the digest of each tile that is not empty. No read needs it."""
+        return manifests.fetch_whole(self._service, self.outline.job)
 
     def each_tile(
         self, numbers: Sequence[int], use: Callable[[int, bytes], R], progress: Progress | None = None
@@ -97,135 +123,62 @@ class StoredResult(Described):
             use: Is called on several threads with a tile's number and its checked bytes.
             progress: Is called with the number of tiles read, and their total.
         """
-        if self.manifest.minimum is not None:
-            return self._each_small_tile(numbers, use, progress)
-        return self._each_by_url(numbers, use, progress)
+        tile_bytes = 4 * math.prod(self.outline.chunk_shape)
+        threads = threads_for(tile_bytes) if tile_bytes >= THREADED_TILE_BYTES else 0
+        for done, result in enumerate(in_order(lambda tile: use(*tile), self._stored(numbers), threads), 1):
+            if progress:
+                progress(done, len(numbers))
+            yield result
 
-    def _each_small_tile(
-        self, numbers: Sequence[int], use: Callable[[int, bytes], R], progress: Progress | None
-    ) -> Iterator[R]:
-        """A sparse answer's tiles come in bundles. One that is large or damaged is fetched like any other."""
-        bundles, chunks = (
-            Transfer(self._service, f"/jobs/{self.manifest.job}/bundle-urls"),
-            self.manifest.chunks,
+    def tile(self, number: int) -> bytes:
+        """One tile's stored bytes, checked against their hash."""
+        [(_, data)] = self._stored([number])
+        return data
+
+    def _each_part(
+        self, *dtypes: np.dtype[np.void], progress: Progress | None = None
+    ) -> Iterator[list[NDArray[np.void]]]:
+        """Reads all of a sparse answer, in no particular order, and yields some of its records at a time.
+
+        Args:
+            dtypes: Of each list of records that a tile has. An array is yielded for each.
+            progress: Is called with the number of tiles read, and their total.
+        """
+        download = Download(self._service, self.outline)
+        segments: Iterable[bytes] = chain.from_iterable(download.segments(progress))
+        if self._is_small:
+            segments = self._small_answer = self._small_answer or list(segments)
+        expanded = records.parts(segments)
+        return in_order(
+            lambda tiles: records.lists(tiles, *dtypes), expanded, threads_for(4 * records.PART_BYTES)
         )
-        held: dict[int, bytes] = {}  # a segment may bring tiles of later batches too
-        for start in range(0, len(numbers), BUNDLE_TILES):
-            batch = numbers[start : start + BUNDLE_TILES]
-            held |= {number: EMPTY_TILE for number in batch if self._digest(number) == EMPTY_TILE_DIGEST}
-            before = None
-            while (lacking := [number for number in batch if number not in held]) and lacking != before:
-                before, segments = lacking, _decode_bundle(bundles.post(msgspec.msgpack.encode(lacking)))
-                tiles = (each for segment in segments for each in segment.tiles())
-                held |= {number: data for number, data in tiles if intact(data, chunks.get(number, ""))}
-            others = self._each_by_url(lacking, use)
-            for done, number in enumerate(batch, start + 1):
-                result = use(number, held[number]) if number in held else next(others)
-                if progress:
-                    progress(done, len(numbers))
-                yield result
-            for number in batch:
-                held.pop(number, None)
 
-    def _digest(self, number: int) -> str:
-        return self.manifest.chunks.get(number, EMPTY_TILE_DIGEST)
+    @property
+    def _is_small(self) -> bool:
+        """Whether all of its stored bytes may be held in memory."""
+        return self.outline.size_bytes <= SMALL_BYTES
+
+    def _stored(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
+        asked = iter(numbers)
+        for number, data in Download(self._service, self.outline).tiles(numbers):
+            yield from ((empty, EMPTY_TILE) for empty in iter(asked.__next__, number))
+            yield number, data
+        yield from ((empty, EMPTY_TILE) for empty in asked)
 
     def _bundled(self, route: str, asked: models.BundleRequest) -> dict[int, bytes]:
         """Those of the tiles for which the service has an answer of its own."""
-        path, answers = f"/jobs/{self.manifest.job}/{route}", dict[int, str | None]()
+        path, answers = f"/jobs/{self.outline.job}/{route}", dict[int, str | None]()
         while waiting := [number for number in asked.chunks if number not in answers]:
             again = asked.model_copy(update={"chunks": waiting})
             answers |= self._service.call(models.Bundle, "POST", path, again, work_s=BUNDLE_S).chunks
         return {number: base64.b64decode(text) for number, text in answers.items() if text}
 
-    def _each_by_url(
-        self, numbers: Sequence[int], use: Callable[[int, bytes], R], progress: Progress | None = None
-    ) -> Iterator[R]:
-        transfer = self._transfer(numbers)
-        return in_parallel(lambda number: use(number, self._read(transfer, number)), numbers, progress)
 
-    def tile(self, number: int) -> bytes:
-        """One tile's stored bytes, checked against their hash."""
-        return self._read(self._transfer([number]), number)
-
-    def _transfer(self, numbers: Sequence[int]) -> Transfer:
-        return Transfer(self._service, f"/jobs/{self.manifest.job}/urls", numbers)
-
-    def _get(self, transfer: Transfer, number: int) -> bytes:
-        """Goes on past the timeout only while the service says that it is computing lost tiles again."""
-        was_repairing = False
-        while True:
-            try:
-                return transfer.get(number, self._digest(number))
-            except Unavailable:
-                is_repairing = self._is_being_repaired()
-                if not (is_repairing or was_repairing):
-                    raise
-                was_repairing = is_repairing
-
-    def _is_being_repaired(self) -> bool:
-        with contextlib.suppress(Unavailable):
-            job = self._service.call(models.JobInfo, "GET", f"/jobs/{self.manifest.job}", timeout_s=LOOK_S)
-            return job.repairing and not job.waiting_for
-        return False
-
-    def _read(self, transfer: Transfer, number: int) -> bytes:
-        job = self.manifest.job
-        for _ in range(READS):
-            try:
-                return self._get(transfer, number)
-            except Unreadable as fault:
-                trouble = f"tile {number} of job {job}'s table {fault}"
-            report = models.CorruptChunk(chunk=number)
-            verdict = self._service.call(models.Verdict, "POST", f"/jobs/{job}/corrupt", report, work_s=8)
-            if verdict.outcome != "intact":
-                raise Corrupt(f"{trouble}; {verdict.message}")
-            # A repair by another version of the compressor gives the same entries under a new digest.
-            self.manifest = fetch_manifest(self._service, job)
-        raise Corrupt(f"{trouble}, though the service reads it intact; a proxy or link may damage it")
+_LACKING_IDS = weakref.WeakSet[StoredResult]()
 
 
-def _decode_bundle(data: bytes) -> list[Bundled]:
-    """A bundle that arrives damaged brings nothing, and its tiles are then fetched one by one."""
-    try:
-        return msgspec.msgpack.decode(data, type=list[Bundled])
-    except msgspec.DecodeError:
-        return []
-
-
-def fetch_manifest(service: ServiceConnection, job_id: str, timeout_s: float = math.inf) -> models.Manifest:
-    path, query = f"/jobs/{job_id}/manifest", {"compact": True, "omit_empty": True}
-    for _ in range(READS):
-        manifest = service.call(
-            models.Manifest, "GET", path, query=query, work_s=1, timeout_s=timeout_s
-        ).expanded()
-        if not (fault := _fault_of(manifest)):
-            return manifest
-    raise Corrupt(f"the manifest of job {job_id} {fault}; {FAULTY_COORDINATOR}")
-
-
-def _fault_of(manifest: models.Manifest) -> str | None:
-    """One coordinator has put it together, from parts that the ledger keeps apart."""
-    for samples, families, digest in (
-        (manifest.row_samples, manifest.row_families, manifest.row_digest),
-        (manifest.column_samples, manifest.column_families, manifest.column_digest),
-    ):
-        if digest and label_digests.of_ids(samples, families) != digest:
-            return "has other sample IDs than were uploaded"
-    inputs = cast(Provenance, manifest.provenance)["inputs"][:: -1 if manifest.transposed else 1]
-    if [(each["samples"], each["markers"]) for each in inputs] != [
-        (n, manifest.markers) for n in manifest.shape
-    ]:
-        return "has another shape than its cohorts"
-    plan = cast(dict[str, dict[str, str]], manifest.provenance["plan"])
-    if [each["digest"] for each in inputs] != [plan[side]["digest"] for side in "ab"]:
-        return "does not have its cohorts in the order of its table"
-    down, across = (-(-size // step) for size, step in zip(manifest.shape, manifest.chunk_shape, strict=True))
-    count = down * (down + 1) // 2 if manifest.symmetric else down * across
-    rows, columns = np.divmod(np.fromiter(manifest.chunks, np.int64), across)
-    placed = ((rows >= 0) & (rows < down) & (columns >= rows * manifest.symmetric)).all()
-    if manifest.empty_chunks and manifest.minimum is None and manifest.reducer != "kinship":
-        return "calls tiles of a dense table empty"
-    if manifest.grid != (down, across) or not placed or len(rows) + manifest.empty_chunks != count:
-        return "does not list the tiles of its table"
-    return None
+def keep_ids(job_id: str) -> None:
+    """Fetches the sample IDs of this job's open results, which outlast its deletion."""
+    for result in [each for each in list(_LACKING_IDS) if each.outline.job == job_id]:
+        with contextlib.suppress(KinmulError):
+            result.labelled  # noqa: B018

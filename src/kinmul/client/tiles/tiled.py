@@ -36,7 +36,7 @@ class TiledMatrix(StoredResult, Generic[S]):
         self._keeping = threading.Lock()
 
     def __reduce__(self) -> tuple[type[Self], tuple[ServiceConnection, models.Manifest]]:
-        return type(self), (self._service, self.manifest)
+        return type(self), (self._service, self._manifest)
 
     def __len__(self) -> int:
         return self.shape[0]
@@ -60,8 +60,8 @@ class TiledMatrix(StoredResult, Generic[S]):
     @property
     def tile_shape(self) -> tuple[int, int]:
         """The rows and columns of one tile, which is the least that a read fetches."""
-        height, width = self.manifest.chunk_shape
-        return (width, height) if self.manifest.transposed else (height, width)
+        height, width = self.outline.chunk_shape
+        return (width, height) if self.outline.transposed else (height, width)
 
     chunk_shape = tile_shape  # Zarr's word for it
 
@@ -73,11 +73,11 @@ class TiledMatrix(StoredResult, Generic[S]):
 
     def locate(self, bands: Bands) -> tuple[int, bool]:
         """The number of the stored tile that holds these bands, and whether it holds them transposed."""
-        row, column = bands[::-1] if self.manifest.transposed else bands
-        mirrored = self.manifest.symmetric and row > column
+        row, column = bands[::-1] if self.outline.transposed else bands
+        mirrored = self.outline.symmetric and row > column
         if mirrored:
             row, column = column, row
-        return row * self.manifest.grid[1] + column, mirrored != self.manifest.transposed
+        return row * self.outline.grid[1] + column, mirrored != self.outline.transposed
 
     def places(self, wanted: Iterable[Bands]) -> dict[int, list[Bands]]:
         """Groups `wanted` by stored tile, so that a tile on both sides of the diagonal is fetched once."""

@@ -13,7 +13,7 @@ from kinmul.client.export import kin0
 from kinmul.client.results.grm import sparse_text
 from kinmul.client.results.pairs import poorly_called
 from kinmul.client.tiles.stored import Described
-from kinmul.coordinator.api.tables import manifest_of
+from kinmul.coordinator.results.manifests import without_tiles
 from kinmul.errors import Refused
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.protocol import models
@@ -24,7 +24,9 @@ MOST_TEXT_BYTES = 500_000_000  # as much as a browser keeps
 
 def pairs_json(job_id: str, table: TableRecord, tiles: list[bytes], limit: int, sample: str | None) -> bytes:
     return (
-        closest_pairs(Described(manifest_of(job_id, table)), tiles, limit, sample).model_dump_json().encode()
+        closest_pairs(Described(without_tiles(job_id, table)), tiles, limit, sample)
+        .model_dump_json()
+        .encode()
     )
 
 
@@ -33,7 +35,7 @@ def closest_pairs(
 ) -> models.RelatedPairs:
     """The closest pairs, of the sample with this IID or of all, and the numbers of all such pairs."""
     manifest, sides = (
-        result.manifest,
+        result.labelled,
         zip((result.row_samples, result.column_samples), result.shape, strict=True),
     )
     first, second = (ids or list(map(str, range(count))) for ids, count in sides)
@@ -75,7 +77,7 @@ def closest_pairs(
 def gzipped_text(job_id: str, table: TableRecord, tiles: list[bytes]) -> bytes:
     zipped = io.BytesIO()
     with gzip.GzipFile(fileobj=zipped, mode="wb", compresslevel=1) as file:
-        for part in _text(Described(manifest_of(job_id, table)), tiles):
+        for part in _text(Described(without_tiles(job_id, table)), tiles):
             file.write(part.encode())
             if file.tell() > MOST_TEXT_BYTES:
                 raise too_long(job_id)
@@ -91,7 +93,7 @@ def too_long(job_id: str) -> Refused:
 
 
 def _text(result: Described, tiles: list[bytes]) -> Iterator[str]:
-    manifest = result.manifest
+    manifest = result.labelled
     if manifest.reducer == "kinship":
         pairs = (
             kinship.expand(tile, within=manifest.within, turned=manifest.transposed)[0] for tile in tiles

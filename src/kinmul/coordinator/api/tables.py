@@ -2,22 +2,33 @@
 
 import gzip
 import time
+from collections.abc import Iterable, Iterator
+from functools import partial
+from itertools import chain
 
+import msgspec
 from fastapi import APIRouter, Request, Response
+from fastapi.responses import StreamingResponse
+from isal import isal_zlib
 
-from kinmul.coordinator.cohorts import labels
+from kinmul.config import MIB
 from kinmul.coordinator.maintenance import examine
-from kinmul.coordinator.results.provenance import provenance
+from kinmul.coordinator.results import bundling, manifests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
 from kinmul.errors import Refused
 from kinmul.gateway import signing
 from kinmul.ledger.records.segments import StoredSegment
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.planning import costs
-from kinmul.protocol import models
-from kinmul.protocol.segments import EMPTY_TILE, EMPTY_TILE_DIGEST
+from kinmul.protocol import bundles, models
 
 TILE_ENTRY_BYTES = 75  # a tile's number and digest in the manifest
+SHORT_BYTES = 8 << 10  # a manifest that takes less time to send than to compress
+FEW_PACKED_IDS_BYTES = 256 << 10
+FEW_PARTS = 64  # are bundled in less time than it takes to wake a thread
+TILES_PER_BUNDLE = 3  # of a dense table, each of which is a request to the store
+JUST_FINISHED = "it has only just finished; ask again"
+_NOTHING = bundles.Asked()
 
 router = APIRouter(prefix="/v1/jobs/{job_id}", tags=["tables"])
 
@@ -30,19 +41,35 @@ async def get_manifest(
     request: Request,
     compact: bool = False,
     omit_empty: bool = False,
+    omit_tiles: bool = False,
+    omit_many_ids: bool = False,
 ) -> Response:
     """With `compact`, a list of IDs that equals an earlier one is left out, and `same_as` names that one.
 
-    With `omit_empty`, so are the tiles of a sparse answer that have no records.
+    With `omit_empty`, so are the tiles of a sparse answer that have no records, and with `omit_tiles` all.
+    With `omit_many_ids`, so are the IDs of cohorts of over about 50,000 samples.
     """
-    table = await find_table(service, user.name, job_id)
-    tiles = costs.tile_count(table.plan)
-    listed = min(tiles, table.size_bytes // len(EMPTY_TILE)) if omit_empty else tiles
-    size = labels.json_bytes(table.row_labels, table.column_labels) + max(
-        TILE_ENTRY_BYTES * listed, len(table.segments)
+    table = await find_table(service, user.name, job_id, FEW_PACKED_IDS_BYTES if omit_many_ids else None)
+    if omit_many_ids and not manifests.has_few_ids(table):
+        table = msgspec.structs.replace(table, row_labels=b"", column_labels=b"")
+    if omit_many_ids or manifests.has_few_ids(table):
+        head = manifests.head(job_id, table, compact)
+    else:
+        head = await service.offload.run(
+            user.name, manifests.FEW_IDS_BYTES, manifests.head, job_id, table, compact
+        )
+    pages = [] if omit_tiles else await service.ledger.tables.digests(table.table_id)
+    if not omit_tiles and sum(map(len, pages)) != costs.tile_count(table.plan):
+        await find_table(service, user.name, job_id, 0)  # it may have been deleted meanwhile
+    parts = chain([head], manifests.tail(pages, omit_empty))
+    if len(head) + TILE_ENTRY_BYTES * sum(map(len, pages)) <= SHORT_BYTES:
+        return Response(b"".join(parts), media_type="application/json")
+    zipped = "gzip" in request.headers.get("accept-encoding", "")
+    return StreamingResponse(  # which draws the parts on a thread
+        _gzipped(parts) if zipped else _sliced(parts),
+        headers={"Content-Encoding": "gzip"} if zipped else {},
+        media_type="application/json",
     )
-    body = await service.offload.run(user.name, size, _manifest_json, job_id, table, compact, omit_empty)
-    return gzip_response(body, request)
 
 
 @router.post("/urls")
@@ -53,20 +80,35 @@ async def table_urls(
     placed = await locate_tiles(service, user.name, job_id, asked.chunks)
     paths = [signing.tile_path(placed[tile].table_id, placed[tile].tile, tile) for tile in asked.chunks]
     urls = service.gateways.urls(paths, user.name, request.url.hostname)
-    streams, uploading = None, service.runner.archiver.is_anyone_uploading
-    if asked.download:
-        streams = service.runner.readers.streams_for(
-            user.name, asked.download, time.monotonic(), yielding=uploading
+    return models.Urls(urls=urls, streams=_streams(service, user.name, asked.download))
+
+
+@router.post("/bundle-urls", response_model=bundles.Listing)
+async def bundle_urls(
+    job_id: Reference, user: Caller, service: Served, request: Request, asked: bundles.Asked = _NOTHING
+) -> Response:
+    """Returns signed URLs that each open many tiles or segments, and their digests. The client reads so."""
+    if asked.stop - asked.start > (1 if asked.by_tile else bundles.MOST_SPAN):
+        raise Refused(
+            "bad-input", f"from start to stop there may be {bundles.MOST_SPAN:,} tiles, or 1 by_tile"
         )
-    return models.Urls(urls=urls, streams=streams)
 
+    def sign(path: str) -> list[str]:
+        return service.gateways.urls([path], user.name, request.url.hostname)[0]
 
-@router.post("/bundle-urls")
-async def bundle_urls(job_id: Reference, user: Caller, service: Served, request: Request) -> models.Urls:
-    """Returns one list of signed URLs, at which the Python client fetches many small segments at once."""
-    [first] = (await locate_tiles(service, user.name, job_id, [0])).values()
-    path = signing.bundle_path(first.table_id)
-    return models.Urls(urls=service.gateways.urls([path], user.name, request.url.hostname))
+    if asked.chunks or asked.by_tile:
+        placed = await locate_tiles(service, user.name, job_id, asked.chunks or [asked.start])
+        tiles = [(tile, placed[tile]) for tile in asked.chunks]
+        tiles = tiles or [(tile, segment) for segment in placed.values() for tile in segment.parts]
+        parts, cut = len(tiles), partial(bundling.of_tiles, tiles, sign)
+    elif span := await service.ledger.tables.span(user.name, job_id, asked.start, asked.stop):
+        parts, cut = span.parts // 8, partial(bundling.of_segments, span, sign)
+    else:
+        raise await _why_not(service, user.name, job_id, JUST_FINISHED)
+    listing = cut() if parts <= FEW_PARTS else await service.aside(cut)
+    share = _streams(service, user.name, asked.download)
+    listing = listing.model_copy(update={"streams": share and max(1, share // TILES_PER_BUNDLE)})
+    return Response(listing.model_dump_json(), media_type="application/json")
 
 
 @router.post("/corrupt")
@@ -79,20 +121,40 @@ async def report_corrupt(
 
 
 def prepare_for_manifest(service: Service, tiles: int) -> None:
-    service.offload.prepare(TILE_ENTRY_BYTES * tiles, _manifest_json)
+    """A table of many tiles has many sample IDs."""
+    service.offload.prepare(TILE_ENTRY_BYTES * tiles, manifests.head)
+
+
+def _streams(service: Service, user: str, download: str | None) -> int | None:
+    if not download:
+        return None
+    uploading = service.runner.archiver.is_anyone_uploading
+    return service.runner.readers.streams_for(user, download, time.monotonic(), yielding=uploading)
+
+
+def _sliced(parts: Iterable[bytes]) -> Iterator[bytes]:
+    return (part[at : at + MIB] for part in parts for at in range(0, len(part), MIB))
+
+
+def _gzipped(parts: Iterable[bytes]) -> Iterator[bytes]:
+    packer = isal_zlib.compressobj(1, wbits=31)
+    yield from map(packer.compress, _sliced(parts))
+    yield packer.flush()
 
 
 def gzip_response(gzipped_json: bytes, request: Request) -> Response:
-    """Sample IDs and digests are most of what a sparse answer's reader downloads, so they are gzipped."""
+    """Sends it as it is to a caller that takes gzip."""
     if "gzip" in request.headers.get("accept-encoding", ""):
         return Response(gzipped_json, headers={"Content-Encoding": "gzip"}, media_type="application/json")
     return Response(gzip.decompress(gzipped_json), media_type="application/json")
 
 
-async def find_table(service: Service, user: str, job_id: str) -> TableRecord:
-    table = await service.ledger.tables.get(user, job_id)
+async def find_table(
+    service: Service, user: str, job_id: str, labels_bytes: int | None = None
+) -> TableRecord:
+    table = await service.ledger.tables.get(user, job_id, labels_bytes)
     if table is None:
-        raise await _why_not(service, user, job_id, "it has only just finished; ask again")
+        raise await _why_not(service, user, job_id, JUST_FINISHED)
     return table
 
 
@@ -111,37 +173,3 @@ async def _why_not(service: Service, user: str, job_id: str, if_done: str) -> Re
         return not_found("job", job_id)
     why = if_done if job.state == "done" else f"it has no table, because it is {job.state}"
     return Refused("bad-input", f"job {job_id}: {why}")
-
-
-def _manifest_json(job_id: str, table: TableRecord, compact: bool, omit_empty: bool = False) -> bytes:
-    manifest = manifest_of(job_id, table, omit_empty=omit_empty)
-    return gzip.compress((manifest.compacted() if compact else manifest).model_dump_json().encode(), 1)
-
-
-def manifest_of(job_id: str, table: TableRecord, *, omit_empty: bool = True) -> models.Manifest:
-    plan, named = table.plan, table.tiles()
-    chunks = (
-        {tile: each for tile, each in named.items() if each != EMPTY_TILE_DIGEST} if omit_empty else named
-    )
-    rows, columns = labels.without_markers(table.row_labels), labels.without_markers(table.column_labels)
-    return models.Manifest(
-        job=job_id,
-        reducer=plan.reducer.kind,
-        minimum=plan.reducer.minimum,
-        within=plan.reducer.within,
-        shape=(plan.a.samples, plan.b.samples),
-        markers=plan.markers,
-        chunk_shape=plan.tile_shape,
-        grid=plan.grid,
-        symmetric=plan.symmetric,
-        transposed=table.transposed,
-        chunks=chunks,
-        empty_chunks=len(named) - len(chunks),
-        row_samples=rows.samples,
-        row_families=rows.families,
-        column_samples=columns.samples,
-        column_families=columns.families,
-        row_digest=table.row_digest,
-        column_digest=table.column_digest,
-        provenance=provenance(job_id, table, rows, columns),
-    )

@@ -4,13 +4,15 @@ from collections.abc import Collection, Sequence
 from functools import cached_property
 
 import msgspec
+import numpy as np
 
 from kinmul.errors import Unavailable
 from kinmul.ledger.database import Database
 from kinmul.ledger.marks import IS_COMPARED
-from kinmul.protocol.segments import EMPTY_PART, Part, stored_parts
+from kinmul.protocol.segments import EMPTY_PART, EMPTY_TILE_DIGEST, INDEX, Part, stored_parts
 
 WANTED_S = 2.0  # a reader that still waits says so again sooner
+FEW_TILES = 16  # for more, hashing them is quicker than comparing each with each
 
 
 def job_of(table_id: str) -> str:
@@ -48,6 +50,15 @@ class StoredSegment(msgspec.Struct, frozen=True, dict=True):
     def whole(self) -> Part:
         return Part(0, self.size_bytes, self.digest)
 
+    def part_of(self, tile: int) -> Part:
+        """As `parts[tile]`, without the cost of listing the others."""
+        if not self.index:
+            return self.parts[tile]
+        index = np.frombuffer(self.index, INDEX)
+        at = int((index["tile"] == tile).argmax())
+        found, size, digest = index[at].item()
+        return Part(int(index["size"][:at].sum()), size, digest.hex()) if found == tile else EMPTY_PART
+
     @cached_property
     def parts(self) -> dict[int, Part]:
         """By tile."""
@@ -74,7 +85,9 @@ def with_tiles(table: str) -> str:
         UNION ALL
         SELECT * FROM segments WHERE job_id = {table} AND following <> '{{}}'
             AND NOT tile = ANY (%(tiles)s::int[])
-            AND EXISTS (SELECT FROM unnest(following) AS other WHERE other = ANY (%(tiles)s::int[])))"""
+            AND CASE WHEN cardinality(%(tiles)s::int[]) <= {FEW_TILES} THEN following && %(tiles)s::int[]
+                ELSE true = ANY (
+                    SELECT other IN (SELECT unnest(%(tiles)s::int[])) FROM unnest(following) AS other) END)"""
 
 
 def by_tile(segments: Sequence[StoredSegment], tiles: Collection[int]) -> dict[int, StoredSegment]:
@@ -83,7 +96,15 @@ def by_tile(segments: Sequence[StoredSegment], tiles: Collection[int]) -> dict[i
 
 
 _NAMED = described("(SELECT * FROM segments WHERE job_id = %(id)s AND tile = ANY (%(tiles)s::int[]))")
-_WITH_TILES = described(with_tiles("%(id)s"))
+# Before segments, an empty tile took some bytes.
+HAS_RECORDS = f"size_bytes > 0 AND digest <> '{EMPTY_TILE_DIGEST}'"
+_SMALL = described(f"""(
+    SELECT * FROM segments WHERE job_id = %(id)s AND tile >= %(start)s AND tile < %(stop)s
+        AND {HAS_RECORDS} AND size_bytes <= %(most)s)""")
+# As one text and without their tiles, since a row for each of thousands would take ten times as long.
+_BETWEEN = f"""SELECT json_agg(each)::text AS segments FROM (
+    SELECT table_id, tile, digest, size_bytes, good, pack, start, unarchived_epoch, holders
+    FROM ({_SMALL}) AS small) AS each"""
 _WANT = f"""
 INSERT INTO wanted_segments
 SELECT %(id)s, tile, now() + interval '{WANTED_S} s' FROM unnest(%(tiles)s::int[]) AS tile ORDER BY tile
@@ -106,8 +127,11 @@ class Segments:
     async def named(self, table_id: str, first_tiles: Sequence[int]) -> list[StoredSegment]:
         return await self._read(_NAMED, table_id, first_tiles)
 
-    async def with_tiles(self, table_id: str, tiles: Sequence[int]) -> list[StoredSegment]:
-        return await self._read(_WITH_TILES, table_id, tiles)
+    async def between(self, table_id: str, start: int, stop: int, most_bytes: int) -> list[StoredSegment]:
+        """Those of up to this size that have any bytes, by their first tile. They can only be read whole."""
+        values = {"id": job_of(table_id), "start": start, "stop": stop, "most": most_bytes}
+        [row] = await self._database.run(_BETWEEN, values, confirm=False)
+        return msgspec.json.decode(row["segments"] or "[]", type=list[StoredSegment])
 
     async def want(self, table_id: str, first_tiles: Collection[int]) -> None:
         """Tells the table's archiver that a reader waits for these, so it gives their holders up sooner."""

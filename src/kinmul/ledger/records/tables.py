@@ -4,15 +4,17 @@ from collections.abc import Sequence
 from datetime import datetime
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from kinmul.ledger.access.audit import log_read
 from kinmul.ledger.access.sharing import RESULT_IS_SHARED, is_shared
-from kinmul.ledger.database import Database
+from kinmul.ledger.database import IN_INDEX_ORDER, Database
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.ledger.records.ownership import LOCK_JOB
-from kinmul.ledger.records.segments import StoredSegment, by_tile, described, job_of, with_tiles
+from kinmul.ledger.records.segments import HAS_RECORDS, StoredSegment, by_tile, described, job_of, with_tiles
 from kinmul.planning.plan import Plan
-from kinmul.protocol.segments import EMPTY_TILE_DIGEST, Part, stored_parts
+from kinmul.protocol.segments import EMPTY_TILE_DIGEST, INDEX
 
 
 class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -21,28 +23,32 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     transposed: bool
     version: str
     computed_at: datetime
-    segments: str  # as JSON, which only `tiles` reads: it may be too long for the event loop
     size_bytes: int
     a: str
     b: str
     a_digest: str | None  # of its genotypes, from the cohort's own row
     b_digest: str | None
-    row_labels: bytes
+    row_labels: bytes  # both are empty if they were left out
     column_labels: bytes
     row_digest: str | None = None
     column_digest: str | None = None
 
-    def tiles(self) -> dict[int, str]:
-        """The digest of each, in order."""
-        found: dict[int, str] = {}
-        for tile, following, size, digest, index in _decode_segments(self.segments):
-            found.update(dict.fromkeys((tile, *following), EMPTY_TILE_DIGEST))
-            found.update((at, part.digest) for at, part in stored_parts(tile, Part(0, size, digest), index))
-        return dict(sorted(found.items()))
+
+class Span(msgspec.Struct, frozen=True):
+    """The segments of a table whose first tiles are in some range."""
+
+    table_id: str
+    tiles: int  # in all of them
+    parts: int  # how many of them have any bytes
+    listed: str | None  # those, as JSON, which may be too long to read in the event loop
+
+    def segments(self) -> list[tuple[int, int, str]]:
+        """The first tile, size and digest of each that has any bytes, in order."""
+        return msgspec.json.decode(self.listed or "[]", type=list[tuple[int, int, str]])
 
 
-_decode_segments = msgspec.json.Decoder(list[tuple[int, list[int], int, str, bytes]]).decode
-
+PAGE_SEGMENTS = 256
+_TILE_DIGEST = np.dtype([("tile", "<u4"), ("digest", "V32")])
 
 _READABLE = f"""j.id = %(id)s AND j.state = 'done' AND NOT j.deleted
     AND (j.user_name = %(user)s OR {RESULT_IS_SHARED})"""
@@ -52,15 +58,28 @@ _TABLE = f"""
 {_LOGGED}
 SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j.a, j.b,
     a.facts ->> 'digest' AS a_digest, b.facts ->> 'digest' AS b_digest,
-    a.sample_labels AS row_labels, b.sample_labels AS column_labels,
+    CASE WHEN wanted THEN a.sample_labels ELSE '' END AS row_labels,
+    CASE WHEN wanted THEN b.sample_labels ELSE '' END AS column_labels,
     a.label_digests ->> 'samples' AS row_digest, b.label_digests ->> 'samples' AS column_digest,
-    t.table_bytes AS size_bytes, (
-        SELECT json_agg(json_build_array(
-            tile, following, size_bytes, digest, replace(encode(index, 'base64'), chr(10), '')))::text
-        FROM segments WHERE job_id = j.table_id) AS segments
-FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN cohorts a ON a.id = j.a JOIN cohorts b ON b.id = j.b
+    t.table_bytes AS size_bytes
+FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN cohorts a ON a.id = j.a JOIN cohorts b ON b.id = j.b,
+    LATERAL (SELECT greatest(length(a.sample_labels), length(b.sample_labels)) <= %(most)s AS wanted) AS l
 WHERE {_READABLE}
 """
+_IN_SPAN = "job_id = j.table_id AND tile >= %(start)s AND tile < %(stop)s"
+_SPAN = f"""
+{_LOGGED}
+SELECT j.table_id, span.* FROM jobs j, LATERAL (
+    SELECT coalesce(sum(1 + cardinality(following)), 0) AS tiles,
+        count(*) FILTER (WHERE {HAS_RECORDS}) AS parts,
+        '[' || string_agg('[' || tile || ',' || size_bytes || ',"' || digest || '"]', ',' ORDER BY tile)
+            FILTER (WHERE {HAS_RECORDS}) || ']' AS listed
+    FROM segments WHERE {_IN_SPAN}) AS span
+WHERE {_READABLE}
+"""
+_PAGE = f"""{IN_INDEX_ORDER}
+SELECT tile, array_to_json(following)::text AS following, size_bytes, digest, index FROM segments
+WHERE job_id = %(id)s AND tile > %(after)s ORDER BY tile LIMIT {PAGE_SEGMENTS}"""
 
 
 def _repair_input(side: str) -> str:
@@ -116,15 +135,44 @@ RETURNING *) {described("due")}
 """
 
 
+def _digests_in(tile: int, following: str, size_bytes: int, digest: str, index: bytes) -> NDArray[np.void]:
+    numbers = sorted([tile, *msgspec.json.decode(following)])
+    tiles = np.empty(len(numbers), _TILE_DIGEST)
+    tiles["tile"], tiles["digest"] = numbers, bytes.fromhex(EMPTY_TILE_DIGEST)
+    if index:
+        listed = np.frombuffer(index, INDEX)
+        tiles["digest"][tiles["tile"].searchsorted(listed["tile"])] = listed["digest"]
+    elif size_bytes:
+        tiles["digest"][numbers.index(tile)] = bytes.fromhex(digest)
+    return tiles
+
+
 class Tables:
-    """The audit log records each call of `get` and `locate` as a read."""
+    """The audit log records each call of `get`, `locate` and `span` as a read."""
 
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def get(self, user: str, job_id: str) -> TableRecord | None:
-        rows = await self._database.run(_TABLE, {"user": user, "id": job_id})
+    async def get(self, user: str, job_id: str, most_labels_bytes: int | None = None) -> TableRecord | None:
+        """Leaves the labels out if a cohort's take more than this."""
+        most = 2**31 - 1 if most_labels_bytes is None else most_labels_bytes
+        rows = await self._database.run(_TABLE, {"user": user, "id": job_id, "most": most})
         return msgspec.convert(rows[0], TableRecord, str_keys=True) if rows else None
+
+    async def digests(self, table_id: str) -> list[NDArray[np.void]]:
+        """The `tile` and `digest` of every tile, in pages. The event loop is free between two of them."""
+        pages, after = [], -1
+        while True:
+            rows = await self._database.run(_PAGE, {"id": table_id, "after": after}, confirm=False)
+            pages += [np.concatenate([_digests_in(**row) for row in rows])] if rows else []
+            if len(rows) < PAGE_SEGMENTS:
+                return pages
+            after = rows[-1]["tile"]
+
+    async def span(self, user: str, job_id: str, start: int, stop: int) -> Span | None:
+        """None unless the job is done and the user may read it."""
+        values = {"user": user, "id": job_id, "start": start, "stop": stop}
+        return next(iter(await self._database.read(Span, _SPAN, values)), None)
 
     async def locate(self, user: str, job_id: str, tiles: list[int]) -> dict[int, StoredSegment]:
         """The segment of each of these tiles that the table has, if it is done and the user may read it."""

@@ -1,0 +1,191 @@
+"""Fetches a done job's tiles in bundles, and checks all bytes against a coordinator's digests."""
+
+import contextlib
+import math
+import secrets
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
+
+import httpcore
+import httpx
+import msgspec
+
+from kinmul.client.tiles import manifests
+from kinmul.client.tiles.manifests import LACKS_TILES, READS
+from kinmul.client.transport import transfer
+from kinmul.client.transport.service import ServiceConnection, address
+from kinmul.client.transport.transfer import Progress, Transfer, Unreadable
+from kinmul.data.threads import in_order
+from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.net.policy import Attempt, TryAgain
+from kinmul.protocol import bundles, models
+
+STREAMS = 8  # bundles under way
+LISTED_BYTES = 256 << 20  # about so many are signed at once, so that a slow link uses its URLs in time
+LOOK_S = 2.0
+
+# After each read from a socket, a thread queues for the interpreter. At 64 kB that is most of the time.
+httpcore.HTTP11Connection.READ_NUM_BYTES = max(httpcore.HTTP11Connection.READ_NUM_BYTES, 1 << 20)
+
+_decode = msgspec.msgpack.Decoder(dict[int, bytes]).decode
+
+Brought = list[tuple[int, bytes | None]]  # each part's number, and its bytes if they came and are sound
+
+
+class Download:
+    """One read of a result. It asks a coordinator afresh, which decides whether the user may still read."""
+
+    def __init__(self, service: ServiceConnection, outline: models.Outline) -> None:
+        self._service, self._outline, self._job = service, outline, outline.job
+        self._name: str | None = (
+            None  # of a long download, which keeps to the share that the service gives it
+        )
+        self._streams, self._renew_at = transfer._Streams(), math.inf
+
+    def tiles(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
+        """Each of these that is not empty, with its stored bytes, in this order."""
+        step = self._listed_at_once(manifests.tile_count(self._outline), bundles.MOST_TILES)
+        self._name = secrets.token_hex(8) if len(numbers) > transfer.STREAMS else None
+        batches = (list(numbers[start : start + step]) for start in range(0, len(numbers), step))
+        return self._tiles_of(chain.from_iterable(self._list_tiles(each).bundles for each in batches))
+
+    def segments(self, progress: Progress | None = None) -> Iterator[list[bytes]]:
+        """All of the result's bytes, a few megabytes at a time. Each item is some tiles, end to end."""
+        count, total = math.prod(self._outline.grid), manifests.tile_count(self._outline)
+        step, found, done = self._listed_at_once(count, bundles.MOST_SPAN), [0], 0
+        self._name = (
+            secrets.token_hex(8) if self._outline.size_bytes > STREAMS * bundles.BUNDLE_BYTES else None
+        )
+
+        def listed(start: int) -> list[bundles.Signed]:
+            listing = self._list(bundles.Asked(start=start, stop=min(start + step, count)))
+            found.append(listing.tiles)
+            return listing.bundles
+
+        spans = in_order(listed, range(0, count, step), 2 if step == bundles.MOST_SPAN else 0, wait=False)
+        for brought in self._bring_all(chain.from_iterable(spans)):
+            yield (whole := [data for _, data in brought if data])
+            done += sum(map(len, whole))
+            for first in (number for number, data in brought if not data):
+                listing = self._list(bundles.Asked(start=first, stop=first + 1, by_tile=True))
+                for _, data in self._tiles_of(listing.bundles):
+                    done += len(data)
+                    yield [data]
+            if progress:
+                progress(min(total - 1, total * done // max(1, self._outline.size_bytes)), total)
+        if sum(found) != total:
+            raise manifests.faulty(self._job, LACKS_TILES)
+        if progress:
+            progress(total, total)
+
+    def digests(self, numbers: Sequence[int]) -> dict[int, str]:
+        """Of those of these tiles that are not empty."""
+        listed = self._list_tiles(list(numbers)).bundles
+        return {number: digest for each in listed for number, digest in _parts(each)}
+
+    def _listed_at_once(self, count: int, most: int) -> int:
+        return max(STREAMS, min(most, count * LISTED_BYTES // max(1, self._outline.size_bytes)))
+
+    def _list_tiles(self, numbers: list[int]) -> bundles.Listing:
+        try:
+            return self._list(bundles.Asked(chunks=numbers))
+        except Refused as refusal:
+            if refusal.reason == "bad-input":  # it has no such tile, and this says whether it should
+                manifests.fetch_whole(self._service, self._job)
+            raise
+
+    def _list(self, asked: bundles.Asked) -> bundles.Listing:
+        path, named = f"/jobs/{self._job}/bundle-urls", asked.model_copy(update={"download": self._name})
+        for _ in range(READS):
+            listing = self._service.call(bundles.Listing, "POST", path, named)
+            if listing.streams:
+                self._streams.set_limit(listing.streams)
+                self._renew_at = time.monotonic() + models.RENEW_STREAMS_S
+            if self._is_sound(listing, asked):
+                return listing
+        raise manifests.faulty(self._job, LACKS_TILES)
+
+    def _is_sound(self, listing: bundles.Listing, asked: bundles.Asked) -> bool:
+        numbers = [number for each in listing.bundles for number in each.numbers]
+        if not len(numbers) == sum(len(each.digests) for each in listing.bundles) == listing.parts:
+            return False
+        if not asked.chunks:
+            return len(set(numbers)) == len(numbers) and (bool(numbers) or not asked.by_tile)
+        listed = set(numbers if manifests.may_have_empty_tiles(self._outline) else asked.chunks)
+        return numbers == [number for number in asked.chunks if number in listed]
+
+    def _tiles_of(self, signed: Iterable[bundles.Signed]) -> Iterator[tuple[int, bytes]]:
+        def complete(bundle: bundles.Signed) -> list[tuple[int, bytes]]:
+            parts = zip(self._bring(bundle), bundle.digests, strict=True)
+            return [(number, data or self._alone(number, digest)) for (number, data), digest in parts]
+
+        return chain.from_iterable(in_order(complete, signed, STREAMS, wait=False))
+
+    def _bring_all(self, signed: Iterable[bundles.Signed]) -> Iterator[Brought]:
+        return in_order(self._bring, signed, STREAMS, wait=False)
+
+    def _bring(self, bundle: bundles.Signed) -> Brought:
+        if time.monotonic() > self._renew_at:
+            self._renew_at = math.inf
+            self._list(bundles.Asked())  # only to renew this download's share
+        came: dict[int, bytes] = {}
+        with contextlib.suppress(msgspec.DecodeError):
+            came = _decode(self._get(bundle.urls)) if bundle.urls else {}
+        return [
+            (number, came[number] if transfer.intact(came.get(number, b""), digest) else None)
+            for number, digest in _parts(bundle)
+        ]
+
+    def _get(self, urls: list[str]) -> bytes:
+        """Nothing if the URL is refused, as after its gateway's restart. `_alone` then signs new ones."""
+        connections = self._service.connections
+        timeout_s = self._service.timeout_s + 4 * connections.chunks.hedge_delay_s
+
+        def send(attempt: Attempt) -> bytes:
+            url = urls[attempt.slot % len(urls)]
+            status, body = transfer._exchange(connections.http, "GET", url, None, attempt, timeout_s)
+            if httpx.codes.is_server_error(status):
+                raise TryAgain(f"HTTP {status}: {body.decode(errors='replace'):.200}")
+            return body if httpx.codes.is_success(status) else b""
+
+        with self._streams.one():
+            return connections.chunks.call_blocking(2 * [*map(address, urls)], send, timeout_s=timeout_s)
+
+    def _alone(self, number: int, digest: str) -> bytes:
+        """A tile that its bundle did not bring. The service is told if it cannot be read."""
+        job = self._job
+        for _ in range(READS):
+            try:
+                return self._wait_for(number, digest)
+            except Unreadable as fault:
+                trouble = f"tile {number} of job {job}'s table {fault}"
+            report = models.CorruptChunk(chunk=number)
+            verdict = self._service.call(models.Verdict, "POST", f"/jobs/{job}/corrupt", report, work_s=8)
+            if verdict.outcome != "intact":
+                raise Corrupt(f"{trouble}; {verdict.message}")
+            # A repair by another version of the compressor gives the same entries under a new digest.
+            digest = self.digests([number]).get(number, digest)
+        raise Corrupt(f"{trouble}, though the service reads it intact; a proxy or link may damage it")
+
+    def _wait_for(self, number: int, digest: str) -> bytes:
+        """Goes on past the timeout only while the service says that it is computing lost tiles again."""
+        was_repairing = False
+        while True:
+            try:
+                return Transfer(self._service, f"/jobs/{self._job}/urls").get(number, digest)
+            except Unavailable:
+                is_repairing = self._is_being_repaired()
+                if not (is_repairing or was_repairing):
+                    raise
+                was_repairing = is_repairing
+
+    def _is_being_repaired(self) -> bool:
+        with contextlib.suppress(Unavailable):
+            job = self._service.call(models.JobInfo, "GET", f"/jobs/{self._job}", timeout_s=LOOK_S)
+            return job.repairing and not job.waiting_for
+        return False
+
+
+def _parts(bundle: bundles.Signed) -> Iterator[tuple[int, str]]:
+    return zip(bundle.numbers, bundle.digests, strict=True)

@@ -1,0 +1,61 @@
+"""Expands many tiles of records at once. A sparse answer can have 100,000 tiles of one record each."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses import storage
+
+PART_BYTES = 16 << 20  # expanded. Tiles of equal samples expand 200-fold
+_HEADER = 16  # Blosc's
+_IS_COPIED = 2  # among the flags in its third byte: the tile was too short to compress
+_FEW_RECORDS_BYTES = 4096  # a longer tile is quicker to expand by itself
+
+
+def parts(segments: Iterable[bytes]) -> Iterator[list[bytes]]:
+    """The expanded tiles of these segments, in lists of a bounded size."""
+    part, size = list[bytes](), 0
+    for segment in segments:
+        end = 0
+        while (start := end) < len(segment):
+            end += int.from_bytes(segment[start + 12 : start + _HEADER], "little")
+            is_copied = segment[start + 2] & _IS_COPIED
+            part.append(segment[start + _HEADER : end] if is_copied else storage.expand(segment[start:end]))
+            if (size := size + len(part[-1])) > PART_BYTES:
+                yield part
+                part, size = [], 0
+    if part:
+        yield part
+
+
+def lists(tiles: Sequence[bytes], *dtypes: np.dtype[np.void]) -> list[NDArray[np.void]]:
+    """As `storage.expand_lists`, for expanded tiles, with all their records of a kind in one array."""
+    found = [storage.lists_in(tile, *dtypes) for tile in tiles if len(tile) > _FEW_RECORDS_BYTES]
+    if short := [tile for tile in tiles if len(tile) <= _FEW_RECORDS_BYTES]:
+        found.append(_gather(short, dtypes))
+    return [each[0] if len(each) == 1 else np.concatenate(each) for each in zip(*found, strict=True)]
+
+
+def _gather(tiles: Sequence[bytes], dtypes: Sequence[np.dtype[np.void]]) -> list[NDArray[np.void]]:
+    words = np.frombuffer(b"".join(tiles), "<i4")
+    lengths = np.fromiter(map(len, tiles), np.intp, len(tiles)) // 4
+    ends = lengths.cumsum()
+    at, found = ends - lengths, []  # in each tile, where its next list begins
+    for dtype in dtypes:
+        counts = np.where(at < ends, words.take(at, mode="clip"), 0).astype(np.intp)
+        nth = np.arange(counts.sum()) - (counts.cumsum() - counts).repeat(counts)
+        field, beside = (at + 1).repeat(counts), counts.repeat(counts)  # for each record, in its tile
+        records = np.empty(len(nth), dtype)
+        for name in dtype.names or ():
+            width = dtype[name].itemsize // 4
+            records[name] = words[(field + width * nth)[:, None] + np.arange(width)].view(dtype[name])[:, 0]
+            field += width * beside
+        at = at + 1 + counts * (dtype.itemsize // 4)
+        found.append(records)
+    return found
+
+
+def in_order(records: NDArray[np.void]) -> NDArray[np.void]:
+    """By row and column."""
+    return records.take(np.argsort(records["row"].astype(np.int64) << 32 | records["column"]))

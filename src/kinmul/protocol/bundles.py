@@ -1,0 +1,41 @@
+"""Bundles: many tiles of a table, or many whole segments, in one answer of a gateway.
+
+A coordinator signs a URL for exactly the parts of each bundle, and tells the reader their digests. The
+gateway answers with a MessagePack map from each part's number to its bytes, without those that it cannot read
+at once. journal/reading-by-bundles.md has the reasons.
+"""
+
+from pydantic import Field
+
+from kinmul.protocol.models import Index, Key, RequestBody, ResponseBody
+
+BUNDLE_BYTES = 4 << 20  # that a bundle exceeds only if it is one tile
+MOST_TILES = 4096  # that one request to a coordinator may name
+MOST_SPAN = 1 << 17  # tile numbers, from `start` to `stop`
+
+
+class Asked(RequestBody):
+    """Either these tiles, or the segments whose first tile is from `start` up to before `stop`."""
+
+    chunks: list[Index] = Field(default=[], max_length=MOST_TILES, fail_fast=True)
+    start: Index = 0
+    stop: Index = 0
+    by_tile: bool = Field(default=False, description="Gives the tiles of those segments, one by one.")
+    download: Key | None = Field(default=None, description="As in a request for `urls`.")
+
+
+class Signed(ResponseBody):
+    """One bundle. A segment that is too large for one has no URLs: ask for it `by_tile`."""
+
+    urls: list[str]  # one for each gateway
+    numbers: list[int]  # of its tiles, or of the first tile of each of its segments
+    digests: list[str]
+
+
+class Listing(ResponseBody):
+    """The parts that have any bytes, in the order in which they were asked for."""
+
+    bundles: list[Signed]
+    parts: int  # in all those
+    tiles: int  # that were found, with the empty ones
+    streams: int | None = None  # how many bundles a download may fetch at once; it asks again every 2 s
