@@ -5,6 +5,7 @@ A random block of each dense table, and all of some rows of each sparse answer, 
 """
 
 import argparse
+import itertools
 import json
 import random
 import time
@@ -64,6 +65,22 @@ def sparse(client: Any, a: Cohort, b: Cohort) -> tuple[Callable[..., Any], Reade
     return lambda *sides, **options: client.above(*sides, threshold=threshold, **options), read
 
 
+def kinship(client: Any, a: Cohort, _: Cohort) -> tuple[Callable[..., Any], Reader]:
+    """People are this closely related if two of their three chromosomes are from the same founders."""
+    expected: set[tuple[int, int]] = set()
+    for one, other in itertools.combinations(a.ancestry, 2):
+        families = defaultdict(list)
+        for person, founders in enumerate((one * cohorts.FOUNDERS + other).tolist()):
+            families[founders].append(person)
+        expected.update(pair for each in families.values() for pair in itertools.combinations(each, 2))
+
+    def read(pairs: Any) -> bool:
+        found = pairs.read()
+        return set(zip(found["row"].tolist(), found["column"].tolist(), strict=True)) == expected
+
+    return lambda side, _, **options: client.kinship(side, min=0.25, **options), read
+
+
 def phases(job: Any) -> dict[str, list[float]]:
     """For each kind of task and its ending: how many, the first one's start, and the median and last end."""
     spans = defaultdict(list)
@@ -78,9 +95,10 @@ def phases(job: Any) -> dict[str, list[float]]:
 def measure(client: Any, case: str, asked: argparse.Namespace) -> bool:
     kind, _, sizes = case.partition(":")
     population = Population(asked.markers)
-    a, b = (Cohort(population, int(n), (asked.seed, side)) for side, n in enumerate(sizes.split("x")))
+    made = [Cohort(population, int(n), (asked.seed, side)) for side, n in enumerate(sizes.split("x"))]
+    a, b = made[0], made[-1]
     sides, right = (stored(client, a), stored(client, b)), True
-    submit, read = {"dense": dense, "sparse": sparse}[kind](client, a, b)
+    submit, read = {"dense": dense, "sparse": sparse, "kinship": kinship}[kind](client, a, b)
     for run in range(asked.runs):
         for scheme in asked.schemes.split(","):
             began = time.perf_counter()
@@ -90,8 +108,10 @@ def measure(client: Any, case: str, asked: argparse.Namespace) -> bool:
             done = time.perf_counter()
             right &= read(job.result())
             times = {"accepted": accepted - began, "done": done - began, "read": time.perf_counter() - began}
-            job.wait(asked.timeout, archived=True)
-            archived, report = time.perf_counter() - began, job.report()
+            if asked.archived:
+                job.wait(asked.timeout, archived=True)
+                times["archived"] = time.perf_counter() - began
+            report = job.report()
             plan = "{p}x{q}/{workers} x{teams} {grain}".format(**report["plan"])
             cpu_s = {name: round(s, 1) for name, s in report["cpu_s"].items()}
             detail = {"tasks": phases(job)} if asked.tasks else {}
@@ -101,7 +121,6 @@ def measure(client: Any, case: str, asked: argparse.Namespace) -> bool:
                 scheme=scheme,
                 right=right,
                 **times,
-                archived=archived,
                 plan=plan,
                 cpu_s=cpu_s,
                 **detail,
@@ -112,7 +131,9 @@ def measure(client: Any, case: str, asked: argparse.Namespace) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.many_machines", description=__doc__)
-    parser.add_argument("cases", nargs="+", help="such as dense:2000x2000 or sparse:200000x200000")
+    parser.add_argument(
+        "cases", nargs="+", help="such as dense:2000x2000, sparse:200000x200000 or kinship:50000"
+    )
     parser.add_argument("--runs", type=int, default=3, help="the first is cold. With 0 it only uploads")
     parser.add_argument(
         "--schemes", default="polynomial", help="of dense tables, in turn: polynomial,uncoded"
@@ -120,6 +141,7 @@ def main() -> int:
     parser.add_argument("--markers", type=int, default=60_000)
     parser.add_argument("--seed", type=int, default=1, help="of the cohorts")
     parser.add_argument("--timeout", type=float, default=300)
+    parser.add_argument("--archived", action="store_true", help="also wait for that, before deleting a table")
     parser.add_argument("--tasks", action="store_true", help="also say when each kind of task ran")
     asked, client = parser.parse_args(), kinmul.connect()
     return sum(not measure(client, case, asked) for case in asked.cases)

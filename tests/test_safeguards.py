@@ -385,6 +385,12 @@ POLICIES = {
     "a lost group's stripes move": ("policies/groups.py", "if not group.present() or", "if", "lost_whole"),
     "groups join": ("job.py", "self._groups.grow(pool)", "pass", "come_free"),
     "only idle workers join": ("policies/groups.py", "each.idle and ", "", "no_group_joins"),
+    "a busy owner takes no more": (
+        "policies/groups.py",
+        "if self._would_overload_the_owner(slowest):",
+        "if False:",
+        "test_budgets.py -k do_not_join",
+    ),
     "a named code does not grow": ("policies/groups.py", " and not plan.pinned", "", "no_group_joins"),
     "a lent group gives all away": (
         "policies/groups.py",

@@ -87,3 +87,9 @@ def test_a_job_takes_no_more_workers_than_its_owner_can_keep_busy(monkeypatch):
     slow_owners = planner.plan(request, workers).groups
     monkeypatch.setattr(costs, "OWNER_S", 0.00003)
     assert slow_owners < planner.plan(request, workers).groups
+
+
+def test_idle_workers_do_not_join_a_job_whose_owner_is_its_limit():
+    workers = [replace(each, cores=8, rate=8 * 7e11) for each in pool(1000, memory_bytes=2 << 30)]
+    world = Timed(planner.plan(Request(a=cohort(200_000), b=cohort(200_000, name="b")), workers), workers)
+    assert world.plan.slots <= len(world.job.state.slots) < 600

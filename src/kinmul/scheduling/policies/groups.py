@@ -10,8 +10,9 @@ from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
-from kinmul.planning import geometry
+from kinmul.planning import costs, geometry
 from kinmul.planning.pool import WorkerView
 from kinmul.scheduling import batching, placement, regions
 from kinmul.scheduling.fairness import NOTICEABLE_S
@@ -79,6 +80,8 @@ class Groups:
         while len(idle) >= plan.workers and not plan.pinned:
             if self._to_give_away(slowest := self._slowest())[1] <= LAST_WAVE * idle[0].threads:
                 return
+            if self._would_overload_the_owner(slowest):
+                return
             [members] = placement.choose(plan, idle, 1)
             idle = [worker for worker in idle if worker not in members]
             state.reserve = [worker for worker in state.reserve if worker not in members]
@@ -90,6 +93,14 @@ class Groups:
             free = not group.backlog(self._plan.needed) and group.present() and group.ahead_s <= NOTICEABLE_S
             if free and not self._hand_over(self._slowest(), group):
                 return
+
+    def _would_overload_the_owner(self, slowest: Group) -> bool:
+        """With one more group, which the planner may have left out for this very reason."""
+        plan, threads = replace(self._plan, groups=len(self._state.groups) + 1), slowest.threads
+        stripes = slowest.backlog(plan.needed) // plan.needed
+        last_wave = min(stripes, batching.last_wave_rounds(plan) * threads)
+        owner_s = costs.owner_s(plan, stripes, last_wave, threads, self._stripe_s)
+        return owner_s > slowest.ahead_s + stripes * self._stripe_s and bool(slowest.present())
 
     def _add(self, members: Iterable[WorkerView | None]) -> Group:
         size = self._plan.workers
