@@ -33,7 +33,7 @@ async def test_a_release_reaches_a_holder_that_was_silent_and_whose_first_calls_
     blank = {field.name: field.type() for field in msgspec.structs.fields(Member) if field.required}
     pool.set_members([Member(**blank | {"name": "w", "protocol": PROTOCOL})])
     archiver = Archiver(MagicMock(), Mock(), Mock(), pool, Mock(), Mock(), Mock())
-    archiver._release_tiles("job", [UnarchivedTile("job", 0, 1, digest(DATA), len(DATA), ("w",))])
+    archiver._release_tiles([UnarchivedTile("job", 0, 1, digest(DATA), len(DATA), ("w",))])
     while len(calls) < 4:
         pool.tick()
         await asyncio.sleep(0.02)

@@ -160,8 +160,8 @@ class Desk:
 
     async def archive(self) -> None:
         """Records that the store has confirmed every tile so far."""
-        for table in await self.ledger.archive.backlog({}):
-            await self.ledger.archive.archived(table.id, table.tiles)
+        tables = await self.ledger.archive.backlog({})
+        await self.ledger.archive.archived([tile for table in tables for tile in table.tiles])
 
     async def finished(self, cohort: CohortFacts | None = None, through: Ledger | None = None) -> str:
         job_id = await self.done(cohort, through)

@@ -36,11 +36,11 @@ async def test_a_job_waits_for_the_archive_without_an_owner(desk: Desk, holders:
         await ledger.ownership.commit(job.id, claim.epoch, tiles, JobProgress(), finished=True)
     assert await desk.claim() == []
     waiting = await backlog(ledger)
-    await ledger.archive.archived(job.id, waiting[:3])
+    await ledger.archive.archived(waiting[:3])
     assert await counts(ledger, job.id) == ("running", 4, 1)
     assert await ledger.tables.get("ann", job.id) is None
     for _ in range(2):
-        await ledger.archive.archived(job.id, waiting)
+        await ledger.archive.archived(waiting)
     assert await counts(ledger, job.id) == ("done", 4, 0)
 
 
@@ -87,7 +87,7 @@ async def test_late_news_of_an_earlier_copy_changes_nothing(desk: Desk, ledger: 
     await ledger.tables.reopen_unarchived(job_id, earlier)
     [claim] = await desk.claim()
     await ledger.ownership.commit(job_id, claim.epoch, TILES, JobProgress(), finished=True)
-    await ledger.archive.archived(job_id, earlier)
+    await ledger.archive.archived(earlier)
     await ledger.tables.reopen_unarchived(job_id, earlier)
     assert await counts(ledger, job_id) == ("done", 4, 4)
     assert await desk.claim() == []
@@ -150,7 +150,7 @@ async def test_new_jobs_wait_while_the_backlog_is_over_its_limit_but_repairs_do_
     waiting = await backlog(ledger)
     await ledger.tables.reopen_unarchived(first, waiting[:1])
     assert [claim.job_id for claim in await desk.claim(through=ledger)] == [first]
-    await ledger.archive.archived(first, waiting[3:])
+    await ledger.archive.archived(waiting[3:])
     assert [claim.job_id for claim in await desk.claim(through=ledger)] == [second.id]
 
 
@@ -168,7 +168,7 @@ async def test_an_owner_releases_the_tiles_that_another_coordinator_has_archived
     owner = OwnedJob(claim, Mock(sessions=sessions), ledger, Watchdog())
     owner._verified += TILES[:3]
     await owner._commit(with_timeline=False)
-    await ledger.archive.archived(job.id, (await backlog(ledger))[1:2])
+    await ledger.archive.archived((await backlog(ledger))[1:2])
     for _ in range(2):
         await owner.release_archived()
         for session in sessions.values():

@@ -188,7 +188,7 @@ async def test_a_job_that_starts_again_has_a_name_that_was_never_deleted(desk: D
     [claim] = await desk.claim(through=growing.ledger)
     assert claim.table_id != second and not claim.done and claim.stripes_shown == 3
     await growing.ledger.ownership.commit(second, claim.epoch, tiles, JobProgress(), finished=True)
-    await ledger.archive.archived(earlier.id, earlier.tiles)  # late news of the first attempt
+    await ledger.archive.archived(earlier.tiles)  # late news of the first attempt
     [table] = await ledger.archive.backlog({})
     assert [tile.table_id for tile in table.tiles] == [claim.table_id] * 4
     assert await ledger.archive.needed([second, claim.table_id]) == {claim.table_id}

@@ -173,7 +173,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     now = (await ledger.figures.condition()).settled_at
     await ledger.figures.waits(now - timedelta(minutes=1), now)
     await ledger.archive.refused(done, "no room")
-    await ledger.archive.archived(done, table.tiles[:2])
+    await ledger.archive.archived(table.tiles[:2])
     await ledger.tables.can_be_repaired(done)
     await ledger.segments.named(done, [2])
     await ledger.segments.between(done, 0, 3, 1000)

@@ -233,7 +233,7 @@ async def test_while_a_store_of_unknown_size_refuses_no_job_fails_starts_or_ends
     with pytest.raises(Refused, match="the store is full"):
         await desk.cohort()
     for table in await ledger.archive.backlog({}):
-        await ledger.archive.archived(table.id, table.tiles[:1])
+        await ledger.archive.archived(table.tiles[:1])
     assert (await ledger.jobs.get("ann", running.id)).state == "done"
     assert await started(desk) == [queued.id]
 

@@ -72,7 +72,7 @@ async def test_a_pack_is_lost_as_a_whole_and_its_segments_must_come_back_as_they
     await commit(desk, ONE, OTHER)
     [behind] = await ledger.archive.backlog({})
     packed = [replace(each, pack="p" * 64, start=50 * at) for at, each in enumerate(behind.tiles)]
-    await ledger.archive.archived(job.id, packed)
+    await ledger.archive.archived(packed)
     stored = (await ledger.tables.locate("ann", job.id, [0]))[0]
     assert (stored.object, stored.start, stored.is_archived) == ("p" * 64, 50, True)
 

@@ -32,7 +32,12 @@ from kinmul.store.client import Store
 log = logging.getLogger(__name__)
 
 BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
+# However often it is woken, it rests so long for each table in hand, so that a stream of small ones shares
+# its calls to the ledger, the store's mark and the workers.
+GATHER_S, LONGEST_GATHER_S = 0.02, 0.25
+UPLOADS_EVERY_S = 0.5  # between looks for uploads, to which it gives way
 PLAN_EVERY_S = 0.1
+RECORDED_AT_ONCE = 4096
 RELEASE_EVERY_S = 1.0
 PACK_AFTER_S = 2.0  # for which a small segment of a running job waits for others
 STUCK_S = 5.0
@@ -79,6 +84,7 @@ class Archiver:
         self._tasks: set[asyncio.Task[None]] = set()
         self._woken = asyncio.Event()
         self._running = False
+        self._uploads_at = 0.0
 
     async def run(self) -> None:
         """Call it once the pool is known, since a holder that is not in it counts as gone."""
@@ -107,6 +113,7 @@ class Archiver:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(BUSY_S if busy else IDLE_S):
                 await self._woken.wait()
+        await asyncio.sleep(min(LONGEST_GATHER_S, GATHER_S * (len(self._backlog.tables) - 1)))
 
     async def _keep_planning(self) -> None:
         """Hedging and copying go on while the ledger is slow or away."""
@@ -133,7 +140,9 @@ class Archiver:
                 self._after[table.id] = table.tiles[-1].tile
         self._backlog.hurry((table.id for table in behind if table.awaited), now)
         self._backlog.keep_only({table.id for table in behind}, now)
-        self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
+        if now >= self._uploads_at:
+            self._uploads_at = now + UPLOADS_EVERY_S
+            self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
 
     def _is_able(self) -> bool:
         """An archiver that gets nowhere may be the one that is cut off. It then lets others try too."""
@@ -191,8 +200,11 @@ class Archiver:
             self.wake()
 
     async def _require_here(self, tiles: list[UnarchivedTile]) -> None:
-        """A worker that was not restarted after a restore still writes to the former store."""
-        if not all(await self._are_here(tiles)):
+        """A worker that was not restarted after a restore still writes to the former store.
+
+        Its first tile shows where it writes. One that was computed again may lie here as a rotten copy.
+        """
+        if not all(await self._are_here([*tiles[:1], *(tile for tile in tiles if tile.again)])):
             raise Unavailable(
                 "what it stored is not in this store; unless it was deleted, restart that worker"
             )
@@ -216,11 +228,13 @@ class Archiver:
         return True
 
     async def _record(self) -> None:
-        for table_id, stored in (await self._marked()).items():
-            recorded = await self._ledger.archive.archived(table_id, [entry.tile for entry in stored])
+        marked = await self._marked()
+        for start in range(0, len(marked), RECORDED_AT_ONCE):
+            stored = marked[start : start + RECORDED_AT_ONCE]
+            recorded = await self._ledger.archive.archived([entry.tile for entry in stored])
             self._backlog.forget(stored)
             self._got_on_at = time.monotonic()
-            self._release_tiles(table_id, recorded)
+            self._release_tiles(recorded)
         while self._refusals:
             await self._ledger.archive.refused(*self._refusals.popitem())
         lost: dict[str, list[Entry]] = defaultdict(list)
@@ -230,22 +244,20 @@ class Archiver:
         for table_id in self._losses.due(counts, time.monotonic()):
             await self._reopen(table_id, lost[table_id])
 
-    async def _marked(self) -> dict[str, list[Entry]]:
-        """The tiles that the store has confirmed before a mark, by table. A slow mark goes on by itself."""
+    async def _marked(self) -> list[Entry]:
+        """The tiles that the store has confirmed before a mark. A slow mark goes on by itself."""
         if not self._marking:
             tables = self._backlog.tables.values()
             if not (stored := [entry for table in tables for entry in table.values() if entry.stored]):
                 self._unmarked_since = time.monotonic()
-                return {}
+                return []
             self._marking = asyncio.create_task(self._mark(stored, time.monotonic()))
             await asyncio.wait([self._marking], timeout=MARK_S)
-        marked: dict[str, list[Entry]] = defaultdict(list)
         if (marking := self._marking).done():
             self._marking = None
             with contextlib.suppress(Unavailable):  # the rest of the work needs no store
-                for entry in marking.result():
-                    marked[entry.tile.table_id].append(entry)
-        return marked
+                return marking.result()
+        return []
 
     async def _mark(self, stored: list[Entry], listed_at: float) -> list[Entry]:
         """Those that may have gone to another disk are copied again."""
@@ -270,13 +282,13 @@ class Archiver:
             entry.reported_lost = True
         self._reopened()
 
-    def _release_tiles(self, table_id: str, tiles: list[UnarchivedTile]) -> None:
+    def _release_tiles(self, tiles: list[UnarchivedTile]) -> None:
         """A silent holder is told when it is back, since the job may need that room to end."""
-        digests: dict[tuple[str, int], list[str]] = defaultdict(list)
+        digests: dict[tuple[str, str, int], list[str]] = defaultdict(list)
         for tile in tiles:
             for name in tile.holders:
-                digests[name, tile.epoch].append(tile.digest)
-        for (name, epoch), own in digests.items():
+                digests[name, tile.table_id, tile.epoch].append(tile.digest)
+        for (name, table_id, epoch), own in digests.items():
             if session := self._pool.sessions.get(name):
                 session.releases.append(Release(table_id, tuple(own), epoch=epoch))
 

@@ -267,12 +267,16 @@ class Backlog:
         )
 
     def _batches(self, chosen: list[tuple[Entry, str]], *, for_reader: bool) -> Iterator[Call]:
-        """Batches shrink with the backlog, so that all streams are busy until its end."""
+        """Batches shrink with the backlog, so that all streams are busy until its end.
+
+        Small tiles go together all the same, since a call costs more than they do.
+        """
         most = min(READER_BATCH_TILES if for_reader else BATCH_TILES, len(chosen) // (2 * self._streams))
         filling: dict[str, Call] = {}
         for entry, holder in chosen:
-            call = filling.get(holder)
-            if call and len(call.entries) < min(most, BATCH_BYTES // max(1, entry.tile.size_bytes)):
+            call, size = filling.get(holder), max(1, entry.tile.size_bytes)
+            fewest = 0 if for_reader else min(BATCH_TILES, SMALL_BYTES // size)
+            if call and len(call.entries) < max(fewest, min(most, BATCH_BYTES // size)):
                 call.entries.append(entry)
             else:
                 filling[holder] = Call(holder, [entry], for_reader)

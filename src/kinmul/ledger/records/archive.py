@@ -7,13 +7,14 @@ import msgspec
 from kinmul.config import Config
 from kinmul.ledger.connect import current_connection
 from kinmul.ledger.database import Database, as_json
-from kinmul.ledger.records.ownership import FINISH, LOCK_JOB
+from kinmul.ledger.records.ownership import finish
 from kinmul.ledger.records.room import HAS_MINIMUM
 from kinmul.ledger.records.segments import WANTED_S, job_of
 from kinmul.ledger.schema import LEDGER_NAME
 
 TILES_AT_ONCE = 1024  # that one call returns, shared among the tables
 FEWEST_OF_A_TABLE = 16
+TABLES_AT_ONCE = 256
 LEASE_S = 3
 
 
@@ -44,6 +45,19 @@ class UnarchivedTable(msgspec.Struct, frozen=True):
 _BEHIND = """tiles_unarchived > 0 AND state IN ('running', 'done')
     AND (NOT deleted OR EXISTS (SELECT FROM jobs j WHERE j.table_id = jobs.id AND NOT j.deleted OFFSET 0))"""
 
+_NOT_ANOTHERS = """NOT EXISTS (
+    SELECT FROM archive_leases WHERE job_id = jobs.id AND archiver <> %(archiver)s OFFSET 0)"""
+_MAY_BE_STUCK = "(repairing OR error IS NOT NULL)"
+_OLDEST = f"AND {_BEHIND} AND {_NOT_ANOTHERS} ORDER BY accepted_at LIMIT {TABLES_AT_ONCE}"
+# The oldest tables, and those that somebody waits for. Tables with lost tiles cannot take all the places.
+_DUE = f"""ARRAY(
+    (SELECT id FROM jobs WHERE NOT {_MAY_BE_STUCK} {_OLDEST})
+    UNION (SELECT id FROM jobs WHERE {_MAY_BE_STUCK} {_OLDEST})
+    UNION SELECT job_id FROM wanted_segments
+    UNION SELECT job_id FROM archive_leases WHERE hurried_until > now()
+    UNION SELECT unnest(%(hurried)s::text[]))"""
+_DUE_JOBS = f"(SELECT * FROM jobs WHERE id = ANY ({_DUE}) OFFSET 0) AS jobs"
+
 # A lease only spares work that is safe to do twice. One that ends later than a new one would was given before
 # the clock was put back. Archivers take turns here, so that two cannot each hold a row that the other wants.
 _BACKLOG = f"""
@@ -51,7 +65,7 @@ SELECT pg_advisory_xact_lock(hashtext('kinmul archive leases'));
 DELETE FROM archive_leases WHERE lease_until NOT BETWEEN now() AND now() + 2 * interval '{LEASE_S} s';
 DELETE FROM wanted_segments WHERE (job_id, tile) IN (
     SELECT job_id, tile FROM wanted_segments WHERE until < now() FOR UPDATE SKIP LOCKED);
-INSERT INTO archive_leases SELECT id, %(archiver)s, now() + interval '{LEASE_S} s' FROM jobs
+INSERT INTO archive_leases SELECT id, %(archiver)s, now() + interval '{LEASE_S} s' FROM {_DUE_JOBS}
 WHERE {_BEHIND} AND NOT EXISTS (
     SELECT FROM archive_leases WHERE job_id = jobs.id
         AND (archiver <> %(archiver)s OR lease_until > now() + interval '{LEASE_S - 1} s') OFFSET 0)
@@ -62,7 +76,7 @@ WHERE job_id = ANY (%(hurried)s::text[]);
 WITH behind AS (
     SELECT id AS job, id || attempt AS id, computed OR coalesce(hurried_until > now(), false) AS awaited,
         {HAS_MINIMUM} AS sparse, active AND NOT computed AS growing
-    FROM jobs LEFT JOIN LATERAL (
+    FROM {_DUE_JOBS} LEFT JOIN LATERAL (
         SELECT archiver, hurried_until FROM archive_leases WHERE job_id = jobs.id OFFSET 0) AS lease ON true
     WHERE {_BEHIND} AND coalesce(archiver = %(archiver)s, true) ORDER BY accepted_at
 ), share AS (
@@ -83,30 +97,39 @@ SELECT behind.*, page.* FROM behind, share, LATERAL (
                 ORDER BY tile LIMIT most)) AS listed) AS found) AS page
 """
 
-_GIVEN = "array_position(%(tiles)s::int[], tile)"
-_PACK = f"(%(packs)s::text[])[{_GIVEN}]"
-_START = f"(%(starts)s::bigint[])[{_GIVEN}]"
+_OF_THESE_JOBS = "id = ANY (%(ids)s::text[])"
 
 # The scrub reads a pack as a whole, so only its first segment comes due.
 # A tile that was given up for lost is good again if a holder has come back with it before it was recomputed.
+# Rows are looked up one by one and changed by their addresses, so that no plan can read a table's others.
 _ARCHIVED = f"""
-{LOCK_JOB}
-WITH archived AS (
-    DELETE FROM unarchived_segments WHERE job_id = %(id)s AND tile = ANY (%(tiles)s::int[])
-        AND epoch = (%(epochs)s::int[])[{_GIVEN}] AND {LEDGER_NAME} = (%(ledgers)s::text[])[{_GIVEN}]
-    RETURNING tile, size_bytes, tiles
+SELECT FROM jobs WHERE {_OF_THESE_JOBS} ORDER BY id FOR NO KEY UPDATE;
+WITH stored AS MATERIALIZED (
+    SELECT DISTINCT ON (given.id, given.tile) given.*, waiting.ctid AS address, size_bytes, tiles
+    FROM json_to_recordset(%(tiles)s::json)
+        AS given (id text, tile int, epoch int, ledger text, pack text, start bigint),
+    LATERAL (SELECT ctid, * FROM unarchived_segments WHERE job_id = given.id AND tile = given.tile OFFSET 0)
+        AS waiting
+    WHERE waiting.epoch = given.epoch AND ledger = {LEDGER_NAME}
+), archived AS (
+    DELETE FROM unarchived_segments WHERE ctid = ANY (ARRAY(SELECT address FROM stored))
 ), found AS (
-    UPDATE segments SET good = true, pack = {_PACK}, start = {_START},
-        checked_at = CASE WHEN {_START} = 0 THEN checked_at END
-    WHERE job_id = %(id)s AND tile = ANY (ARRAY(SELECT tile FROM archived))
-        AND (NOT good OR {_PACK} IS NOT NULL)
-)
+    INSERT INTO segments (job_id, tile, good, pack, start)
+    SELECT id, tile, true, pack, start FROM stored WHERE EXISTS (
+        SELECT FROM segments WHERE job_id = id AND tile = stored.tile
+            AND (NOT good OR stored.pack IS NOT NULL) OFFSET 0)
+    ON CONFLICT (job_id, tile) DO UPDATE SET good = true, pack = excluded.pack, start = excluded.start,
+        checked_at = CASE WHEN excluded.start = 0 THEN segments.checked_at END
+), totals AS (
+    SELECT jsonb_object_agg(id, ARRAY[tiles, bytes]) AS of_job
+    FROM (SELECT id, sum(tiles) AS tiles, sum(size_bytes) AS bytes FROM stored GROUP BY id) AS each_job)
 UPDATE jobs SET no_room = NULL, (tiles_unarchived, unarchived_bytes) = (
-    SELECT tiles_unarchived - sum(tiles), unarchived_bytes - sum(size_bytes) FROM archived)
-WHERE id = %(id)s AND EXISTS (SELECT FROM archived);
-UPDATE jobs SET error = NULL WHERE id = %(id)s AND state = 'done' AND error IS NOT NULL
-    AND NOT EXISTS (SELECT FROM segments WHERE job_id = %(id)s AND NOT good);
-{FINISH};
+    SELECT tiles_unarchived - (of_job -> id -> 0)::int, unarchived_bytes - (of_job -> id -> 1)::bigint
+    FROM totals)
+WHERE id = ANY (ARRAY(SELECT DISTINCT id FROM stored));
+UPDATE jobs SET error = NULL WHERE {_OF_THESE_JOBS} AND CASE WHEN state = 'done' AND error IS NOT NULL
+    THEN NOT EXISTS (SELECT FROM segments WHERE job_id = id AND NOT good OFFSET 0) END;
+{finish(_OF_THESE_JOBS)};
 SELECT {LEDGER_NAME} AS ledger
 """
 
@@ -141,18 +164,14 @@ class Archive:
         sql = "SELECT 1 FROM cohorts WHERE state = 'staging' AND touched_at > now() - interval '2 s' LIMIT 1"
         return bool(await self._database.run(sql, confirm=False))
 
-    async def archived(self, table_id: str, tiles: Sequence[UnarchivedTile]) -> list[UnarchivedTile]:
+    async def archived(self, tiles: Sequence[UnarchivedTile]) -> list[UnarchivedTile]:
         """Records that the store has confirmed these tiles. A job that waited only for them is then done.
 
         It ignores those that were read from another ledger, and returns the rest.
         """
-        values = {
-            "id": job_of(table_id),
-            "tiles": [t.tile for t in tiles],
-            "epochs": [t.epoch for t in tiles],
-        }
-        values |= {"packs": [t.pack for t in tiles], "starts": [t.start for t in tiles]}
-        [row] = await self._database.run(_ARCHIVED, values | {"ledgers": [t.ledger for t in tiles]})
+        given = [msgspec.structs.asdict(tile) | {"id": job_of(tile.table_id)} for tile in tiles]
+        values = {"ids": list({each["id"] for each in given}), "tiles": as_json(given)}
+        [row] = await self._database.run(_ARCHIVED, values)
         return [tile for tile in tiles if tile.ledger == row["ledger"]]
 
     async def refused(self, table_id: str, reason: str) -> None:
@@ -171,11 +190,13 @@ class Archive:
 
     async def digests_held(self, job_id: str, epoch: int, holders: Collection[str]) -> dict[str, list[str]]:
         """The unarchived tiles that each of these workers must keep. Empty if the job has another epoch."""
-        sql = """SELECT holder, ARRAY(SELECT DISTINCT digest FROM unarchived_segments
-                WHERE job_id = %(id)s AND holder = ANY (holders)) AS digests
-            FROM jobs, unnest(%(holders)s::text[]) AS holder WHERE id = %(id)s AND epoch = %(epoch)s"""
+        sql = """SELECT holder, array_agg(DISTINCT digest) FILTER (WHERE digest IS NOT NULL) AS digests
+            FROM (SELECT unnest(holders) AS holder, digest FROM unarchived_segments WHERE job_id = %(id)s
+                UNION ALL SELECT unnest(%(holders)s::text[]), NULL) AS held
+            WHERE EXISTS (SELECT FROM jobs WHERE id = %(id)s AND epoch = %(epoch)s)
+            GROUP BY holder HAVING bool_or(digest IS NULL)"""
         rows = await self._database.run(sql, {"id": job_id, "epoch": epoch, "holders": list(holders)})
-        return {row["holder"]: row["digests"] for row in rows}
+        return {row["holder"]: row["digests"] or [] for row in rows}
 
     async def stored_among(self, job_id: str, digests: Mapping[int, str]) -> list[int]:
         """Those of these tiles that are in the store, with these digests."""

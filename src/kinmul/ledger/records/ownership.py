@@ -109,8 +109,6 @@ def finish(jobs: str) -> str:
             AND (tiles_unarchived = 0 OR repairing OR NOT {STORE_REFUSES}) END"""
 
 
-FINISH = finish("id = %(id)s")
-
 _SAME_TILE = "job_id = %(id)s AND tile = given.tile OFFSET 0"  # looked up, so that no other tile is read
 
 # `new` has the segments that are not good yet. One that was computed before must have the same entries again.
@@ -205,7 +203,7 @@ WHERE {_HELD} AND {GRID_SIZE} = (
     SELECT count(DISTINCT tile) FROM (
         SELECT unnest(tile || following) AS tile FROM segments WHERE job_id = id AND good) AS named
     WHERE {_IN_GRID});
-{FINISH};
+{finish("id = %(id)s")};
 """
 
 # `wants` is the budget that the segments which were not taken would need.

@@ -26,8 +26,9 @@ RESERVED = """((SELECT coalesce(sum(bytes), 0)::bigint FROM totals WHERE state I
 
 # All that is known of an S3 of unknown size: it has refused a tile, and taken none of that table since.
 # That counts only while a tile can be offered again. Lost tiles may need room before they are computed again.
-STORE_REFUSES = """EXISTS (SELECT FROM jobs
-    WHERE tiles_unarchived > 0 AND state IN ('running', 'done') AND error IS NULL AND no_room IS NOT NULL
+STORE_REFUSES = """EXISTS (SELECT FROM (
+        SELECT id, tiles_unarchived, state, error FROM jobs WHERE no_room IS NOT NULL OFFSET 0) AS jobs
+    WHERE tiles_unarchived > 0 AND state IN ('running', 'done') AND error IS NULL
         AND EXISTS (SELECT FROM unarchived_segments u WHERE u.job_id = jobs.id
             AND (SELECT good FROM segments WHERE job_id = u.job_id AND tile = u.tile) OFFSET 0))"""
 

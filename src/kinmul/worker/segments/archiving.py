@@ -14,7 +14,8 @@ from kinmul.worker.segments.tile_files import TileFiles
 
 ANSWER_S = 8.0  # well within a call's deadline. A copy that is under way goes on, and a later call finds it
 AT_ONCE = 6  # more than a coordinator asks for in the background, so that a reader's tile finds a place
-GIVE_WAY_S = 0.2  # before each tile, so that a stream of jobs slows the archive but does not stop it
+# For so long after each so many bytes, so that a stream of jobs slows the archive but does not stop it.
+GIVE_WAY_S, GIVE_WAY_BYTES = 0.2, 1 << 18
 REMEMBERED = 10_000
 
 Key = tuple[str, str, int]  # job, digest and epoch
@@ -36,10 +37,13 @@ class Copier:
         stored: list[int] = []
         lacking: list[int] = []
         no_room = unavailable = ""
+        size = 0  # since it last gave way
         try:
             async with asyncio.timeout(ANSWER_S):
                 for position, key in enumerate(request.tiles):
-                    if not request.awaited:
+                    size += self._files.size_of(*key[:2])
+                    if size >= GIVE_WAY_BYTES and not request.awaited:
+                        size = 0
                         await self._give_way(key[0])
                     (stored if await self._copy_once(key) else lacking).append(position)
         except TimeoutError:

@@ -174,6 +174,10 @@ class TileFiles:
             return None
         return await asyncio.get_running_loop().run_in_executor(self._readers, read_all)
 
+    def size_of(self, job: str, digest: str) -> int:
+        """0 if there is no such file."""
+        return file.size if (file := self._jobs.get(job, {}).get(digest)) else 0
+
     def mark_archived(self, job: str, digest: str) -> None:
         if file := self._jobs.get(job, {}).get(digest):
             self._jobs[job][digest] = file._replace(archived=True)
