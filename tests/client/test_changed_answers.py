@@ -76,7 +76,8 @@ def changing(ending, before, after, times):
     left = iter(range(times))
 
     def meddle(_, path, answer):
-        if path.partition("?")[0].endswith(ending) and next(left, None) is not None:
+        route = "/manifest" if answer.startswith(b'{"manifest":') else path.partition("?")[0]  # in a report
+        if route.endswith(ending) and next(left, None) is not None:
             assert before in answer
             return answer.replace(before, after, 1)
         return answer
@@ -90,7 +91,7 @@ def changing(ending, before, after, times):
 )
 def test_a_manifest_that_a_coordinator_changed_is_fetched_again_or_refused(cluster, york, before, after):
     right = kinmul.kinship(york, client=cluster.connect()).manifest
-    with relay(cluster.url, changing("/manifest", before, after, READS + 1)) as url:
+    with relay(cluster.url, changing("/manifest", before, after, READS + 2)) as url:
         job = kinmul.connect(url, cluster.token).job(right.job)
         with pytest.raises(kinmul.Corrupt, match="manifest"):
             job.result()
@@ -125,7 +126,7 @@ def test_a_square_table_is_not_transposed_on_a_coordinators_word(cluster, where)
     if where == "ledger":
         with psycopg.connect(connect.dsn(cluster.config)) as ledger:
             ledger.execute("UPDATE jobs SET transposed = true WHERE id = %s", [job.id])
-    flips = READS if where == "manifest" else 0
+    flips = READS + 1 if where == "manifest" else 0
     with (
         relay(cluster.url, changing("/manifest", b'"transposed":false', b'"transposed":true', flips)) as url,
         pytest.raises(kinmul.Corrupt, match="order of its table"),

@@ -20,6 +20,7 @@ from kinmul.client.tiles.stored import StoredResult, keep_ids
 from kinmul.client.transport.service import ServiceConnection, path_of
 from kinmul.errors import Corrupt, JobFailed, KinmulError, Unavailable
 from kinmul.protocol import models
+from kinmul.protocol.outcomes import Outcome
 
 # A long poll is kept short: until it is over, a frozen coordinator looks just like a waiting one.
 POLL_S = 2.0
@@ -120,14 +121,19 @@ class Job(Generic[ResultT]):
             archived: Also wait until the whole result is in the store, where reading it needs no worker.
             watch: Is called with the job's state a few times a second.
         """
-        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        self._wait(time.monotonic() + (math.inf if timeout is None else timeout), watch, archived=archived)
+
+    def _wait(
+        self, deadline: float, watch: Callable[[models.JobInfo], None] | None, **flags: bool
+    ) -> Outcome:
         while True:
-            info = self._poll(WATCHED_POLL_S if watch else POLL_S, deadline, archived)
+            outcome = self._poll(WATCHED_POLL_S if watch else POLL_S, deadline, flags)
+            info = self.info
             if watch:
                 watch(info)
             if info.state == "done" and not info.repairing:
-                if not archived or info.tiles.archived == info.tiles.total:
-                    return
+                if not flags["archived"] or info.tiles.archived == info.tiles.total:
+                    return outcome
                 if info.error:
                     raise JobFailed(f"job {info.id} cannot be archived: {info.error}")
             if info.state in ("failed", "cancelled"):
@@ -153,9 +159,10 @@ class Job(Generic[ResultT]):
             watch: Is called with the job's state a few times a second.
         """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-        self.wait(timeout, archived=archived, watch=watch)
+        outcome = self._wait(deadline, watch, archived=archived, result=True)
         try:
-            manifest = fetch_outline(self._service, self.id, max(deadline - time.monotonic(), MANIFEST_S))
+            left_s = max(deadline - time.monotonic(), MANIFEST_S)
+            manifest = fetch_outline(self._service, self.id, left_s, outcome.manifest)
         except Unavailable as error:
             if time.monotonic() < deadline:
                 raise
@@ -165,25 +172,30 @@ class Job(Generic[ResultT]):
                 f"job {self.id} was asked for {asked.reducer!r} with the minimum {asked.minimum}, and has "
                 f"{manifest.reducer!r} with {manifest.minimum}; submit it again, and tell the operator"
             )
-        return cast(ResultT, _READERS[manifest.reducer](self._service, manifest))
+        result = _READERS[manifest.reducer](self._service, manifest)
+        result._listing, result._listed_at = outcome.listing, time.monotonic()
+        return cast(ResultT, result)
 
-    def _poll(self, wait_s: float, deadline: float, archived: bool) -> models.JobInfo:
+    def _poll(self, wait_s: float, deadline: float, flags: dict[str, bool]) -> Outcome:
         left_s = max(0.0, deadline - time.monotonic())
         try:
-            return self._ask(min(wait_s, left_s), left_s + LAST_LOOK_S, archived=archived)
+            return self._outcome(min(wait_s, left_s), left_s + LAST_LOOK_S, flags)
         except Unavailable as error:
             if time.monotonic() < deadline:
                 raise
             raise TimeoutError(f"{self._unfinished()} when the service last answered; {error}") from None
 
-    def _ask(
-        self, wait_s: float = 0, timeout_s: float = math.inf, *, archived: bool = False
-    ) -> models.JobInfo:
-        query = {"wait": round(wait_s, 3) or None, "archived": archived or None}
-        self.info = self._service.call(
-            models.JobInfo, "GET", f"/jobs/{self.id}", query=query, work_s=wait_s, timeout_s=timeout_s
-        )
+    def _ask(self, timeout_s: float = math.inf) -> models.JobInfo:
+        self._outcome(0, timeout_s, {})
         return self.info
+
+    def _outcome(self, wait_s: float, timeout_s: float, flags: dict[str, bool]) -> Outcome:
+        query = {name: value or None for name, value in {"wait": round(wait_s, 3), **flags}.items()}
+        outcome = self._service.call(
+            Outcome, "GET", f"/jobs/{self.id}", query=query, work_s=wait_s, timeout_s=timeout_s
+        )
+        self.info = outcome.report()
+        return outcome
 
     def _unfinished(self) -> str:
         info = self.info

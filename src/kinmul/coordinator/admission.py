@@ -5,6 +5,7 @@ import math
 import time
 from bisect import bisect
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -47,19 +48,19 @@ class ResolvedSubmission:
     b: CohortRecord
     attempt: str | None = None
 
-    @property
+    @cached_property
     def reducer(self) -> AnyReducer:
         one_cohort = self.a.facts.id == self.b.facts.id
         reducer = BY_KIND[self.asked.reducer].asked(self.asked.minimum, one_cohort=one_cohort)
         return reducer.with_method(self.asked.method) if self.asked.method else reducer
 
-    @property
+    @cached_property
     def contents(self) -> list[str]:
         """What names this table, and then its transpose."""
         sides = self.a.facts.digest, self.b.facts.digest
         return [_digest_of(*sides, self.reducer), _digest_of(*reversed(sides), self.reducer)]
 
-    @property
+    @cached_property
     def job_request(self) -> JobRequest:
         options = self.asked.model_dump(exclude={"a", "b", "key"}, exclude_defaults=True)
         return JobRequest(

@@ -36,10 +36,16 @@ class _JsonLines(logging.Formatter):
         return json.dumps(line, default=str)
 
 
+class _BoundedFile(logging.handlers.RotatingFileHandler):
+    def shouldRollover(self, record: logging.LogRecord) -> bool:
+        """Goes by what has been written. The library would format each record twice, and stat the file."""
+        return self.stream is not None and self.stream.tell() >= self.maxBytes
+
+
 def configure(node: str, name: str, *, echo: bool = False) -> None:
     """Sends this process's records to NAME.jsonl, and with `echo` to stderr as well."""
     FOLDER.mkdir(exist_ok=True)
-    file = logging.handlers.RotatingFileHandler(FOLDER / f"{name}.jsonl", maxBytes=LOG_BYTES, backupCount=1)
+    file = _BoundedFile(FOLDER / f"{name}.jsonl", maxBytes=LOG_BYTES, backupCount=1)
     handlers: list[logging.Handler] = [file, logging.StreamHandler(sys.stderr)] if echo else [file]
     for handler in handlers:
         handler.setFormatter(_JsonLines(node))

@@ -43,8 +43,15 @@ class Download:
         )
         self._streams, self._renew_at = transfer._Streams(), math.inf
 
-    def tiles(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
-        """Each of these that is not empty, with its stored bytes, in this order."""
+    def tiles(
+        self, numbers: Sequence[int], only: bundles.Listing | None = None
+    ) -> Iterator[tuple[int, bytes]]:
+        """Each of these that is not empty, with its stored bytes, in this order.
+
+        `only` is a listing of a table's only tile.
+        """
+        if only and only.parts and list(numbers) == [0] and self._is_sound(only, bundles.Asked(chunks=[0])):
+            return self._tiles_of(only.bundles)
         step = self._listed_at_once(manifests.tile_count(self._outline), bundles.MOST_TILES)
         self._name = secrets.token_hex(8) if len(numbers) > transfer.STREAMS else None
         batches = (list(numbers[start : start + step]) for start in range(0, len(numbers), step))

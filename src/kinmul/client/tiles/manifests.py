@@ -15,8 +15,15 @@ READS = 3  # tries at what arrives damaged
 LACKS_TILES = "does not list the tiles of its table"
 
 
-def fetch_outline(service: ServiceConnection, job_id: str, timeout_s: float = math.inf) -> models.Manifest:
-    """Without the tiles, and without the sample IDs if they are many. So its size is not the table's."""
+def fetch_outline(
+    service: ServiceConnection, job_id: str, timeout_s: float = math.inf, given: models.Manifest | None = None
+) -> models.Manifest:
+    """Without the tiles, and without the sample IDs if they are many. So its size is not the table's.
+
+    One that was `given` with the job's report is taken, unless it has a fault.
+    """
+    if given and not (_fault_of_outline(given := given.expanded()) or _fault_of_ids(given)):
+        return given
     return _fetch(service, job_id, timeout_s, omit_tiles=True, omit_many_ids=True)
 
 

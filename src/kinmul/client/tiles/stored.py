@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import math
+import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
@@ -20,11 +21,12 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.data.labels import refuse_control_characters
 from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import KinmulError
-from kinmul.protocol import models
+from kinmul.protocol import bundles, models
 from kinmul.protocol.segments import EMPTY_TILE
 
 R = TypeVar("R")
 
+AT_ONCE_S = 0.1  # any later read asks a coordinator again whether the user may still read
 BUNDLE_S = 4  # that a healthy service may take over a bundle of tiles
 THREADED_TILE_BYTES = 256 << 10  # a smaller tile is used in less time than it takes to wake a thread
 SMALL_BYTES = 16 << 20  # a sparse answer of up to so many stored bytes is fetched only once
@@ -99,6 +101,8 @@ class StoredResult(Described):
         """`manifest` is that of `fetch_outline`."""
         super().__init__(manifest)
         self._service, self._small_answer = service, list[bytes]()
+        self._listing: bundles.Listing | None = None  # of its only tile, if it came with the job's report
+        self._listed_at = 0.0
         if manifest.ids_omitted:
             _LACKING_IDS.add(self)
 
@@ -160,7 +164,11 @@ class StoredResult(Described):
 
     def _stored(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
         asked = iter(numbers)
-        for number, data in Download(self._service, self.outline).tiles(numbers):
+        listing, self._listing = (
+            self._listing if time.monotonic() < self._listed_at + AT_ONCE_S else None,
+            None,
+        )
+        for number, data in Download(self._service, self.outline).tiles(numbers, listing):
             yield from ((empty, EMPTY_TILE) for empty in iter(asked.__next__, number))
             yield number, data
         yield from ((empty, EMPTY_TILE) for empty in asked)

@@ -5,14 +5,15 @@ import logging
 import time
 from typing import Annotated
 
-from fastapi import APIRouter, Header, Query
+from fastapi import APIRouter, Header, Query, Request, Response
 
 from kinmul.coordinator import admission
-from kinmul.coordinator.api.tables import prepare_for_manifest
+from kinmul.coordinator.api.tables import first_reading, prepare_for_manifest
 from kinmul.coordinator.reports import report, reports
 from kinmul.coordinator.service import Caller, Reference, Served, Service, Whose, not_found
 from kinmul.ledger.records.jobs import JobRecord
 from kinmul.protocol import models
+from kinmul.protocol.outcomes import Outcome
 
 RECHECK_S = 2.0  # a long poll looks again this often, in case a notification was lost
 UNASKED_S = 0.25  # for which a job that runs here is waited for before the ledger is asked about it
@@ -83,19 +84,26 @@ async def list_queue(whose: Whose, service: Served, limit: Limit = 100) -> list[
     return reports(service, await service.ledger.jobs.queue(whose, limit))
 
 
-@router.get("/jobs/{job_id}")
+@router.get("/jobs/{job_id}", response_model=Outcome)
 async def get_job(
     job_id: Reference,
     whose: Whose,
     service: Served,
+    request: Request,
     wait: Annotated[float, Query(ge=0)] = 0,
     archived: bool = False,
-) -> models.JobInfo:
+    result: bool = False,
+) -> Response:
     """Returns the job's report as soon as the job has ended, or after `wait` seconds (at most 30).
 
-    With `archived`, a job that is done is also waited for until its whole table is in the store.
+    With `archived`, a job that is done is also waited for until its whole table is in the store. With
+    `result`, its report also has what it takes to read a small table.
     """
-    return report(service, await _awaited(service, whose, job_id, min(wait, models.MAX_WAIT_S), archived))
+    job, more = await _awaited(service, whose, job_id, min(wait, models.MAX_WAIT_S), archived), b""
+    if result and whose and job.state == "done" and not job.repairing:
+        more = await first_reading(service, whose, job, request.url.hostname)
+    body = b"{" + more + report(service, job).model_dump_json().encode()[1:]
+    return Response(body, media_type="application/json")
 
 
 async def _awaited(

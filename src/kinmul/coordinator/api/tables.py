@@ -17,6 +17,7 @@ from kinmul.coordinator.results import bundling, manifests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
 from kinmul.errors import Refused
 from kinmul.gateway import signing
+from kinmul.ledger.records.jobs import JobRecord
 from kinmul.ledger.records.segments import StoredSegment
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.planning import costs
@@ -27,6 +28,7 @@ SHORT_BYTES = 8 << 10  # a manifest that takes less time to send than to compres
 FEW_PACKED_IDS_BYTES = 256 << 10
 FEW_PARTS = 64  # are bundled in less time than it takes to wake a thread
 TILES_PER_BUNDLE = 3  # of a dense table, each of which is a request to the store
+FEW_SAMPLES = 10_000  # whose IDs go with a job's report, and so need none of the user's turns
 JUST_FINISHED = "it has only just finished; ask again"
 _NOTHING = bundles.Asked()
 
@@ -118,6 +120,21 @@ async def report_corrupt(
     """Reports a tile that is missing or fails its hash. If the service finds the same, it is recomputed."""
     placed = await locate_tiles(service, user.name, job_id, [asked.chunk])
     return await examine(service, placed[asked.chunk], asked.chunk)
+
+
+async def first_reading(service: Service, user: str, job: JobRecord, host: str | None) -> bytes:
+    """The fields that an `Outcome` adds to a done job's report, as JSON, each with a comma after it."""
+    if job.plan.a.samples + job.plan.b.samples > FEW_SAMPLES:
+        return b""
+    table = await service.ledger.tables.get(user, job.id, FEW_SAMPLES * 4)
+    if not (table and table.row_labels and manifests.has_few_ids(table)):
+        return b""
+    fields = b'"manifest":%s,"chunks":{}},' % manifests.head(job.id, table, compact=True)
+    if not (job.plan.workers == job.tiles_total == 1 and job.user == user):  # as the jobs of a crowd are
+        return fields
+    placed = await service.ledger.tables.locate(user, job.id, [0])
+    listing = bundling.of_tiles([*placed.items()], lambda path: service.gateways.urls([path], user, host)[0])
+    return b'%s"listing":%s,' % (fields, listing.model_dump_json().encode())
 
 
 def prepare_for_manifest(service: Service, tiles: int) -> None:
