@@ -13,7 +13,7 @@ import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import httpx
 import numpy as np
@@ -257,10 +257,11 @@ class Cluster:
                 root.wait()
 
     @contextlib.contextmanager
-    def holding(self, kind: Literal["multiply", "check"] = "multiply") -> Iterator[None]:
+    def holding(self, kind: str = "multiply") -> Iterator[None]:
         """No worker starts a task of this kind within the block, so a job submitted in it cannot end in it.
 
         Uploads and reads go on. With "check", tiles are made and synced, but none is verified.
+        With "step-9", a job of several steps waits at that one.
         """
         flag = self.dir / "hold" / kind
         flag.parent.mkdir(exist_ok=True)

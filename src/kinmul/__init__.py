@@ -10,8 +10,10 @@ if TYPE_CHECKING:
     from kinmul.client.cohorts.cohort import Cohort
     from kinmul.client.connection import Client, connect
     from kinmul.client.job import Job
+    from kinmul.client.pca import pca, project
     from kinmul.client.quality import Quality, qc
     from kinmul.client.records import JobReport, Provenance
+    from kinmul.client.results.components import Components, Projections
     from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
     from kinmul.client.results.pairs import Pairs
     from kinmul.client.results.sparse import SparseTable
@@ -22,12 +24,14 @@ __version__ = "0.2.0"  # raise it for every release, together with the first lin
 __all__ = [
     "Client",
     "Cohort",
+    "Components",
     "Corrupt",
     "Job",
     "JobFailed",
     "JobReport",
     "KinmulError",
     "Pairs",
+    "Projections",
     "Provenance",
     "Quality",
     "Refused",
@@ -41,6 +45,8 @@ __all__ = [
     "grm",
     "kinship",
     "multiply",
+    "pca",
+    "project",
     "qc",
     "verify",
 ]
@@ -49,9 +55,11 @@ __all__ = [
 _MODULES = {
     "Client": "connection",
     "Cohort": "cohorts.cohort",
+    "Components": "results.components",
     "Job": "job",
     "JobReport": "records",
     "Pairs": "results.pairs",
+    "Projections": "results.components",
     "Provenance": "records",
     "Quality": "quality",
     "RelationshipMatrix": "results.grm",
@@ -63,6 +71,8 @@ _MODULES = {
     "grm": "analyses",
     "kinship": "analyses",
     "multiply": "analyses",
+    "pca": "pca",
+    "project": "pca",
     "qc": "quality",
     "verify": "verify.verification",
 }

@@ -17,7 +17,7 @@ from kinmul.analyses.above import AboveReducer
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.interface import ExactTile, Kind
-from kinmul.analyses.kinds import BY_KIND
+from kinmul.analyses.kinds import BY_KIND, OF_SEVERAL_STEPS
 from kinmul.analyses.kinship import KinshipReducer
 from kinmul.analyses.table import TableReducer
 from kinmul.analyses.terms import Rounding, choose_rounding
@@ -85,7 +85,7 @@ def test_so_it_does_without_any_of_the_cpus_optional_instructions():
 
 
 def test_a_new_reducer_is_listed_and_the_check_asks_for_the_same_products():
-    assert set(BY_KIND) == set(get_args(Kind))
+    assert set(BY_KIND) == set(get_args(Kind)) - set(OF_SEVERAL_STEPS)
     for reducer, has_missing, _ in CASES:
         centred = reducer.centres(has_missing=has_missing)
         required = codings.required(reducer.kind, has_missing=has_missing, centred=centred)

@@ -20,7 +20,7 @@ from kinmul.analyses.terms import Counts, RealTerms, Rounding
 from kinmul.arithmetic.kernel.operand import Entries, GenotypeCoding
 from kinmul.errors import Refused
 
-Kind = Literal["table", "above", "kinship", "grm"]
+Kind = Literal["table", "above", "kinship", "grm", "pca", "projection"]
 
 # How much a sparse answer will hold is not known in advance. This is room for about a hundred relatives each.
 SPARSE_BYTES_PER_SAMPLE = 1000

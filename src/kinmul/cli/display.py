@@ -15,6 +15,7 @@ from kinmul.cli.messages import remark as remark
 from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.job import Job
 from kinmul.client.requests import Monitor
+from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.transport.transfer import Progress
 from kinmul.data.cohorts.source import Source, describe
 from kinmul.protocol import models
@@ -65,7 +66,7 @@ class Terminal(Monitor):
         remark(f"Note: {text}")
 
 
-def follow(job: Job, *, archived: bool = False) -> None:
+def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
     """Shows the job until it is done. Ctrl-C leaves it running."""
     try:
         with _bars() as bars:
@@ -73,6 +74,8 @@ def follow(job: Job, *, archived: bool = False) -> None:
 
             def show(info: models.JobInfo) -> None:
                 done, note = info.stripes_done, f"{info.stripes_done}/{info.stripes} stripes"
+                if info.steps_done:
+                    note = f"step {info.steps_done + 1}"
                 if info.state != "running":
                     note = "reused" if info.reused else info.state
                 if info.state == "done" and archived:

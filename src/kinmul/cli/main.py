@@ -21,6 +21,8 @@ COMMANDS = {
     "qc": ("qc:qc", "From files to results"),
     "kinship": ("kinship:kinship", "From files to results"),
     "grm": ("grm:grm", "From files to results"),
+    "pca": ("pca:pca", "From files to results"),
+    "project": ("pca:project", "From files to results"),
     "multiply": ("tables:multiply", "From files to results"),
     "verify": ("tables:verify", "From files to results"),
     "upload": ("cohorts:upload", "Step by step"),

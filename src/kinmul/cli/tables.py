@@ -5,17 +5,20 @@ from typing import Annotated, cast
 
 import typer
 
+from kinmul.analyses.kinds import OF_SEVERAL_STEPS
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.grm import download_matrix
 from kinmul.cli.jobs import show_dry_run
 from kinmul.cli.kinship import download_pairs
+from kinmul.cli.pca import download_components
 from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.client.export import destinations
 from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_above, request_table
+from kinmul.client.results.components import Scores
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
@@ -60,10 +63,12 @@ def multiply(
 
 
 def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json = False) -> None:
-    """Wait for a job, and download its table, its pairs as .kin0, or its relationship matrix."""
+    """Wait for a job, and download its table, its pairs as .kin0, its matrix or its components."""
     job = connect().job(job_id)
     if job.info.reducer == "kinship":
         download_pairs(cast(Job[Pairs], job), out, json)
+    elif job.info.reducer in OF_SEVERAL_STEPS:
+        download_components(cast(Job[Scores], job), out, json)
     elif job.info.reducer == "grm":
         download_matrix(cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, "gcta", json)
     else:
@@ -75,17 +80,20 @@ def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json 
 def verify(
     table: Annotated[
         Path,
-        typer.Argument(help="A downloaded .zarr or .npy table, --above list, .kin0, .grm.bin or .grm.sp."),
+        typer.Argument(
+            help="A downloaded .zarr or .npy table, --above list, .kin0, .grm.bin, .grm.sp or .eigenvec."
+        ),
     ],
     files: Annotated[
         list[str], typer.Argument(metavar="A [B]", help="The genotype files that it was made from.")
     ],
     minimum: Annotated[float | None, _MIN] = None,
+    onto: Annotated[Path | None, typer.Option(help="For a projection, the prefix of its components.")] = None,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
     json: options.Json = False,
 ) -> None:
-    """Recheck a downloaded table, .kin0 file or relationship matrix against your own files.
+    """Recheck a downloaded table, .kin0 file, relationship matrix or PCA against your own files.
 
     It needs no service.
     """
@@ -99,6 +107,7 @@ def verify(
             b,
             progress=progress,
             min=minimum,
+            onto=onto,
             all_chromosomes=all_chromosomes,
             **options.keywords(reading),
         )

@@ -80,6 +80,7 @@ def of_job(job: models.JobInfo) -> dict[str, str]:
         job.reducer: f"{extent(job.shape)} samples over {job.markers:,} markers",
         **of_plan(job.plan),
         "stripes": f"{job.stripes_done:,} of {job.stripes:,}",
+        "steps": job.steps_done,
         "quarantined": ", ".join(job.quarantined),
         "accepted": moment(job.accepted_at),
         "forecast": job.forecast_s and f"{duration(job.forecast_s)} on an idle pool",

@@ -11,6 +11,7 @@ from typing_extensions import TypeVar
 from kinmul.analyses.interface import Kind
 from kinmul.client import facts
 from kinmul.client.records import JobReport
+from kinmul.client.results.components import Components, Projections
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix, open_matrix
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
@@ -33,6 +34,8 @@ _READERS: dict[Kind, Callable[[ServiceConnection, models.Manifest], StoredResult
     "above": SparseTable,
     "kinship": Pairs,
     "grm": open_matrix,
+    "pca": Components,
+    "projection": Projections,
 }
 
 ResultT = TypeVar(

@@ -53,6 +53,7 @@ class JobReport(TypedDict):
     epoch: int  # grows each time that a coordinator takes the job up
     stripes: int
     stripes_done: int
+    steps_done: int  # of a job of several steps, such as PCA
     tiles: TileReport
     waiting_for: str | None
     forecast_s: float | None  # from its start to its end, on idle workers that lack its cohorts

@@ -14,6 +14,8 @@ import kinmul
 from kinmul.analyses import terms
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.kinds import BY_KIND, AnyReducer
+from kinmul.analyses.steps.interface import Analysis
+from kinmul.coordinator import steps
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
@@ -26,6 +28,7 @@ from kinmul.planning.census import Census
 from kinmul.planning.costs import Forecast, predict, tile_count
 from kinmul.planning.plan import CohortFacts, Plan, Request
 from kinmul.planning.planner import plan_for
+from kinmul.planning.steps import plan_steps
 from kinmul.protocol import count_sums, models
 from kinmul.scheduling import fairness
 from kinmul.store import keys
@@ -50,6 +53,8 @@ class ResolvedSubmission:
 
     @cached_property
     def reducer(self) -> AnyReducer:
+        if analysis := steps.analysis_for(self.asked, self.a.facts, self.b.facts):
+            return analysis
         one_cohort = self.a.facts.id == self.b.facts.id
         reducer = BY_KIND[self.asked.reducer].asked(self.asked.minimum, one_cohort=one_cohort)
         return reducer.with_method(self.asked.method) if self.asked.method else reducer
@@ -90,6 +95,8 @@ class ResolvedSubmission:
         fitting = [table for table in fitting if table.plan.reducer == self._as_planned(self.reducer)]
         if self.asked.split_both:
             fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
+        if isinstance(self.reducer, Analysis):  # its answer has no transpose
+            fitting = [table for table in fitting if table.content == self.contents[0]]
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
 
     def _as_planned(self, reducer: AnyReducer) -> AnyReducer:
@@ -235,6 +242,8 @@ async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Requ
 
 def room_for(plan: Plan) -> int:
     """What a job reserves in the store. Tiles are compressed, so most tables take about half of it."""
+    if isinstance(plan.reducer, Analysis):
+        return plan.reducer.expected_answer_bytes(plan.a.samples, plan.markers)
     size = plan.reducer.expected_bytes(plan.a.samples, plan.b.samples)
     if plan.reducer.stores_product:  # an entry is at most 4 for each marker, and its other bits are zero
         size = size * (4 * plan.markers).bit_length() // 32
@@ -251,6 +260,8 @@ async def _planned(service: Service, request: Request, pool: Census) -> tuple[Pl
 
 
 def _plan(request: Request, pool: Census) -> tuple[Plan, Forecast]:
+    if isinstance(request.reducer, Analysis):
+        return plan_steps(request, pool)
     plan = plan_for(request, pool)
     return plan, predict(plan, pool.capacity)
 
@@ -261,7 +272,8 @@ async def _resolve(service: Service, user: str, asked: models.Submission) -> Res
     for reference in references:
         if reference not in found:
             raise not_found("cohort", reference)
-        if asked.missing == "refuse":
+        is_numbers = asked.reducer == "projection" and reference != asked.a  # whose digits use all four codes
+        if asked.missing == "refuse" and not is_numbers:
             _refuse_missing(reference, found[reference].facts)
     resolved = ResolvedSubmission(user, asked, found[references[0]], found[references[1]])
     if resolved.reducer.needs_autosomes and not asked.all_chromosomes:

@@ -68,6 +68,7 @@ def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> m
         epoch=job.epoch,
         stripes=job.stripes,
         stripes_done=job.stripes if job.state == "done" else progress.stripes_done,
+        steps_done=progress.steps_done,
         tiles=_tile_counts(job),
         waiting_for=waiting_for,
         forecast_s=job.forecast_s,

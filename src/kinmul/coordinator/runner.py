@@ -11,11 +11,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from kinmul.analyses.steps.interface import Analysis
 from kinmul.config import Config
 from kinmul.coordinator.cohorts.confirming import Confirmer
 from kinmul.coordinator.cohorts.deriving import Deriver
 from kinmul.coordinator.jobs.endings import Endings
 from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.jobs.stepped import SteppedJob
 from kinmul.coordinator.jobs.watchdog import Crash, Watchdog
 from kinmul.coordinator.results.archiver import Archiver
 from kinmul.coordinator.results.readers import Readers
@@ -49,6 +51,8 @@ ARCHIVED_EVERY_S = 10.0
 SIZE_CLASSES = 3  # small, medium and large, as `admission.SIZE_CLASSES_S` divides them
 MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
 
+Job = OwnedJob | SteppedJob
+
 
 class Runner:
     def __init__(
@@ -75,8 +79,8 @@ class Runner:
         self.deriver = Deriver(self._pool, engine, ledger.members)
         self.archiver = Archiver(config, ledger, store, self._pool, engine, gateway, self.wake, name)
         self.readers = Readers(config)
-        self._owned: dict[str, tuple[OwnedJob, asyncio.Task[None]]] = {}
-        self._started: set[OwnedJob] = set()
+        self._owned: dict[str, tuple[Job, asyncio.Task[None]]] = {}
+        self._started: set[Job] = set()
         self._lapsed_since: dict[str, float] = {}  # by job
         self._overdue: set[str] = set()  # the jobs that may be taken over
         self._had_workers_at = time.monotonic()
@@ -219,7 +223,7 @@ class Runner:
 
     async def _release_leftovers(self) -> None:
         """A worker reports them until it has been told, so a release that is lost is sent again."""
-        found: dict[OwnedJob, list[WorkerSession]] = {}
+        found: dict[Job, list[WorkerSession]] = {}
         for session in self._pool.sessions.values():
             for holding in session.holdings if session.answering else ():
                 owned = self._owned.get(job_of(holding.job))
@@ -261,14 +265,19 @@ class Runner:
         for claim in claims:
             if former := self._owned.get(claim.job_id):  # it was reopened
                 former[1].cancel()
-            job = OwnedJob(
-                claim, self._pool, self._ledger, self.watchdog, self._confirm_loss, self._segment_bytes
-            )
+            job = self._job_for(claim)
             task = asyncio.create_task(self._own(job, claim))
             task.add_done_callback(partial(self._disown, job))  # also if it is cancelled before it begins
             self._owned[claim.job_id] = job, task
 
-    async def _own(self, job: OwnedJob, claim: Claim) -> None:
+    def _job_for(self, claim: Claim) -> Job:
+        if isinstance(claim.plan.reducer, Analysis):
+            return SteppedJob(claim, self._pool, self._ledger, self._engine, self._confirm_loss)
+        return OwnedJob(
+            claim, self._pool, self._ledger, self.watchdog, self._confirm_loss, self._segment_bytes
+        )
+
+    async def _own(self, job: Job, claim: Claim) -> None:
         log.info(
             "running at epoch %d, %d tiles done", claim.epoch, len(claim.done), extra={"job": claim.job_id}
         )
@@ -286,14 +295,14 @@ class Runner:
         finally:
             self._started.discard(job)
 
-    async def _start_in_turn(self, job: OwnedJob) -> None:
+    async def _start_in_turn(self, job: Job) -> None:
         """Large jobs that were claimed together are set up one by one, with time for all else in between."""
         await self._large_start.acquire()
         began = time.thread_time()
         job.tick()
         asyncio.get_running_loop().call_later(2 * (time.thread_time() - began), self._large_start.release)
 
-    def _disown(self, job: OwnedJob, task: asyncio.Task[None]) -> None:
+    def _disown(self, job: Job, task: asyncio.Task[None]) -> None:
         if self._owned.get(job.claim.job_id) == (job, task):
             del self._owned[job.claim.job_id]
         self.endings.announce(job.claim.job_id)

@@ -68,6 +68,7 @@ from pydantic import AfterValidator, BaseModel, ConfigDict, Field, WithJsonSchem
 
 from kinmul.analyses.grm import Method
 from kinmul.analyses.interface import Kind
+from kinmul.analyses.steps.pca import MOST_COMPONENTS
 from kinmul.errors import Reason
 
 DIGEST_HEADER = "Kinmul-Digest"  # of an uploaded chunk, so that a gateway can refuse a damaged one
@@ -392,6 +393,9 @@ class Submission(RequestBody):
     reducer: Kind = "table"
     minimum: float | None = None  # keep only the entries or pairs of at least this value
     method: Method | None = None  # of a relationship matrix; by default "gcta"
+    pcs: int | None = Field(default=None, ge=1, le=MOST_COMPONENTS, description="For PCA; by default 10.")
+    train: NumberList | None = None  # for PCA: the samples that define the components; by default all
+    max_passes: int | None = Field(default=None, ge=1, le=10_000, description="For PCA; by default 500.")
     missing: Literal["refuse", "pairwise"] = "refuse"
     # Kinship: accept cohorts with markers on X, Y or MT, and count those. The gain was not measured. It is
     # off since they bias kinship. Turn it on if those codes are autosomes in your species. See
@@ -466,6 +470,7 @@ class JobInfo(ResponseBody):
     epoch: int
     stripes: int
     stripes_done: int
+    steps_done: int = 0  # of a job of several steps, which cannot know how many it will take
     tiles: TileCounts
     waiting_for: str | None
     forecast_s: float | None = None  # from its start to its end, on idle workers that lack its cohorts

@@ -48,6 +48,11 @@ class Drill:
         while self._holds and Path(self._holds, type(task).__name__.lower()).exists():
             await asyncio.sleep(HOLD_POLL_S)
 
+    async def wait_while_held_at(self, step: int) -> None:
+        """In a job of several steps, `multiply` holds them all, and a file such as `step-9` only that one."""
+        while self._holds and any(Path(self._holds, name).exists() for name in ("multiply", f"step-{step}")):
+            await asyncio.sleep(HOLD_POLL_S)
+
     @property
     def misreads(self) -> bool:
         return self.name == "misread"

@@ -55,6 +55,7 @@ from kinmul.worker.segments.archiving import Copier
 from kinmul.worker.segments.held import Held
 from kinmul.worker.segments.leftovers import FormerTiles
 from kinmul.worker.segments.tile_files import TileFiles
+from kinmul.worker.steps.service import METHODS, StepJobs
 from kinmul.worker.tasks import gathering
 from kinmul.worker.tasks.context import Equipment, JobContext
 from kinmul.worker.tasks.jobs import JobTasks
@@ -122,11 +123,16 @@ class Worker:
         self._equipment = _equip(self._config, site)
         self._confirmations = confirming.Confirmations(self._equipment, self._config.worker.memory_bytes)
         self._derivations = Derivations(self._equipment)
+        self._steps = StepJobs(self._config, self._equipment, site.directory, lambda: self.member)
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
         self._watch = watching.Watch(site.name, self._equipment.peers.probe)
         actor = f"{site.name}/{secrets.token_hex(6)}"
         self._server = _server(
-            self._config, self._equipment, calls.Answerer(actor, self.handle), self._confirmations
+            self._config,
+            self._equipment,
+            calls.Answerer(actor, self.handle),
+            self._confirmations,
+            self._steps,
         )
         port = await self._server.start(site.host, site.port)
         self._watching = asyncio.create_task(self._look_for_news())
@@ -193,6 +199,8 @@ class Worker:
             new = msgspec.msgpack.decode(payload, type=Adopt)
             await self._equipment.inputs.adopt(new.cohort, chunks.digest(new.index), new.index, new.chunks)
             return b""
+        if method in METHODS:
+            return await self._steps.handle(method, payload)
         raise ValueError(f"a worker has no method {method!r}")
 
     async def _sync(self, assignment: Assignment) -> Report:
@@ -296,6 +304,7 @@ class Worker:
         while True:
             await asyncio.sleep(ORPHAN_S / 3)
             await asyncio.to_thread(self._equipment.inputs.expire, self._config.policy.erase_within_s)
+            self._steps.expire()
             for name, caller in list(self._callers.items()):
                 if time.monotonic() - caller.called_at > ORPHAN_S:
                     for job in self._jobs_of(name):
@@ -309,10 +318,14 @@ def _caches_beside(directory: Path) -> list[Path]:
 
 
 def _server(
-    config: Config, equipment: Equipment, answerer: calls.Answerer, uploads: confirming.Confirmations
+    config: Config,
+    equipment: Equipment,
+    answerer: calls.Answerer,
+    uploads: confirming.Confirmations,
+    steps: StepJobs,
 ) -> http.HttpServer:
     routes = peers.routes(equipment.inputs.answer, partial(gathering.own_answer, equipment), equipment.store)
-    routes |= serving.routes(equipment.tiles) | uploads.routes()
+    routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes()
     for_all, for_calls = tls.server_context(config), tls.control_context(config, server=True)
     return http.HttpServer(config.secrets.pool_key, for_all, routes, {calls.ROUTE: answerer.serve}, for_calls)
 

@@ -16,7 +16,7 @@ from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress, in_parallel
-from kinmul.client.verify import grm_verification, recheck
+from kinmul.client.verify import grm_verification, pca_verification, recheck
 from kinmul.client.verify.pair_verification import listed_in, verify_entries, verify_pairs
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
@@ -36,7 +36,7 @@ class Verified:
     provenance_compared: bool  # False for a table that came without one
     error_bound_log2: int | None  # a wrong table passes with at most this probability; None if it cannot
     pairs: int | None = None  # in a .kin0 file, or in a list of large entries
-    tolerance: float | None = None  # of a relationship matrix's entries, beyond their rounding to float32
+    tolerance: float | None = None  # of a matrix's entries beyond their rounding to float32, or of components
 
 
 @dataclass(frozen=True)
@@ -62,6 +62,7 @@ def verify(
     *,
     progress: Progress | None = None,
     min: float | None = None,
+    onto: str | os.PathLike[str] | None = None,
     missing: Missing | None = None,
     align: bool = False,
     autosomes: bool = False,
@@ -79,15 +80,21 @@ def verify(
 
     Args:
         path: The .zarr or .npy table, a list of its large entries, a .kin0 file, or a matrix's .grm.bin,
-            .grm.sp or .grm.txt file.
+            .grm.sp or .grm.txt file, or the .eigenvec file of `kinmul.pca` or `kinmul.project`.
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray.
         b: The second cohort. Without it, the table must be A·Aᵀ.
         progress: Is called with the number of the table's blocks that are checked, and their total.
         min: For a list or a sparse matrix, the least kinship or entry that belongs in it. By default its
             provenance says.
+        onto: For a projection, the prefix of the components that it was made on.
         all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
+    if Path(path).suffix == ".eigenvec":
+        if b is not None:
+            raise Refused("bad-input", "components are those of one cohort; leave out B")
+        source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
+        return _verify_components(Path(path), source, onto, reading, progress)
     if Path(path).name.endswith(grm_verification.ENDINGS):
         if b is not None:
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
@@ -148,6 +155,23 @@ def _verify_matrix(path: Path, source: Source, cutoff: float | None, progress: P
     grm_verification.compare(path, notes, source, cutoff, progress)
     shape = source.samples, source.samples
     return Verified(shape, (digest, digest), bool(notes), None, tolerance=grm_verification.TOLERANCE)
+
+
+def _verify_components(
+    path: Path,
+    source: Source,
+    onto: str | os.PathLike[str] | None,
+    reading: Reading,
+    progress: Progress | None,
+) -> Verified:
+    saved, source = pca_verification.read(path, source, None if onto is None else Path(onto), reading)
+    digest = _digest(source)
+    if saved.recorded:
+        _compare_digests(saved.recorded.get("digest"), source, digest)
+    _compare_ids(f"the IDs in {path}", saved.samples, saved.families, source, saved.recorded)
+    pca_verification.compare(path, saved, source, progress)
+    shape, tolerance = (source.samples, saved.scores.shape[1]), pca_verification.TOLERANCE
+    return Verified(shape, (digest, digest), bool(saved.recorded), None, tolerance=tolerance)
 
 
 def _digest(source: Source) -> str:

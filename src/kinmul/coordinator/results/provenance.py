@@ -5,6 +5,8 @@ from typing import Any
 import msgspec
 
 import kinmul
+from kinmul.analyses.steps.interface import Analysis
+from kinmul.check import thin
 from kinmul.check.freivalds import ERROR_BOUND_LOG2
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.planning.plan import CohortFacts, Plan
@@ -27,6 +29,8 @@ def provenance(
     """`inputs` are this job's. `plan` is that of the job which computed the table."""
     plan = table.plan
     a, b = (plan.b, plan.a) if table.transposed else (plan.a, plan.b)
+    stepped = isinstance(plan.reducer, Analysis)
+    bound, unit = (thin.ERROR_BOUND_LOG2, "step") if stepped else (ERROR_BOUND_LOG2, "chunk")
     return {
         "job": job_id,
         "computed_by": table.table_id,
@@ -35,7 +39,7 @@ def provenance(
         "inputs": [_input(table.a, table.a_digest, a, rows), _input(table.b, table.b_digest, b, columns)],
         "plan": msgspec.to_builtins(plan) | {"digest": plan.digest},
         "primes": list(plan.primes),
-        "check": {"test": "Freivalds", "error_bound_log2": ERROR_BOUND_LOG2, "for_each": "chunk"},
+        "check": {"test": "Freivalds", "error_bound_log2": bound, "for_each": unit},
         "rounding": msgspec.to_builtins(plan.rounding),
         "versions": {"computed": table.version, "served": kinmul.__version__},
         "methods": methods(plan, a, b, table.version, inputs=_inputs(rows, columns)),
@@ -44,6 +48,8 @@ def provenance(
 
 def methods(plan: Plan, a: CohortFacts, b: CohortFacts, version: str, *, inputs: str) -> str:
     """A paragraph for a paper's methods section."""
+    if isinstance(plan.reducer, Analysis):
+        return _methods_of_steps(plan.reducer, a, version, inputs)
     same = a.id == b.id
     sentences = [
         f"{plan.reducer.quantity} were computed with kinmul {version} "
@@ -60,6 +66,19 @@ def methods(plan: Plan, a: CohortFacts, b: CohortFacts, version: str, *, inputs:
         f"The BLAKE3 content hash of the input is {a.digest}."
         if same
         else f"The BLAKE3 content hashes of the inputs are {a.digest} and {b.digest}.",
+    ]
+    return " ".join(filter(None, sentences))
+
+
+def _methods_of_steps(analysis: Analysis, a: CohortFacts, version: str, inputs: str) -> str:
+    sentences = [
+        f"{analysis.quantity} were computed with kinmul {version} for {a.samples:,} samples at "
+        f"{a.markers:,} markers.",
+        inputs,
+        analysis.describe_missing_calls() if a.missing else "",
+        analysis.describe_reduction(),
+        analysis.describe_steps(thin.ERROR_BOUND_LOG2),
+        f"The BLAKE3 content hash of the input is {a.digest}.",
     ]
     return " ".join(filter(None, sentences))
 

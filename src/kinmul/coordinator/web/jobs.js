@@ -3,10 +3,17 @@
 import { ask, shareDialog } from "./dialogs.js";
 import { button, count, duration, html, metric, note, when } from "./dom.js";
 
-const KINDS = { table: "Table", above: "Large entries", kinship: "Kinship", grm: "Relationship matrix" };
+const KINDS = {
+  table: "Table",
+  above: "Large entries",
+  kinship: "Kinship",
+  grm: "Relationship matrix",
+  pca: "Principal components",
+  projection: "Projection",
+};
 
 const cohorts = (job) => (job.a_name ?? job.a) + (job.a === job.b ? "" : ` × ${job.b_name ?? job.b}`);
-const size = (job) => (job.a === job.b ? count(job.shape[0]) : job.shape.map(count).join(" × "));
+const size = (job) => (job.a === job.b || job.reducer === "projection" ? count(job.shape[0]) : job.shape.map(count).join(" × "));
 const took = (job) => duration(Math.max(0, (new Date(job.ended_at) - new Date(job.accepted_at)) / 1000));
 const state = (job) => html("span", { class: `state ${job.state}` }, job.repairing ? "done, mending" : job.state);
 const archiving = (job) => job.state === "done" && job.tiles.archived < job.tiles.total;
@@ -16,6 +23,7 @@ const bar = (job) => job.state === "running" && html("progress", { value: job.st
 function standing(job) {
   if (job.state === "queued") return `place ${job.place}`;
   if (job.state !== "running") return when(job.accepted_at);
+  if (job.steps_done) return `step ${job.steps_done + 1}`;
   if (job.seconds_left == null) return `${job.stripes_done} of ${job.stripes} stripes`;
   return `about ${duration(Math.max(1, Math.round(job.seconds_left)))} left`;
 }

@@ -1,13 +1,21 @@
 // A finished job's result: its picture, its files, and the paragraph for a methods section.
 
+import { components } from "./components.js";
 import { button, byId, failure, html, note } from "./dom.js";
 import { filesOf } from "./files.js";
 import { heatMap } from "./heatmap.js";
 import { relatedPairs } from "./pairs.js";
 import { checkedManifest } from "./tiles.js";
 
-const HEADINGS = { table: "Table", above: "Large entries", kinship: "Related pairs", grm: "Relationship matrix" };
-const FETCHED = { table: ".zarr", above: ".tsv", kinship: ".kin0", grm: "" }; // what `kinmul fetch` is to write
+const HEADINGS = {
+  table: "Table",
+  above: "Large entries",
+  kinship: "Related pairs",
+  grm: "Relationship matrix",
+  pca: "Principal components",
+  projection: "Projection",
+};
+const FETCHED = { table: ".zarr", above: ".tsv", kinship: ".kin0" }; // what `kinmul fetch` is to write
 
 let shown; // the job and state that the section is about
 let reading = new AbortController();
@@ -46,7 +54,7 @@ function downloads(job, manifest) {
   const buttons = Object.entries(filesOf(manifest)).map(([ending, make]) =>
     button(`↓ ${stem}${ending}`, job.id, (event) => save(stem + ending, make, event)),
   );
-  const command = html("code", {}, `kinmul fetch ${job.id} --out ./${stem}${FETCHED[job.reducer]}`);
+  const command = html("code", {}, `kinmul fetch ${job.id} --out ./${stem}${FETCHED[job.reducer] ?? ""}`);
   return html("div", { id: "downloads" }, html("div", { class: "row" }, buttons), status, note("In a terminal: ", command));
 }
 
@@ -60,6 +68,7 @@ async function draw(section, job, signal) {
     const folded = html("details", {}, html("summary", {}, "For a methods section"), methods);
     section.replaceChildren(heading, picture, downloads(job, manifest), folded);
     if (job.reducer === "kinship") relatedPairs(job, manifest, signal, picture);
+    else if (manifest.provenance.plan.reducer.components) components(manifest, signal, picture);
     else if (manifest.minimum === null) heatMap(job, manifest, signal, picture);
     else picture.append(html("p", {}, `It was made sparse, with the cutoff ${manifest.minimum}.`));
   } catch (error) {

@@ -11,10 +11,10 @@ let key; // the same until the form changes, so that submitting twice starts one
 export const called = (cohort) => cohort.name ?? cohort.source ?? cohort.id;
 
 function submission() {
-  const { reducer, a, b, least, cutoff, method, pairwise, all_chromosomes } = Object.fromEntries(new FormData(form));
+  const { reducer, a, b, least, cutoff, method, pcs, pairwise, all_chromosomes } = Object.fromEntries(new FormData(form));
   const minimum = least || cutoff ? Number(least || cutoff) : undefined;
   const missing = pairwise ? "pairwise" : "refuse";
-  return { reducer, a, b: b || undefined, minimum, method, missing, all_chromosomes: Boolean(all_chromosomes) };
+  return { reducer, a, b: b || undefined, minimum, method, pcs: pcs && Number(pcs), missing, all_chromosomes: Boolean(all_chromosomes) };
 }
 
 // A field that does not apply is disabled too, which keeps it out of the submission.

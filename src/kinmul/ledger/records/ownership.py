@@ -57,6 +57,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     # New rows of (worker, kind, stripe, start_s, end_s, outcome), and how many this epoch has before them.
     timeline: list[tuple[Any, ...]] | None = None
     timeline_from: int = 0
+    steps_done: int = 0  # of a job of several steps
 
 
 # An owner without workers renews its lease for no time at all. Only a coordinator that has some relieves it.

@@ -1,0 +1,72 @@
+# Jobs of several steps
+
+## The problem
+
+A job was one product of two cohorts. PCA, projection and PC-Relate's regression are many products of one cohort with thin matrices, each made from the last, and half of them sum over
+samples. They must keep a product's promises: exact, checked on another machine, the same on any pool, and not held up by a slow worker.
+
+## Who does what
+
+| | for | against |
+| --- | --- | --- |
+| the coordinator steps, and keeps the vectors | one place | megabytes a step through its loop, and one machine could spoil the answer |
+| one leader, and a second machine checks the final residual | cheapest | a residual does not show that these are the *largest* components, and a frozen leader stops the job |
+| every worker keeps a slice of the vectors | scales furthest | each inner product is a collective, and a lost worker loses state |
+| **three leaders each run everything (chosen)** | no state to save or move; a frozen leader costs nothing | each reply travels three times, and one core's dense algebra bounds a step |
+
+They were compared on paper, and only the last was built. A leader's answer is right if its own machine is, since it checks every product against a sketch that it has made itself from the
+chunks. So the owner needs one rule: an answer, a failure or an accusation counts when leaders on two machines give it. Both have then synced the same bytes, which is what "done" has always meant.
+The owner holds nothing, so its successor asks again and finds the leaders further on. If two leaders are lost, a new one starts from the first step. That costs at most the job's length,
+which is under a minute, so there are no checkpoints.
+
+Holders get no assignment. A request names the cohort, band, point and the checksum of the thin matrix, so any worker can stand in for any other, and equal requests of the leaders are computed once.
+Thin matrices spread along a tree of holders, and whoever waits too long for its relay asks the leader.
+
+The answer is a few ordinary segments, and the plan an ordinary `Plan`, so the ledger needed no change. Loadings reach the workers as a second *cohort*, 16 base-4 digits to a number. That is odd,
+but it makes them durable, private, counted, pinned and backed up without a line of code. Naming the job that computed them would have tied a projection to a result that expires.
+
+## The code
+
+Chunks hold whole samples, so a coding group takes a band of samples, and each member reads only that. For G·X the band's samples are cut into k ≤ 10 blocks, and for Gᵀ·Y its markers: the code must
+lie along the outputs, since a sum of blocks times a sum of inputs cannot be taken apart. Two spares hold the value and the slope at 1 of Σ blockᵢ·xⁱ. Their entries are at most 110, so they are bytes, and
+a spare multiplies as many as anybody else. Evaluating at 1 and 2 would fit only six blocks in a byte, and a prime field would need a residue for each of several primes.
+
+## Rounding and bounds
+
+Each column of a thin matrix is scaled so that its largest entry just fits 24 bits (half of that over markers, since the mean, up to 2, multiplies it for the missing calls), and is rounded to the nearest integers,
+ties to even. If that would err by over 2⁻¹⁹ of the column's length, the remainder is multiplied too, as another column. Without that rule a singleton's weight, n times a common marker's, would take up to
+14 of the 24 bits at 20,000 samples. Sixteen bits would be a third cheaper, but by our estimate leave an error of 2 · 10⁻⁴ at gaps of 0.002. That was not tried.
+
+| sum | bound |
+| --- | --- |
+| a thin entry, as three signed bytes | 127 · 65,793 < 2²³ |
+| 16-bit sums on AVX2 | runs of 32,767 / (256 · the share's largest entry) quartets |
+| a slab of 512 terms, one byte; two bytes joined | 512 · 127 · 128 < 2²³; 257 times that < 2³¹ |
+| a product of up to 2²² terms; a spare's | 2⁴⁷; 2⁵², so numpy's twin is exact in float64 |
+| a sketch with 40-bit weights; its dot products | 2⁶³; 2¹¹⁶, in 128 bits |
+
+Two tests with 40-bit weights pass a wrong product with probability 2⁻⁸⁰. The weights never leave the leader, so one sketch serves every step, and a thousand steps stay under 2⁻⁷⁰.
+After a failure the leader multiplies the shares itself until the check passes, and accuses those whose replies differed. If its own product fails too, it gives up and accuses nobody.
+
+Dense algebra uses no BLAS. Vectors are float32, whose products are exact in float64, so fusing changes nothing, and every sum has a fixed order. AVX-512, AVX2 and numpy give the same bits.
+
+## Convergence
+
+On `biobank.py`'s 21,000 x 60,000 with 1% missing, the eigenvalues are 1,024, 541, and then 5.204, 5.178, 5.172 and so on. Errors are sines against a run at a tolerance of 10⁻⁸.
+
+| tolerance | block | basis | passes | columns in all | error |
+| --- | --- | --- | --- | --- | --- |
+| 3 · 10⁻⁵ | 12 | 288 | 48 | 576 | 7 · 10⁻⁷ |
+| 10⁻⁴ | 12 | 288 | 45 | 540 | 4 · 10⁻⁶ |
+| 3 · 10⁻⁵ | 8 | 288 | 57 | 456 | 3 · 10⁻⁶ |
+| 3 · 10⁻⁵ | 4 | 288 | 84 | 336 | 3 · 10⁻⁶ |
+| 3 · 10⁻⁵ | 12 | 144 | 50 | 600 | 4 · 10⁻⁶ |
+
+The block is as wide as the components, so that equal eigenvalues cannot hide one, and the basis has 192 vectors. These rows suggested a looser tolerance. But with one well-separated component the estimate is nearly tight,
+and 10⁻⁴ left an error of 6 · 10⁻⁵, so it stays at 3 · 10⁻⁵.
+
+## Missing calls
+
+plink2's exact `--pca` divides each pair by its own number of markers, and `approx` imputes the mean, which draws a sample with 15% missing 15% of the way to the centre. The first is an entrywise quotient and no product.
+Dividing by both call rates is a product, and one more step sets the diagonal right. What is left is the chance overlap of two samples' missing calls. For the 379 Europeans with 1% blanked,
+the sine against plink2 is 1.1 · 10⁻⁴, so **the aim of 10⁻⁴ is missed there**. It is met with none or 0.1% missing.

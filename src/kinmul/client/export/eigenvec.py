@@ -1,0 +1,179 @@
+"""The files of principal components: PREFIX.eigenvec, .eigenval and .loadings, with a provenance record.
+
+All are tab-separated text. A number has nine digits, so that it reads back as the same float32.
+"""
+
+import json
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from kinmul.analyses.steps.interface import as_codes, from_packed_codes
+from kinmul.analyses.steps.pca import MOST_COMPONENTS
+from kinmul.arithmetic.thin.dense import Vectors
+from kinmul.client.export.destinations import check_file, open_text, sidecar, together
+from kinmul.data.cohorts.alignment import match
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.source import Source
+from kinmul.data.labels import Marker, SourceLabels, Step, refuse_control_characters
+from kinmul.data.packing import pack
+from kinmul.data.text import position_of, read_text
+from kinmul.errors import Refused
+
+_MARKER_HEADINGS = ["CHROM", "POS", "ID", "A1", "OTHER"]
+_LINES = 4096  # that are formatted at a time
+
+
+@dataclass(frozen=True)
+class Loadings:
+    name: str
+    numbers: Vectors  # for each marker: the frequency of its counted allele, and its loadings
+    markers: list[Marker] | None
+    steps: tuple[Step, ...] = ()  # that made the cohort which they come from
+
+    def match(self, cohort: Source, reading: Reading) -> tuple[Source, Source]:
+        """These numbers in the form of a cohort, and that cohort, at the same markers. Refuses others."""
+        packed = pack(as_codes(self.numbers.T))
+        held = Source(
+            name=self.name,
+            samples=len(packed),
+            markers=len(self.numbers),
+            read=lambda lo, hi: packed[lo:hi],
+            missing="pairwise",
+            labels=SourceLabels(markers=self.markers),
+            files=(self.name,),
+            steps=self.steps,
+        )
+        return match(held, cohort, align=reading.align, allow_marker_loss=reading.allow_marker_loss)
+
+
+def numbers_in(held: Source) -> Vectors:
+    """Of what `Loadings.match` has returned."""
+    return from_packed_codes(held.packed(0, held.samples), held.markers).T
+
+
+def files(prefix: Path, *, with_loadings: bool) -> list[Path]:
+    """The .eigenvec first, and its provenance last. Refuses a prefix to which they cannot be written."""
+    if not prefix.name or prefix.is_dir():
+        raise Refused(
+            "bad-input", f"{prefix} is a folder; give a prefix for the files, such as {prefix / 'pca'}"
+        )
+    main, *others = (named(prefix, each) for each in ("eigenvec", "eigenval", "loadings"))
+    if not with_loadings and others[1].exists():
+        raise Refused("bad-input", f"{main} belongs to the components in {others[1]}; choose another prefix")
+    for path in (paths := [main, *others * with_loadings, sidecar(main)]):
+        check_file(path)
+    return paths
+
+
+def save(
+    paths: Sequence[Path],
+    ids: Mapping[str, list[str]],
+    scores: Vectors,
+    notes: Mapping[str, object],
+    trained: tuple[Vectors, Loadings] | None = None,
+) -> None:
+    """`trained` has the eigenvalues and the loadings, unless the scores are projections."""
+    components = [f"PC{number + 1}" for number in range(scores.shape[1])]
+    with together(*paths) as drafts:
+        _write(drafts[0], [*ids, *components], list(ids.values()), scores)
+        if trained:
+            values, loadings = trained
+            _write(drafts[1], [], [], values[:, None])
+            names, chromosomes, positions, *alleles = zip(
+                *loadings.markers or [Marker("", "", 0, "", "")], strict=True
+            )
+            labels = [chromosomes, list(map(str, positions)), names, *alleles] if loadings.markers else []
+            refuse_control_characters(*labels)
+            _write(
+                drafts[2], [*_MARKER_HEADINGS[: len(labels)], "FREQ", *components], labels, loadings.numbers
+            )
+        drafts[-1].write_text(json.dumps(notes, indent=1))
+
+
+def read_loadings(prefix: Path) -> Loadings:
+    path = named(prefix, "loadings")
+    if not path.is_file():
+        raise Refused("bad-input", f"{path} does not exist; give the prefix that `kinmul pca` wrote to")
+    headings, labels, numbers = read_table(path, _MARKER_HEADINGS, ["FREQ"])
+    try:
+        markers = [
+            Marker(name, where, position_of(at), *rest) for where, at, name, *rest in filter(None, labels)
+        ]
+    except (ValueError, TypeError) as error:
+        raise Refused(
+            "bad-input", f"{path} does not name its markers as `kinmul pca` does: {error}"
+        ) from None
+    if not (np.abs(numbers) < 1e15).all() or not ((numbers[:, 0] >= 0) & (numbers[:, 0] <= 1)).all():
+        raise Refused("bad-input", f"{path} has a frequency outside 0 to 1, or a loading that is no number")
+    return Loadings(path.name, numbers, markers if headings else None, _steps(prefix, len(numbers)))
+
+
+def read_table(
+    path: Path, known: Sequence[str], before: Sequence[str] = ()
+) -> tuple[list[str], list[list[str]], Vectors]:
+    """The headings of its columns of text, which are among the `known`, their lines, and its numbers."""
+    lines = ((number, text.rstrip("\r\n").split("\t")) for number, text in read_text(path))
+    first, *headings = next(lines, (0, [""]))[1]
+    headings = [first.removeprefix("#"), *headings]
+    texts = [each for each in known if each in headings]
+    count = len(headings) - len(texts) - len(before)
+    if not 0 < count <= MOST_COMPONENTS or headings != [
+        *texts,
+        *before,
+        *(f"PC{n + 1}" for n in range(count)),
+    ]:
+        expected = " ".join([*known, *before, "PC1 ..."])
+        raise Refused("bad-input", f"{path} does not begin with the tab-separated headings #{expected}")
+    labels, rows = [], []
+    for number, fields in lines:
+        try:
+            if len(fields) != len(headings):
+                raise ValueError(f"it has {len(fields)} fields, and not {len(headings)}")
+            rows.append(list(map(float, fields[len(texts) :])))
+        except ValueError as error:
+            raise Refused("bad-input", f"line {number} of {path} is damaged: {error}") from None
+        labels.append(fields[: len(texts)])
+    if not rows:
+        raise Refused("bad-input", f"{path} has only its headings")
+    with np.errstate(over="ignore"):
+        return texts, labels, np.array(rows, np.float32)
+
+
+def _steps(prefix: Path, markers: int) -> tuple[Step, ...]:
+    """From the provenance, if that is there. It also shows a file that was cut short."""
+    if not (path := sidecar(named(prefix, "eigenvec"))).exists():
+        return ()
+    try:
+        cohort = json.loads(path.read_text())["provenance"]["inputs"][0]
+        listed, steps = cohort["markers"], tuple(Step(**each) for each in cohort["steps"])
+    except (ValueError, LookupError, TypeError) as error:
+        raise Refused("bad-input", f"the provenance in {path} is damaged ({error!r})") from None
+    if listed != markers:
+        raise Refused(
+            "bad-input",
+            f"{named(prefix, 'loadings')} has {markers:,} markers, and by {path} it should have {listed}; "
+            "fetch it again",
+        )
+    return steps
+
+
+def named(prefix: Path, ending: str) -> Path:
+    """The prefix may be given with any of its files' endings."""
+    stem = prefix.stem if prefix.suffix in (".eigenvec", ".eigenval", ".loadings") else prefix.name
+    return prefix.with_name(f"{stem}.{ending}")
+
+
+def _write(path: Path, headings: list[str], labels: Sequence[Sequence[str]], numbers: Vectors) -> None:
+    with open_text(path) as file:
+        file.write("#" + "\t".join(headings) + "\n" if headings else "")
+        file.writelines(_lines(labels, numbers))
+
+
+def _lines(labels: Sequence[Sequence[str]], numbers: Vectors) -> Iterator[str]:
+    line = "\t".join(["%s"] * len(labels) + ["%.9g"] * numbers.shape[1]) + "\n"
+    for top in range(0, len(numbers), _LINES):
+        columns = *(each[top : top + _LINES] for each in labels), *numbers[top : top + _LINES].T.tolist()
+        yield "".join(map(line.__mod__, zip(*columns, strict=True)))

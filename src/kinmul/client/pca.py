@@ -1,0 +1,174 @@
+"""Principal components and projections: their requests, and the functions that upload, submit and wait."""
+
+import os
+from dataclasses import replace
+from pathlib import Path
+from typing import Unpack
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.steps.pca import COMPONENTS, PASSES
+from kinmul.client import requests
+from kinmul.client.cohorts.cohort import Cohort
+from kinmul.client.cohorts.inputs import Input, read_inputs
+from kinmul.client.connection import Client, connect
+from kinmul.client.export.eigenvec import read_loadings
+from kinmul.client.requests import Computing, Monitor, PreparedJob, deleted_if_refused
+from kinmul.client.results.components import Components, Projections
+from kinmul.client.transport.service import validated
+from kinmul.data.cohorts.name_lists import find_samples, listed_in
+from kinmul.data.cohorts.reading import Missing, NameList, Names, Reading, ReadingOptions, with_options
+from kinmul.data.labels import SourceLabels
+from kinmul.errors import Refused
+from kinmul.planning.plan import Scheme
+from kinmul.protocol import models, numbers
+
+Training = Names | NDArray[np.bool_]
+Onto = str | os.PathLike[str] | Components
+
+
+@with_options
+def pca(
+    a: Input,
+    pcs: int = COMPONENTS,
+    client: Client | None = None,
+    *,
+    train: Training | None = None,
+    missing: Missing | None = None,
+    all_chromosomes: bool = False,
+    max_passes: int = PASSES,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+    **options: Unpack[ReadingOptions],
+) -> Components:
+    """Principal components over the autosomes, as `plink2 --pca` defines them.
+
+    Args:
+        a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
+            or a stored cohort, its ID or its name. A string that names both files and a cohort is refused.
+        pcs: The number of components.
+        client: By default `kinmul.connect()`.
+        train: The samples that define the components, as `keep` takes them, or True or False for each. The
+            others are projected. By default everybody trains.
+        all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
+        max_passes: The job fails if it has not converged after so many passes over the genotypes.
+        scheme: "uncoded" is the baseline without a code.
+        reuse: False computes afresh although the same result is stored.
+    """
+    reading = Reading(missing=missing or Reading.missing, **options)
+    request = request_pca(
+        client or connect(),
+        a,
+        reading,
+        Computing(scheme=scheme, reuse=reuse),
+        Monitor(),
+        pcs=pcs,
+        train=train,
+        max_passes=max_passes,
+        all_chromosomes=all_chromosomes,
+    )
+    return request.submit().result()
+
+
+@with_options
+def project(
+    b: Input,
+    onto: Onto,
+    client: Client | None = None,
+    *,
+    missing: Missing | None = None,
+    align: bool = False,
+    all_chromosomes: bool = False,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+    **options: Unpack[ReadingOptions],
+) -> Projections:
+    """Places samples on principal components that were computed before.
+
+    Args:
+        b: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
+            or a stored cohort, its ID or its name. A string that names both files and a cohort is refused.
+        onto: What `kinmul.pca` returned, or the prefix to which it was saved.
+        client: By default `kinmul.connect()`.
+        all_chromosomes: Reads X, Y and MT too, which are otherwise left out.
+        scheme: "uncoded" is the baseline without a code.
+        reuse: False computes afresh although the same result is stored.
+    """
+    reading = Reading(missing=missing or Reading.missing, align=align, **options)
+    computing = Computing(scheme=scheme, reuse=reuse)
+    request = request_projection(
+        client or connect(), b, reading, computing, Monitor(), onto=onto, all_chromosomes=all_chromosomes
+    )
+    return request.submit().result()
+
+
+def request_pca(
+    client: Client,
+    a: Input,
+    reading: Reading,
+    computing: Computing,
+    monitor: Monitor,
+    *,
+    pcs: int,
+    train: Training | None,
+    max_passes: int,
+    all_chromosomes: bool,
+) -> PreparedJob[Components]:
+    fields = {"reducer": "pca", "pcs": pcs, "max_passes": max_passes, "all_chromosomes": all_chromosomes}
+    validated(models.Submission, a="a", **fields)  # so that a mistake shows before the upload
+    chosen = train if train is None or _is_mask(train) else listed_in(train)  # likewise
+    stored = requests._store(
+        client, a, None, replace(reading, autosomes_if_known=not all_chromosomes), monitor
+    )
+    if chosen is not None:
+        with deleted_if_refused(stored.uploaded):
+            fields["train"] = numbers.to_text(_training_rows(stored.cohorts[0], chosen, monitor))
+    return requests._request(client, stored, reading, computing, **fields)
+
+
+def request_projection(
+    client: Client,
+    b: Input,
+    reading: Reading,
+    computing: Computing,
+    monitor: Monitor,
+    *,
+    onto: Onto,
+    all_chromosomes: bool,
+) -> PreparedJob[Projections]:
+    """The loadings are uploaded as a second cohort, so they are as durable and as private as one."""
+    with monitor.reading():
+        loadings = onto._labelled_loadings() if isinstance(onto, Components) else read_loadings(Path(onto))
+        given = requests.resolve(client, b)
+        [cohort] = read_inputs(given, None, replace(reading, autosomes_if_known=not all_chromosomes))
+        held, cohort = loadings.match(cohort, reading)
+    stored = requests._store(client, cohort, held, Reading(missing="pairwise"), monitor)
+    return requests._request(client, stored, reading, computing, reducer="projection")
+
+
+def _is_mask(train: Training) -> bool:
+    return bool(getattr(train, "dtype", None) == bool)  # noqa: E721
+
+
+def _training_rows(cohort: Cohort, chosen: NameList | Training, monitor: Monitor) -> NDArray[np.integer]:
+    if not isinstance(chosen, NameList):
+        if (shape := np.asarray(chosen).shape) != cohort.shape[:1]:
+            raise Refused("bad-input", f"train has the shape {shape}, for {cohort.shape[0]:,} samples")
+        return np.flatnonzero(np.asarray(chosen))
+    labels = cohort.labels()
+    if not labels.samples:
+        raise Refused(
+            "bad-input", "--train lists IDs, and the cohort has none; in Python, give True or False for each"
+        )
+    name = cohort.info.source or cohort.id
+    rows, absent = find_samples(chosen, SourceLabels(labels.samples, labels.families), "train", name)
+    if not rows:
+        raise Refused(
+            "bad-input",
+            f"{name} has none of the samples that --train lists; its first is {labels.samples[0]}",
+        )
+    if absent > len(rows):
+        listed = f"lists {len(rows) + absent:,} samples, and only {len(rows):,} were found"
+        monitor.note(f"--train {listed}. Check its FIDs and IIDs.")
+    return np.array(rows)

@@ -1,0 +1,155 @@
+"""The results of PCA and of a projection."""
+
+import os
+import warnings
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.steps.interface import Answer
+from kinmul.analyses.steps.pca import Pca
+from kinmul.analyses.storage import expand
+from kinmul.client import facts
+from kinmul.client.cohorts.deriving import open_stored
+from kinmul.client.export import eigenvec
+from kinmul.client.export.eigenvec import Loadings
+from kinmul.client.tiles.stored import StoredResult
+from kinmul.data.cohorts.source import Source
+from kinmul.errors import Refused
+from kinmul.protocol import models
+
+if TYPE_CHECKING:
+    import pandas
+
+Floats = NDArray[np.float32]
+
+
+class Scores(StoredResult):
+    """Each sample's place on some principal components. It is downloaded when it is first used."""
+
+    _summary_rows = 0
+
+    def __repr__(self) -> str:
+        size = f"{self.shape[0]:,} samples x {self.shape[1]} components"
+        return f"<kinmul.{type(self).__name__} of job {self.manifest.job}: {size}>"
+
+    def _repr_html_(self) -> str:
+        size = f"{self.shape[0]:,} samples on {self.shape[1]} components"
+        return facts.html({self.manifest.reducer: size, "job": self.manifest.job})
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        """The numbers of samples and of components."""
+        return self.manifest.shape[0], cast(dict[str, int], self.provenance["plan"]["reducer"])["components"]
+
+    @property
+    def scores(self) -> Floats:
+        """Samples by components, in the cohort's order. A sample without any call has NaN."""
+        return self._answer.by_sample[:, 1:]
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """The columns of an .eigenvec file. It needs pandas."""
+        import pandas
+
+        columns = {f"PC{number + 1}": column for number, column in enumerate(self.scores.T)}
+        return pandas.DataFrame(self._ids() | columns)
+
+    def save(self, prefix: str | os.PathLike[str]) -> list[Path]:
+        """Writes PREFIX.eigenvec, and its provenance to PREFIX.eigenvec.json. Returns the paths."""
+        paths = eigenvec.files(Path(prefix), with_loadings=False)
+        eigenvec.save(paths, self._ids(), self.scores, {"provenance": self.provenance})
+        return paths
+
+    def _ids(self) -> dict[str, list[str]]:
+        ids = self.identities()[0]
+        return {"FID": ids.get("FID1") or ["0"] * self.shape[0], "IID": ids["IID1"]}
+
+    @cached_property
+    def _answer(self) -> Answer:
+        def rows(_: int, data: bytes) -> Floats:
+            return np.frombuffer(expand(data), "<f4").reshape(-1, 1 + self.shape[1])
+
+        tiles = list(self.each_tile(range(self.manifest.grid[0]), rows))
+        return Answer.of_tiles(tiles, self._summary_rows, self.shape[0], self.manifest.chunk_shape[0])
+
+
+class Projections(Scores):
+    """Samples on the principal components of another cohort."""
+
+    @property
+    def call_rates(self) -> Floats:
+        """The share of the markers at which each sample has a call."""
+        return self._answer.by_sample[:, 0]
+
+
+class Components(Scores):
+    """A cohort's principal components. The training samples' `scores` are eigenvectors of length 1."""
+
+    _summary_rows = Pca.summary_rows
+
+    @property
+    def eigenvalues(self) -> Floats:
+        """Of the training samples' relationship matrix, from the largest down."""
+        return self._answer.summary[0, 1:]
+
+    @property
+    def residuals(self) -> Floats:
+        """‖K·u − λ·u‖ / λ for each component u, as a pass of its own has measured it."""
+        return self._answer.summary[1, 1:]
+
+    @property
+    def passes(self) -> int:
+        """How many products with the relationship matrix it took to converge."""
+        return int(self._answer.summary[1, 0])
+
+    @property
+    def trained(self) -> NDArray[np.bool_]:
+        """Whether each sample defines the components. The others were projected onto them."""
+        return self._answer.by_sample[:, 0] > 0
+
+    @property
+    def frequencies(self) -> Floats:
+        """Of each marker's counted allele, among the training samples."""
+        return self._answer.by_marker[:, 0]
+
+    @property
+    def loadings(self) -> Floats:
+        """Markers by components. A projection is the mean of these times the standardised genotypes."""
+        return self._answer.by_marker[:, 1:]
+
+    def save(self, prefix: str | os.PathLike[str]) -> list[Path]:
+        """Writes PREFIX.eigenvec, .eigenval, .loadings and .eigenvec.json. Returns the paths."""
+        paths = eigenvec.files(Path(prefix), with_loadings=True)
+        notes = {
+            "training_samples": int(self.trained.sum()),
+            "passes": self.passes,
+            "residuals": self.residuals.tolist(),
+            "provenance": self.provenance,
+        }
+        eigenvec.save(paths, self._ids(), self.scores, notes, (self.eigenvalues, self._labelled_loadings()))
+        return paths
+
+    def _labelled_loadings(self) -> Loadings:
+        name, numbers = f"the loadings of job {self.manifest.job}", self._answer.by_marker
+        if cohort := self._cohort():
+            return Loadings(name, numbers, cohort.labels.markers, cohort.steps)
+        warnings.warn(
+            f"The cohort of job {self.manifest.job} was deleted or is not shared with you, so the loadings "
+            "do not name their markers, and a projection can pair them only by position.",
+            stacklevel=3,
+        )
+        return Loadings(name, numbers, None)
+
+    def _cohort(self) -> Source | None:
+        try:
+            info = self._service.call(
+                models.CohortInfo, "GET", f"/cohorts/{self.provenance['inputs'][0]['id']}"
+            )
+            return open_stored(self._service, info, "pairwise")
+        except Refused as refusal:
+            if refusal.reason != "not-found":
+                raise
+            return None

@@ -1,0 +1,141 @@
+"""Rechecks saved principal components, or a projection, against the researcher's own genotypes."""
+
+import base64
+import json
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.client.export import eigenvec
+from kinmul.client.export.destinations import sidecar
+from kinmul.client.transport.transfer import Progress, in_parallel
+from kinmul.client.verify import recheck_pca
+from kinmul.client.verify.recheck_pca import Floats
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.source import Source
+from kinmul.errors import Corrupt, Refused
+
+T = TypeVar("T")
+
+TOLERANCE = 1e-4  # of a column's length, or of an eigenvalue
+_SWEEPS = 5 + 2 * recheck_pca.SEARCH_PASSES
+
+
+@dataclass(frozen=True)
+class Saved:
+    samples: list[str]
+    families: list[str] | None
+    scores: Floats
+    frequencies: Floats
+    loadings: Floats
+    values: Floats | None  # None for a projection
+    trains: NDArray[np.bool_]
+    recorded: dict[str, Any]  # the provenance of its cohort, if it has any
+
+
+def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tuple[Saved, Source]:
+    """The saved files, and the source at the markers of their loadings."""
+    headings, ids, scores = eigenvec.read_table(path, ["FID", "IID"])
+    if "IID" not in headings or len(scores) != source.samples:
+        raise Refused("bad-input", f"{path} does not list the {source.samples:,} samples of {source.name}")
+    if not (onto or eigenvec.named(path, "loadings").exists()):
+        raise Refused("bad-input", f"{path} has no loadings beside it; for a projection, give --onto PREFIX")
+    held, source = eigenvec.read_loadings(onto or path).match(source, reading)
+    numbers, trains, recorded = eigenvec.numbers_in(held).astype(np.float64), np.ones(len(scores), bool), {}
+    try:
+        values = None if onto else np.loadtxt(eigenvec.named(path, "eigenval"), ndmin=1)
+        if sidecar(path).exists():
+            provenance = json.loads(sidecar(path).read_text())["provenance"]
+            recorded, bits = dict(provenance["inputs"][0]), provenance["plan"]["reducer"].get("training")
+            if bits:
+                packed = np.frombuffer(base64.b64decode(bits), np.uint8)
+                trains = np.unpackbits(packed, count=len(scores), bitorder="little") > 0
+    except (ValueError, LookupError, TypeError, AttributeError, OSError) as error:
+        raise Corrupt(f"the eigenvalues or the provenance of {path} are damaged ({error!r})") from None
+    if numbers.shape[1] - 1 != scores.shape[1] or (values is not None and values.shape != scores.shape[1:]):
+        raise Corrupt(f"{path} has other components than its eigenvalues or its loadings; fetch it again")
+    families = [each[0] for each in ids] if "FID" in headings else None
+    samples, loadings = [each[-1] for each in ids], numbers[:, 1:]
+    saved = Saved(
+        samples, families, scores.astype(np.float64), numbers[:, 0], loadings, values, trains, recorded
+    )
+    return saved, source
+
+
+def compare(path: Path, saved: Saved, source: Source, progress: Progress | None) -> None:
+    """Raises `Corrupt` unless the saved numbers are right."""
+
+    def require(holds: object, fault: str) -> None:
+        if not holds:
+            raise Corrupt(f"{path} does not follow from {source.name}: {fault}; fetch it again")
+
+    cohort = _Cohort(source, saved.frequencies, progress)
+    calls = np.concatenate(list(cohort.each(lambda _, codes: recheck_pca.calls(codes))))
+    require((np.isnan(saved.scores) == (calls == 0)[:, None]).all(), "only a sample without calls has NaN")
+    per_call, scores = 1 / np.maximum(calls, 1)[:, None], np.nan_to_num(saved.scores)
+    trains = saved.trains & (calls > 0) & (saved.values is not None)
+    projected = cohort.times(saved.loadings) * per_call
+    require(_near(scores[~trains], projected[~trains]), "a sample's projection is wrong")
+    if saved.values is None:
+        return
+    called, copies = sum(
+        cohort.each(lambda rows, codes: recheck_pca.totals(codes[trains[rows]])), np.zeros((2, 1))
+    )
+    require(
+        np.allclose(saved.frequencies, copies / np.maximum(2 * called, 1), 1e-6, 0), "a frequency is wrong"
+    )
+    squares = np.concatenate(list(cohort.each(lambda _, codes: np.square(cohort.z(codes)).sum(axis=1))))
+    diagonal = (squares[:, None] * per_call * (1 - source.markers * per_call))[trains]
+
+    def by_marker(vectors: Floats) -> Floats:
+        spread = np.zeros((source.samples, vectors.shape[1]))
+        spread[trains] = vectors * source.markers * per_call[trains]
+        return cohort.transposed_times(spread)
+
+    def related(vectors: Floats) -> Floats:
+        return np.asarray((cohort.times(by_marker(vectors)) * per_call)[trains] + diagonal * vectors)
+
+    vectors, values = scores[trains], saved.values
+    require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
+    require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
+    require(_near(saved.loadings, by_marker(vectors) / values), "a loading or an eigenvalue is wrong")
+    require(_near(projected[trains] + diagonal * vectors / values, vectors), "a component is no eigenvector")
+    beside = recheck_pca.largest_beside(vectors, related)
+    require(
+        beside <= values[-1] * (1 + TOLERANCE), f"a component with an eigenvalue of {beside:.4g} is left out"
+    )
+
+
+def _near(found: Floats, expected: Floats) -> bool:
+    """Each column. That of a few samples may be near zero, so it is allowed the rounding of a unit vector."""
+    errors, lengths = (np.linalg.norm(each, axis=0) for each in (found - expected, expected))
+    return bool((errors <= TOLERANCE * lengths + 1e-6).all())
+
+
+class _Cohort:
+    def __init__(self, source: Source, frequencies: Floats, progress: Progress | None) -> None:
+        self._source, self._frequencies, self._progress, self._sweeps = source, frequencies, progress, 0
+
+    def z(self, codes: NDArray[np.uint8]) -> Floats:
+        return recheck_pca.standardised(codes, self._frequencies)
+
+    def each(self, work: Callable[[slice, NDArray[np.uint8]], T]) -> Iterator[T]:
+        """One sweep over the chunks."""
+        source = self._source
+        yield from in_parallel(
+            lambda span: work(slice(*span), recheck_pca.codes_of(source.packed(*span), source.markers)),
+            list(source.spans()),
+        )
+        self._sweeps += 1
+        if self._progress:
+            self._progress(self._sweeps, _SWEEPS)
+
+    def times(self, by_marker: Floats) -> Floats:
+        return np.concatenate(list(self.each(lambda _, codes: self.z(codes) @ by_marker)))
+
+    def transposed_times(self, by_sample: Floats) -> Floats:
+        return sum(self.each(lambda rows, codes: self.z(codes).T @ by_sample[rows]), np.zeros((1, 1)))

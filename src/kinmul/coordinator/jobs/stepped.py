@@ -1,0 +1,209 @@
+"""A job of several steps that this coordinator owns. It calls the leaders, and commits what two agree on.
+
+No step passes through here. So a new owner only asks again, and finds the leaders further on.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from kinmul.engine.client import Engine
+from kinmul.errors import KinmulError, Unavailable
+from kinmul.ledger import Ledger
+from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
+from kinmul.planning.pool import WorkerView
+from kinmul.planning.steps import LEADERS
+from kinmul.pool.sessions import Pool, WorkerSession
+from kinmul.protocol.steps import Crew, Dismiss, Lead, Led
+from kinmul.protocol.tasks import Address
+from kinmul.scheduling.steps import RESERVE, Leaders, crew_order
+
+log = logging.getLogger(__name__)
+
+HOLD_S, RETRY_S = 0.5, 0.2
+LOOK_EVERY_S, PROGRESS_EVERY_S = 0.1, 1.0
+
+_dismissals: set[asyncio.Task[None]] = set()  # which outlast their jobs
+
+
+class SteppedJob:
+    def __init__(
+        self,
+        claim: Claim,
+        pool: Pool,
+        ledger: Ledger,
+        engine: Engine,
+        confirm_failure: Callable[[str], Awaitable[None]],
+    ) -> None:
+        self.claim = claim
+        self._pool, self._ledger, self._engine = pool, ledger, engine
+        self._confirm_failure = confirm_failure  # it raises, unless the reason holds
+        self._leaders = Leaders(claim.plan, self._domain)
+        self._crew: Crew | None = None  # until there is a worker for it
+        self._polls: dict[str, asyncio.Task[None]] = {}
+        self._recorded: set[str] = set()  # quarantines
+        self._news = asyncio.Event()
+        self._began = time.monotonic()
+
+    async def run(self) -> None:
+        """Returns when the job's end is in the ledger, or when it is no longer ours. Any error is a bug."""
+        try:
+            async with asyncio.TaskGroup() as self._group:
+                staffing = self._group.create_task(self._staff())
+                await self._record()
+                for task in (staffing, *self._polls.values()):
+                    task.cancel()
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        finally:
+            _dismissals.add(dismissal := asyncio.create_task(self._dismiss()))
+            dismissal.add_done_callback(_dismissals.discard)
+
+    def tick(self) -> None:
+        """It keeps its own time."""
+
+    async def release_leftovers(self, sessions: list[WorkerSession]) -> None:
+        """A leader syncs nothing but the answer, which is the same under every owner."""
+
+    async def release_archived(self) -> None:
+        """Nothing is archived before the job's end."""
+
+    def _domain(self, worker: WorkerView) -> str:
+        return worker.machine if len(self._pool.machines) > 1 else worker.name
+
+    def _is_live(self, name: str) -> bool:
+        return bool((session := self._pool.sessions.get(name)) and session.live)
+
+    async def _staff(self) -> None:
+        while True:
+            for name in list(self._leaders.called):
+                session = self._pool.sessions.get(name)
+                if not session or session.member.quarantined or name in self._leaders.quarantined:
+                    self._leaders.forget(name)
+                    self._polls.pop(name).cancel()
+            if count := self._leaders.lacking(self._is_live, time.monotonic()):
+                self._call(count)
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    def _call(self, count: int) -> None:
+        plan, pool = self.claim.plan, self._pool
+        # A cohort has the same workers each time, so that their caches are warm and a new owner finds them.
+        usual = [each.name for each in pool.homes.of(plan.a.digest, 2 * (plan.slots + LEADERS + RESERVE))]
+        workers = crew_order(pool.views(dict.fromkeys([*usual, *pool.sample()]), self.claim.rank))
+        if not workers:
+            return
+        addresses = {each.name: each for each in pool.homes.pool}
+        if self._crew is None:
+            ring = [addresses[each.name] for each in workers]
+            holders = tuple(ring[slot % len(ring)] for slot in range(plan.slots))
+            self._crew = Crew(holders, tuple(ring[plan.slots + LEADERS :][:RESERVE]))
+        holding = {each.name for each in self._crew.holders}
+        workers.sort(key=lambda each: (each.slow, each.name in holding))
+        for name in self._leaders.call(workers, count, self._is_live, time.monotonic()):
+            self._polls[name] = self._group.create_task(self._poll(name, self._crew))
+
+    async def _poll(self, name: str, crew: Crew) -> None:
+        claim, leader = self.claim, self._leaders.called[name]
+        tiles = tuple(tile for tile in claim.plan.tiles if tile not in claim.done)
+        while (
+            leader.verdict is None and not leader.said.trouble and (session := self._pool.sessions.get(name))
+        ):
+            now = Crew(*(tuple(map(self._current, each)) for each in (crew.holders, crew.reserve)))
+            absent = tuple({each.name for each in now.holders + now.reserve if not self._is_live(each.name)})
+            asked = Lead(claim.job_id, claim.epoch, claim.plan, claim.rank, now, tiles, HOLD_S, absent)
+            try:
+                answer = await self._engine.call(
+                    session.member.actor, "lead", msgspec.msgpack.encode(asked), HOLD_S
+                )
+                said = msgspec.msgpack.decode(answer, type=Led)
+            except (KinmulError, msgspec.DecodeError) as error:
+                if not session.live:
+                    await asyncio.sleep(RETRY_S)
+                    continue
+                said = Led(trouble=f"{name} did not lead: {error}")
+            self._leaders.heard(name, said, time.monotonic())
+            if self._leaders.segments is not None or self._leaders.failure or self._unrecorded():
+                self._news.set()
+
+    def _current(self, address: Address) -> Address:
+        """A worker that has restarted may have another port."""
+        session = self._pool.sessions.get(address.name)
+        return Address(address.name, session.member.host, session.member.port) if session else address
+
+    def _unrecorded(self) -> list[str]:
+        return sorted(self._leaders.quarantined.keys() - self._recorded)
+
+    async def _record(self) -> None:
+        claim, ownership = self.claim, self._ledger.ownership
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(PROGRESS_EVERY_S):
+                    await self._news.wait()
+            self._news.clear()
+            try:
+                await self._quarantine()
+                segments, failure = self._leaders.segments, self._leaders.failure
+                done = segments is not None
+                await ownership.commit(
+                    claim.job_id,
+                    claim.epoch,
+                    segments or [],
+                    self._progress(),
+                    finished=done,
+                    owner=claim.owner,
+                )
+                if failure and not done:
+                    await self._confirm_failure(failure)
+                    await ownership.fail(claim.job_id, claim.epoch, failure, claim.owner)
+                if failure or done:
+                    return
+            except Fenced:
+                log.info("the job is no longer ours", extra={"job": claim.job_id})
+                return
+            except Unavailable as error:
+                log.warning("progress is not recorded yet: %s", error, extra={"job": claim.job_id})
+
+    async def _quarantine(self) -> None:
+        for name in self._unrecorded():
+            reason = self._leaders.quarantined[name]
+            log.warning("%s is quarantined: it %s", name, reason, extra={"job": self.claim.job_id})
+            self._pool.ban(name)
+            await self._ledger.members.quarantine(name, reason, self.claim.job_id)
+            self._recorded.add(name)
+
+    def _progress(self) -> JobProgress:
+        leaders = self._leaders
+        said = sorted((each.said for each in leaders.called.values()), key=lambda each: -each.steps)
+        able = [name for name, each in leaders.called.items() if self._is_live(name) or each.verdict]
+        waiting_for = (
+            said[1].waiting_for if len(able) > 1 else leaders.trouble or "a worker on another machine"
+        )
+        if leaders.disputed and all(leaders.called[name].verdict for name in able):
+            waiting_for = "a worker on a third machine, to settle which of two answers is right"
+        holders = [each.name for each in self._crew.holders] if self._crew else []
+        return JobProgress(
+            workers=list(dict.fromkeys([*leaders.called, *holders])),
+            waiting_for=None if leaders.segments is not None else waiting_for or None,
+            quarantined=sorted(leaders.quarantined),
+            cpu_s={
+                kind: sum(each.cpu_s.get(kind, 0) for each in said) for kind in ("multiply", "check", "lead")
+            },
+            steps_done=said[:2][-1].steps if said else 0,
+        )
+
+    async def _dismiss(self) -> None:
+        """Workers drop a job by themselves too, but later. One that was taken over goes on."""
+        with contextlib.suppress(Unavailable):
+            job = await self._ledger.jobs.get(None, self.claim.job_id)
+            if job and (job.repairing or (job.state == "running" and not job.computed)):
+                return
+            names = {*self._leaders.called, *(each.name for each in (self._crew or Crew(())).holders)}
+            actors = [session.member.actor for name in names if (session := self._pool.sessions.get(name))]
+            message = msgspec.msgpack.encode(Dismiss(self.claim.job_id))
+            await asyncio.gather(
+                *(self._engine.call(actor, "dismiss", message) for actor in actors), return_exceptions=True
+            )

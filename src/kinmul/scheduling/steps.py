@@ -1,0 +1,144 @@
+"""Who leads a job of several steps and who holds its shares, and when its leaders' word is taken.
+
+Each leader checks every product itself, so its answer is right if its own machine is. Whatever counts (an
+answer, a failure, an accusation) must therefore come from leaders on two machines.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from kinmul.planning.plan import Plan
+from kinmul.planning.pool import WorkerView
+from kinmul.planning.steps import LEADERS, LEADING_SHARE, leader_bytes
+from kinmul.protocol.steps import Led
+from kinmul.protocol.tiles import VerifiedTile
+from kinmul.scheduling.fairness import NOTICEABLE_S
+
+RESERVE = 12
+REST_S = 1.0  # after a leader's trouble, times the troubles that it has had
+PATIENCE_S = 5.0  # beside as long as the first answer took, before another leader is called to second it
+FATAL_ERRORS = 3  # on each of two machines
+
+
+def crew_order(workers: Sequence[WorkerView]) -> list[WorkerView]:
+    """The live workers, the best first. Neighbours are on different machines, as far as there are any."""
+    seen: Counter[tuple[bool, str]] = Counter()
+
+    def place(worker: WorkerView) -> tuple[bool, int]:
+        avoided = worker.slow or worker.backlog_s > NOTICEABLE_S
+        seen[avoided, worker.machine] += 1
+        return avoided, seen[avoided, worker.machine]
+
+    return sorted((each for each in workers if each.live), key=place)
+
+
+@dataclass
+class Leader:
+    worker: WorkerView
+    called_at: float
+    said: Led = field(default_factory=Led)
+
+    @property
+    def verdict(self) -> Hashable | None:
+        return self.said.no_answer or self.said.segments
+
+
+class Leaders:
+    """One job under one owner. `domain` gives workers that may be wrong together the same name."""
+
+    def __init__(self, plan: Plan, domain: Callable[[WorkerView], str]) -> None:
+        self.called: dict[str, Leader] = {}
+        self.segments: list[VerifiedTile] | None = None  # once two have agreed on them
+        self.failure: str | None = None
+        self.quarantined: dict[str, str] = {}
+        self.trouble = ""  # the latest
+        self._least_memory = leader_bytes(plan) / LEADING_SHARE
+        self._domain = domain
+        self._troubles: Counter[str] = Counter()
+        self._rests_until: dict[str, float] = {}
+        self._errors: Counter[str] = Counter()  # by domain
+        self._accusers: defaultdict[str, list[WorkerView]] = defaultdict(list)
+        self._impatient_at, self._waited_s, self._extra = float("inf"), 0.0, 0
+
+    def lacking(self, live: Callable[[str], bool], now: float) -> int:
+        """How many more to call. One that is called late starts from the first step, so two are enough."""
+        if now > self._impatient_at:
+            self._impatient_at, self._extra = now + 2 * self._waited_s, self._extra + 1
+        verdicts = [each.verdict for each in self.called.values() if each.verdict is not None]
+        working = [each for name, each in self.called.items() if each.verdict is None and live(name)]
+        wanted = LEADERS if not (self.called or self._troubles) else (1 if verdicts else 2) + self._extra
+        return max(0, wanted - len(working))
+
+    def call(
+        self, candidates: Sequence[WorkerView], count: int, live: Callable[[str], bool], now: float
+    ) -> list[str]:
+        """Takes up to so many, in their order, from the machines that have no leader."""
+        taken = {
+            self._domain(each.worker)
+            for name, each in self.called.items()
+            if live(name) or each.verdict is not None
+        }
+        new: list[str] = []
+        for worker in sorted(
+            candidates, key=lambda each: (each.memory_bytes < self._least_memory, self._troubles[each.name])
+        ):
+            rested = self._rests_until.get(worker.name, now) <= now and worker.name not in self.called
+            if len(new) < count and rested and self._domain(worker) not in taken:
+                self.called[worker.name] = Leader(worker, now)
+                taken.add(self._domain(worker))
+                new.append(worker.name)
+        return new
+
+    def heard(self, name: str, said: Led, now: float) -> None:
+        leader = self.called[name]
+        leader.said = said
+        for accused in said.accused:
+            if leader.worker not in (accusers := self._accusers[accused]):
+                accusers.append(leader.worker)
+            if len(set(map(self._domain, accusers))) > 1:
+                self.quarantined.setdefault(accused, "sent a wrong product, as leaders on two machines found")
+        if said.trouble:
+            self._note_trouble(self.called.pop(name), now)
+        elif leader.verdict is not None:
+            self._judge(leader, now)
+
+    def forget(self, name: str) -> None:
+        """It has been quarantined or has left the pool, so its word no longer counts."""
+        self.called.pop(name, None)
+
+    @property
+    def disputed(self) -> bool:
+        return len({each.verdict for each in self.called.values()} - {None}) > 1
+
+    def _note_trouble(self, leader: Leader, now: float) -> None:
+        name, self.trouble = leader.worker.name, leader.said.trouble
+        self._troubles[name] += 1
+        self._rests_until[name] = now + REST_S * min(30, self._troubles[name])
+        self._errors[self._domain(leader.worker)] += leader.said.is_error
+        if sum(count >= FATAL_ERRORS for count in self._errors.values()) > 1:
+            self.failure = self.failure or self.trouble
+
+    def _judge(self, leader: Leader, now: float) -> None:
+        ended = [each for each in self.called.values() if each.verdict is not None]
+        agreed = [each for each in ended if each.verdict == leader.verdict]
+        if len({self._domain(each.worker) for each in agreed}) > 1:
+            for each in ended:
+                if each not in agreed:
+                    self.quarantined.setdefault(each.worker.name, "gave another answer than two machines did")
+            if leader.said.segments is None:
+                self.failure = leader.said.no_answer
+            else:
+                holders = tuple(each.worker.name for each in agreed)
+                decoded, repeated = any(e.said.decoded for e in agreed), any(e.said.repeated for e in agreed)
+                self.segments = [
+                    replace(each, holders=holders, decoded=decoded, repeated=repeated)
+                    for each in leader.said.segments
+                ]
+        elif len({each.verdict for each in ended}) > 2:
+            self.failure = "three machines gave three answers; this is a bug in kinmul, so please report it"
+        elif len(ended) == 1:
+            self._waited_s = PATIENCE_S + now - leader.called_at
+            self._impatient_at = now + self._waited_s
