@@ -21,7 +21,11 @@ def tiled(entries, height, width):
 
     outline = SimpleNamespace(symmetric=False)
     return SimpleNamespace(
-        shape=entries.shape, tile_shape=(height, width), outline=outline, each_block=each_block
+        shape=entries.shape,
+        tile_shape=(height, width),
+        outline=outline,
+        each_block=each_block,
+        _each_block_in_order=each_block,
     )
 
 

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import httpx
-import msgspec
 import numpy as np
 import pytest
 
@@ -19,7 +18,7 @@ from kinmul.gateway import signing
 from kinmul.gateway.server import AT_ONCE_PER_USER
 from kinmul.ledger import Ledger
 from kinmul.ledger.connect import short_connection
-from kinmul.protocol.bundles import MOST_TILES
+from kinmul.protocol.bundles import MOST_TILES, unpack
 from kinmul.protocol.segments import EMPTY_TILE_DIGEST
 from kinmul.store.client import Store
 from tests import matrices
@@ -147,7 +146,7 @@ def test_a_url_opens_one_tile_and_nothing_else(cluster, cohorts):
     for asked, wider in ({"chunks": [0]}, "0.0,1.1?"), ({"start": 0, "stop": 1}, "0/2?"):
         [bundle] = Caller(cluster).ask("POST", f"/jobs/{job.id}/bundle-urls", **asked)["bundles"]
         signed = bundle["urls"][0]
-        parts = msgspec.msgpack.decode(get(signed).content)
+        parts = unpack(get(signed).content)
         assert {number: digest(data) for number, data in parts.items()} == {0: bundle["digests"][0]}
         for changed in signed.replace(job.id, other.id), re.sub(r"0.[01]\?", wider, signed):
             assert get(changed).status_code == 403, changed

@@ -190,7 +190,8 @@ def poorly_called(calls: NDArray[np.void], markers: int, threshold: float | None
     Such a sample lacks at least half of its calls, so a cohort of few markers is not rejected as a whole.
     """
     kinship = min(max(threshold or 0, THIRD_DEGREE), DUPLICATE)
-    return np.unique(calls[(2 * calls["called"] <= markers) & (calls["het"] * kinship**2 < SUPPORT)])
+    poor = calls[(2 * calls["called"] <= markers) & (calls["het"] * kinship**2 < SUPPORT)]
+    return np.unique(poor) if len(poor) else poor  # the first call of `unique` takes 30 ms
 
 
 def expand(data: bytes, *, within: bool, turned: bool) -> tuple[NDArray[np.void], NDArray[np.void]]:

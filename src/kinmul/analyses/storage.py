@@ -1,10 +1,19 @@
 """The stored form of a reduced tile: a dense array, or records that are laid out field by field."""
 
+from functools import cache
+from typing import Any
+
 import numpy as np
-from numcodecs import blosc
 from numpy.typing import NDArray
 
-blosc.use_threads = False  # callers bring their own threads, and the bytes must not depend on how many
+
+@cache
+def blosc() -> Any:
+    """Importing it takes a tenth of a command's start, so a client does that while its job runs."""
+    from numcodecs import blosc
+
+    blosc.use_threads = False  # callers bring their own threads, and the bytes must not depend on how many
+    return blosc
 
 
 def lay_out(reduced: NDArray[np.generic]) -> NDArray[np.generic]:
@@ -18,11 +27,11 @@ def lay_out(reduced: NDArray[np.generic]) -> NDArray[np.generic]:
 
 def compress(laid_out: NDArray[np.generic]) -> bytes:
     """Blosc lz4 with bitshuffle, so that a dense tile is a Zarr v3 chunk."""
-    return bytes(blosc.compress(laid_out, b"lz4", 5, blosc.BITSHUFFLE))
+    return bytes(blosc().compress(laid_out, b"lz4", 5, blosc().BITSHUFFLE))
 
 
 def expand(data: bytes | memoryview) -> bytes:
-    return bytes(blosc.decompress(data))
+    return bytes(blosc().decompress(data))
 
 
 def expanded_bytes(data: bytes) -> int:

@@ -4,14 +4,14 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
-import rich.progress
 import typer
-from rich.console import Console
 
+from kinmul.analyses import storage
 from kinmul.cli.messages import confirm as confirm
 from kinmul.cli.messages import print_json as print_json
 from kinmul.cli.messages import printable
 from kinmul.cli.messages import remark as remark
+from kinmul.cli.progress import ProgressLine
 from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.job import Job
 from kinmul.client.requests import Monitor
@@ -21,8 +21,6 @@ from kinmul.data.cohorts.source import Source, describe
 from kinmul.protocol import models
 
 INTERRUPTED = 130
-
-_console = Console(stderr=True)
 
 
 def print_facts(facts: Mapping[str, str]) -> None:
@@ -40,13 +38,12 @@ def print_rows(rows: Iterable[Sequence[object]]) -> None:
 @contextmanager
 def bar(doing: str) -> Iterator[Progress]:
     """Shows a progress bar, and yields the function that advances it."""
-    with _bars() as bars:
-        task = bars.add_task(doing, total=None, note="")
-        yield lambda done, total: bars.update(task, completed=done, total=total, note=f"{done}/{total}")
+    with ProgressLine(doing) as line:
+        yield lambda done, total: line.update(done, total, f"{done}/{total}")
 
 
 def spinner(doing: str) -> AbstractContextManager[object]:
-    return _console.status(doing)
+    return ProgressLine(doing, stays=False)
 
 
 class Terminal(Monitor):
@@ -69,8 +66,8 @@ class Terminal(Monitor):
 def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
     """Shows the job until it is done. Ctrl-C leaves it running."""
     try:
-        with _bars() as bars:
-            task = bars.add_task(f"job {job.id}", total=None, note="")
+        with ProgressLine(f"job {job.id}") as line:
+            storage.blosc()
 
             def show(info: models.JobInfo) -> None:
                 done, note = info.stripes_done, f"{info.stripes_done}/{info.stripes} stripes"
@@ -86,7 +83,7 @@ def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
                     note += f", waiting for {info.waiting_for}"
                 elif info.slow_because:
                     note += f"; slow because {info.slow_because}"
-                bars.update(task, completed=done, total=info.stripes, note=note)
+                line.update(done, info.stripes, note)
 
             job.wait(archived=archived, watch=show)
     except KeyboardInterrupt:
@@ -95,14 +92,3 @@ def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
             f"`kinmul fetch {job.id} --out FILE` or `kinmul cancel {job.id}`."
         )
         raise typer.Exit(INTERRUPTED) from None
-
-
-def _bars() -> rich.progress.Progress:
-    return rich.progress.Progress(
-        rich.progress.TextColumn("{task.description}", markup=False),
-        rich.progress.BarColumn(bar_width=24),
-        rich.progress.TimeElapsedColumn(),
-        rich.progress.TextColumn("{task.fields[note]}", markup=False),
-        console=_console,
-        redirect_stdout=False,
-    )

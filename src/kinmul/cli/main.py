@@ -116,6 +116,7 @@ def _tune_for_one_command() -> None:
     gc.set_threshold(500_000)  # or it goes through all the modules and labels again and again
     atexit.register(gc.freeze)
     sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]  # its own command line
+    os.environ.setdefault("PYDANTIC_DISABLE_PLUGINS", "1")  # or it reads every package's entry points
     # Fresh memory takes longer than any work that is done in it, so freed memory is kept for the next chunk.
     os.environ.setdefault("NUMPY_MADVISE_HUGEPAGE", "0")
     if sys.platform == "linux" and (mallopt := getattr(ctypes.CDLL(None), "mallopt", None)):

@@ -2,11 +2,9 @@
 
 from collections.abc import Mapping
 
-import msgspec
-
 from kinmul.gateway.reading import Reader, Wanted
 from kinmul.ledger.records.segments import Segments
-from kinmul.protocol.bundles import BUNDLE_BYTES
+from kinmul.protocol.bundles import BUNDLE_BYTES, pack
 
 ROUTES = "/tables/{table}/bundle/{tiles}", "/tables/{table}/bundle/{start}/{stop}"
 WAIT_S = 0.5  # for silent holders. The reader then asks for each lacking tile, and learns the cause
@@ -22,4 +20,4 @@ async def read(segments: Segments, reader: Reader, path: Mapping[str, str]) -> b
         small = await segments.between(path["table"], int(path["start"]), int(path["stop"]), BUNDLE_BYTES)
         wanted = {each.tile: Wanted(each) for each in small}
     outcomes = zip(wanted, await reader.read(list(wanted.values()), WAIT_S), strict=True)
-    return msgspec.msgpack.encode({number: data for number, data in outcomes if isinstance(data, bytes)})
+    return pack({number: data for number, data in outcomes if isinstance(data, bytes)})

@@ -2,15 +2,14 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 import time
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
-from functools import cached_property
+from collections.abc import Hashable, Iterable, Sequence
 from http import HTTPStatus
-
-import msgspec
+from typing import cast
 
 from kinmul.config import MIB, Config
 from kinmul.data.chunks import digest
@@ -18,7 +17,7 @@ from kinmul.errors import Corrupt, Unavailable
 from kinmul.ledger.records.segments import Segments, StoredSegment
 from kinmul.net import http, tls
 from kinmul.net.policy import Attempt, Declined, Policy
-from kinmul.protocol.segments import EMPTY_TILE, Part
+from kinmul.protocol.segments import EMPTY_TILE
 from kinmul.store import keys
 from kinmul.store.client import Mismatch, Missing, Store
 
@@ -27,18 +26,20 @@ SILENT_S = 1.0  # after which the ledger is asked again where the segment lies
 LOOK_AGAIN_S = 0.1
 PARTS_PER_REQUEST = 64  # to a holder. Their names must fit the request's first line
 GAP_BYTES = MIB // 2  # between two parts of an object, which take less time to read than a request does
+THREADED_BYTES = MIB // 4  # parts that are larger, on average, are hashed beside the event loop
 AT_ONCE = 32  # requests for one reader
 
 Outcome = bytes | Corrupt | Unavailable
 
 
-class Wanted(msgspec.Struct, frozen=True, dict=True):
-    segment: StoredSegment
-    tile: int | None = None  # or all of it
+class Wanted:
+    """One tile of a segment, or all of it."""
 
-    @cached_property
-    def part(self) -> Part:
-        return self.segment.whole if self.tile is None else self.segment.part_of(self.tile)
+    __slots__ = "part", "segment", "tile"
+
+    def __init__(self, segment: StoredSegment, tile: int | None = None) -> None:
+        self.segment, self.tile = segment, tile
+        self.part = segment.whole if tile is None else segment.part_of(tile)
 
 
 class Reader:
@@ -91,13 +92,13 @@ class Reader:
         return outcomes
 
     async def _from_store(self, wanted: Sequence[Wanted]) -> list[Outcome]:
+        """`wanted` are in the order of one object."""
         key = keys.table_tile(wanted[0].segment.table_id, wanted[0].segment.object)
-        parts = [each.part._replace(start=each.segment.start + each.part.start) for each in wanted]
-        first, end = min(part.start for part in parts), max(part.start + part.size for part in parts)
-        data = await self._store.get_range(key, first, end)
-        found = [data[part.start - first : part.start - first + part.size] for part in parts]
+        starts = [each.segment.start + each.part.start for each in wanted]
+        data = await self._store.get_range(key, first := starts[0], starts[-1] + wanted[-1].part.size)
+        found = await _checked(data, [start - first for start in starts], wanted)
         rotten = Mismatch(f"the store has {key}, but it fails its hash")
-        return [each if await _is(part, each) else rotten for part, each in zip(parts, found, strict=True)]
+        return [rotten if each is None else each for each in found]
 
     async def _from_holders(self, wanted: Sequence[Wanted]) -> list[Outcome]:
         segment = wanted[0].segment
@@ -105,13 +106,11 @@ class Reader:
 
         async def send(attempt: Attempt) -> list[Outcome]:
             reply = await self._workers.request(attempt, "GET", f"/segments/{segment.table_id}/{names}")
-            found, start = list[Outcome](), 0
-            for part in (each.part for each in wanted):
-                data, start = bytes(reply.body[start : start + part.size]), start + part.size
-                if reply.status != HTTPStatus.OK or not await _is(part, data):
-                    raise Declined("it has no sound copy")
-                found.append(data)
-            return found
+            starts = itertools.accumulate((each.part.size for each in wanted[:-1]), initial=0)
+            found = await _checked(bytes(reply.body), starts, wanted)
+            if reply.status != HTTPStatus.OK or None in found:
+                raise Declined("it has no sound copy")
+            return cast(list[Outcome], found)
 
         holders = random.sample(list(segment.holders.values()), len(segment.holders))
         with contextlib.suppress(Unavailable):
@@ -150,5 +149,12 @@ def _near_each_other(wanted: Sequence[Wanted], places: list[int]) -> list[list[i
     return runs
 
 
-async def _is(part: Part, data: bytes) -> bool:
-    return part.digest == (await asyncio.to_thread(digest, data) if len(data) > MIB else digest(data))
+async def _checked(data: bytes, starts: Iterable[int], wanted: Sequence[Wanted]) -> list[bytes | None]:
+    """The parts that begin there, and None for each that lacks its digest."""
+
+    def check() -> list[bytes | None]:
+        parts = zip(starts, (each.part for each in wanted), strict=True)
+        found = ((data[start : start + part.size], part.digest) for start, part in parts)
+        return [each if digest(each) == wanted_digest else None for each, wanted_digest in found]
+
+    return await asyncio.to_thread(check) if len(data) > THREADED_BYTES * len(wanted) else check()

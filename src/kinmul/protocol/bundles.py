@@ -1,9 +1,11 @@
 """Bundles: many tiles of a table, or many whole segments, in one answer of a gateway.
 
 A coordinator signs a URL for exactly the parts of each bundle, and tells the reader their digests. The
-gateway answers with a MessagePack map from each part's number to its bytes, without those that it cannot read
-at once. journal/reading-by-bundles.md has the reasons.
+gateway's answer leaves out those that it cannot read at once. journal/reading-by-bundles.md has the reasons.
 """
+
+import struct
+from collections.abc import Mapping
 
 from pydantic import Field
 
@@ -39,3 +41,21 @@ class Listing(ResponseBody):
     parts: int  # in all those
     tiles: int  # that were found, with the empty ones
     streams: int | None = None  # how many bundles a download may fetch at once; it asks again every 2 s
+
+
+def pack(parts: Mapping[int, bytes]) -> bytes:
+    """Their count, their numbers and their sizes as little-endian uint32, and then their bytes."""
+    head = struct.pack(f"<{1 + 2 * len(parts)}I", len(parts), *parts, *map(len, parts.values()))
+    return b"".join([head, *parts.values()])  # which lets other threads run
+
+
+def unpack(data: bytes) -> dict[int, bytes]:
+    """Whatever it can make of `data`. The caller checks each part."""
+    count = int.from_bytes(data[:4], "little")
+    if (end := 4 + 8 * count) > len(data):
+        return {}
+    head = struct.unpack_from(f"<{2 * count}I", data, 4)
+    parts = {}
+    for number, size in zip(head[:count], head[count:], strict=True):
+        parts[number], end = data[end : end + size], end + size
+    return parts

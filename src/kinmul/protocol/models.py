@@ -144,13 +144,13 @@ Texts = Annotated[list[str], Field(fail_fast=True)]
 class RequestBody(BaseModel):
     """A request. A misspelt field is an error, not a silent default."""
 
-    model_config = ConfigDict(frozen=True, extra="forbid", allow_inf_nan=False)
+    model_config = ConfigDict(frozen=True, extra="forbid", allow_inf_nan=False, defer_build=True)
 
 
 class ResponseBody(BaseModel):
     """A response. Fields that a newer service adds are ignored."""
 
-    model_config = ConfigDict(frozen=True)
+    model_config = ConfigDict(frozen=True, defer_build=True)
 
 
 class Problem(ResponseBody):

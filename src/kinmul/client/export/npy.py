@@ -15,7 +15,8 @@ from kinmul.client.tiles.tiled import TiledMatrix
 from kinmul.client.transport.transfer import Progress
 from kinmul.data.threads import reserve
 
-MOST_BAND_BYTES = 128 << 20  # four bands may be in memory at once
+MOST_BAND_BYTES = 256 << 20  # three such bands may be in memory at once
+MOST_SYMMETRIC_BYTES = 768 << 20  # stored. A tile belongs to two bands, and waits in memory for the second
 _PAGE = 4096  # a write that passes the system's cache by must begin and end at a multiple of it
 
 Table = TiledMatrix[np.int32]
@@ -26,8 +27,8 @@ def write(table: Table, path: Path, progress: Progress | None) -> None:
     if hasattr(os, "posix_fallocate"):  # or else a disk that fills up would kill the process by SIGBUS
         with path.open("r+b") as file:
             os.posix_fallocate(file.fileno(), start, 4 * table.shape[0] * table.shape[1])
-    # A symmetric table's tile belongs to two bands, which are far apart.
-    in_bands = not table.outline.symmetric and 4 * table.tile_shape[0] * table.shape[1] <= MOST_BAND_BYTES
+    in_bands = 4 * table.tile_shape[0] * table.shape[1] <= MOST_BAND_BYTES
+    in_bands &= not table.outline.symmetric or table.outline.size_bytes <= MOST_SYMMETRIC_BYTES
     (_write_bands if in_bands else _write_tiles)(table, path, start, progress)
 
 
@@ -71,7 +72,7 @@ def _write_bands(table: Table, path: Path, start: int, progress: Progress | None
 
     with _open_uncached(path) as file, ThreadPoolExecutor(1) as writer:
         writing = writer.submit(lambda: None)
-        for full in filter(None, table.each_block(place, progress)):
+        for full in filter(None, table._each_block_in_order(place, progress)):
             writing.result()
             writing = writer.submit(write_band, *full)
         writing.result()

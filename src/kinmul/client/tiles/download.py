@@ -9,7 +9,6 @@ from itertools import chain
 
 import httpcore
 import httpx
-import msgspec
 
 from kinmul.client.tiles import manifests
 from kinmul.client.tiles.manifests import LACKS_TILES, READS
@@ -27,8 +26,6 @@ LOOK_S = 2.0
 
 # After each read from a socket, a thread queues for the interpreter. At 64 kB that is most of the time.
 httpcore.HTTP11Connection.READ_NUM_BYTES = max(httpcore.HTTP11Connection.READ_NUM_BYTES, 1 << 20)
-
-_decode = msgspec.msgpack.Decoder(dict[int, bytes]).decode
 
 Brought = list[tuple[int, bytes | None]]  # each part's number, and its bytes if they came and are sound
 
@@ -136,9 +133,7 @@ class Download:
         if time.monotonic() > self._renew_at:
             self._renew_at = math.inf
             self._list(bundles.Asked())  # only to renew this download's share
-        came: dict[int, bytes] = {}
-        with contextlib.suppress(msgspec.DecodeError):
-            came = _decode(self._get(bundle.urls)) if bundle.urls else {}
+        came = bundles.unpack(self._get(bundle.urls)) if bundle.urls else {}
         return [
             (number, came[number] if transfer.intact(came.get(number, b""), digest) else None)
             for number, digest in _parts(bundle)

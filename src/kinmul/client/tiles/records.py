@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses import storage
 
-PART_BYTES = 16 << 20  # expanded. Tiles of equal samples expand 200-fold
+PART_BYTES = 2 << 20  # expanded. Tiles of equal samples expand 200-fold
 _HEADER = 16  # Blosc's
 _IS_COPIED = 2  # among the flags in its third byte: the tile was too short to compress
 _FEW_RECORDS_BYTES = 4096  # a longer tile is quicker to expand by itself

@@ -28,6 +28,7 @@ R = TypeVar("R")
 
 AT_ONCE_S = 0.1  # any later read asks a coordinator again whether the user may still read
 BUNDLE_S = 4  # that a healthy service may take over a bundle of tiles
+MOST_THREADS = 16
 THREADED_TILE_BYTES = 256 << 10  # a smaller tile is used in less time than it takes to wake a thread
 SMALL_BYTES = 16 << 20  # a sparse answer of up to so many stored bytes is fetched only once
 
@@ -88,9 +89,9 @@ class Described:
     def id_columns(self) -> tuple[str, list[str], list[str]]:
         """The same as tab-separated text: the headings, and the fields of each row and of each column."""
         first, second = self.identities()
-        rows, columns = (
-            ["\t".join(ids) for ids in zip(*side.values(), strict=True)] for side in (first, second)
-        )
+        rows = columns = list(map("\t".join, zip(*first.values(), strict=True)))
+        if list(first.values()) != list(second.values()):
+            columns = list(map("\t".join, zip(*second.values(), strict=True)))
         return "\t".join([*first, *second]), rows, columns
 
 
@@ -127,9 +128,8 @@ class StoredResult(Described):
             use: Is called on several threads with a tile's number and its checked bytes.
             progress: Is called with the number of tiles read, and their total.
         """
-        tile_bytes = 4 * math.prod(self.outline.chunk_shape)
-        threads = threads_for(tile_bytes) if tile_bytes >= THREADED_TILE_BYTES else 0
-        for done, result in enumerate(in_order(lambda tile: use(*tile), self._stored(numbers), threads), 1):
+        results = in_order(lambda tile: use(*tile), self._stored(numbers), self._threads)
+        for done, result in enumerate(results, 1):
             if progress:
                 progress(done, len(numbers))
             yield result
@@ -151,16 +151,31 @@ class StoredResult(Described):
         download = Download(self._service, self.outline)
         segments: Iterable[bytes] = chain.from_iterable(download.segments(progress))
         if self._is_small:
-            segments = self._small_answer = self._small_answer or list(segments)
+            segments = self._small_answer or self._keeping_all(segments)
         expanded = records.parts(segments)
         return in_order(
-            lambda tiles: records.lists(tiles, *dtypes), expanded, threads_for(4 * records.PART_BYTES)
+            lambda tiles: records.lists(tiles, *dtypes),
+            expanded,
+            0 if self._is_small else threads_for(8 * records.PART_BYTES),
         )
 
     @property
     def _is_small(self) -> bool:
         """Whether all of its stored bytes may be held in memory."""
         return self.outline.size_bytes <= SMALL_BYTES
+
+    @property
+    def _threads(self) -> int:
+        """That expand tiles. Each holds one, and more threads than these only queue for the interpreter."""
+        tile_bytes = 4 * math.prod(self.outline.chunk_shape)
+        return min(MOST_THREADS, threads_for(tile_bytes)) if tile_bytes >= THREADED_TILE_BYTES else 0
+
+    def _keeping_all(self, segments: Iterable[bytes]) -> Iterator[bytes]:
+        kept = []
+        for segment in segments:
+            kept.append(segment)
+            yield segment
+        self._small_answer = kept
 
     def _stored(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
         asked = iter(numbers)

@@ -3,7 +3,7 @@
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import product
+from itertools import count, product
 from typing import Generic, Self, TypeVar, overload
 
 import numpy as np
@@ -13,6 +13,7 @@ from kinmul.client.tiles.indexing import EntryIndex, TableIndex, by_band, split_
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.threads import in_order
 from kinmul.protocol import models
 
 R = TypeVar("R")
@@ -99,6 +100,29 @@ class TiledMatrix(StoredResult, Generic[S]):
         return self._visit(
             self.bands, lambda at, entries: use(at[0] * height, at[1] * width, entries), progress
         )
+
+    def _each_block_in_order(
+        self, use: Callable[[int, int, NDArray[S]], R], progress: Progress | None
+    ) -> Iterator[R]:
+        """As `each_block`, row by row. Up to half of a symmetric table's stored bytes wait in memory."""
+        places, (height, width) = self.places(self.bands), self.tile_shape
+        fetched, waiting = self._stored(list(places)), dict[int, bytes]()
+
+        def tiles() -> Iterator[tuple[Bands, bytes]]:
+            for bands in self.bands:
+                number = self.locate(bands)[0]
+                if bands == places[number][0]:
+                    waiting[number] = next(fetched)[1]
+                    if progress:
+                        progress(next(counted), len(places))
+                yield bands, waiting.pop(number) if bands == places[number][-1] else waiting[number]
+
+        def serve(tile: tuple[Bands, bytes]) -> R:
+            bands, data = tile
+            return use(bands[0] * height, bands[1] * width, self._orient(bands, self._expand(data)))
+
+        counted = count(1)
+        return in_order(serve, tiles(), self._threads)
 
     def _expand(self, data: bytes) -> NDArray[S]:
         """The entries of a stored tile."""

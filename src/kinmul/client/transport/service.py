@@ -4,6 +4,7 @@ import math
 import os
 import random
 import ssl
+import threading
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -257,8 +258,21 @@ def _http(trust: ssl.SSLContext) -> httpx.Client:
     return ChallengingClient(allow_proxy=True, verify=trust, timeout=SILENCE_S, limits=limits)
 
 
+class _Trust(ssl.SSLContext):
+    """Trusts the system's authorities too. It reads them for its first connection, since that takes 30 ms."""
+
+    _reading, _has_read = threading.Lock(), False
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        with self._reading:
+            if not self._has_read:
+                self.load_default_certs()
+                self._has_read = True
+        return super().wrap_socket(*arguments, **options)
+
+
 def _trust(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
-    context = ssl.create_default_context()  # an operator's own S3 may have a public certificate
+    context = _Trust(ssl.PROTOCOL_TLS_CLIENT)
     if ca:
         try:
             context.load_verify_locations(ca)

@@ -87,7 +87,8 @@ def with_tiles(table: str) -> str:
             AND NOT tile = ANY (%(tiles)s::int[])
             AND CASE WHEN cardinality(%(tiles)s::int[]) <= {FEW_TILES} THEN following && %(tiles)s::int[]
                 ELSE true = ANY (
-                    SELECT other IN (SELECT unnest(%(tiles)s::int[])) FROM unnest(following) AS other) END)"""
+                    SELECT other IN (SELECT unnest(%(tiles)s::int[])) FROM unnest(following) AS other) END
+        LIMIT cardinality(%(tiles)s::int[]))"""
 
 
 def by_tile(segments: Sequence[StoredSegment], tiles: Collection[int]) -> dict[int, StoredSegment]:
