@@ -164,18 +164,15 @@ def test_ctrl_c_detaches_and_the_job_carries_on(cluster, kinmul, tmp_path):
     command = [*KINMUL, "multiply", cohort.id, "--out", "t.npy", "-p", "2", "-q", "2", "--workers", "4"]
     env = os.environ | cluster.env | {"TTY_COMPATIBLE": "1", "TERM": "xterm", "COLUMNS": "200"}
     screen = tmp_path / "screen"
-    cluster.workers[0].freeze()
-    try:
-        with (
-            screen.open("w") as stderr,
-            subprocess.Popen(command, env=env, stderr=stderr, preexec_fn=hear_sigint) as process,
-        ):
-            try:
-                wait_until(lambda: "job " in screen.read_text(), "the job's progress bar")
-            finally:
-                process.send_signal(signal.SIGINT)
-    finally:
-        cluster.workers[0].thaw()
+    with (
+        cluster.holding(),
+        screen.open("w") as stderr,
+        subprocess.Popen(command, env=env, stderr=stderr, preexec_fn=hear_sigint) as process,
+    ):
+        try:
+            wait_until(lambda: "job " in screen.read_text(), "the job's progress bar")
+        finally:
+            process.send_signal(signal.SIGINT)
     job = client.jobs()[0]
     assert process.returncode == 130 and f"kinmul fetch {job.id}" in screen.read_text()
     assert not (tmp_path / "t.npy").exists()

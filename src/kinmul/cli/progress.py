@@ -50,6 +50,7 @@ class ProgressLine:
             transient=True,
         ) as bars:
             task = bars.add_task(self._doing, total=None, note="")
-            while not self._ended.wait(0.1):
+            while not self._ended.is_set():
                 done, total, note = self._state
                 bars.update(task, completed=done, total=total, note=note, refresh=True)
+                self._ended.wait(0.1)
