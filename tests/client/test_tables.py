@@ -1,3 +1,4 @@
+import json
 import multiprocessing
 import os
 import pickle
@@ -7,6 +8,7 @@ import dask.array
 import msgspec
 import numpy as np
 import pytest
+import xarray
 import zarr
 
 import kinmul
@@ -86,6 +88,22 @@ def test_a_saved_table_opens_without_kinmul(product, name, tmp_path):
     saved = np.load(tmp_path / name) if name == "table.npy" else zarr.open(tmp_path / name)[:]
     assert np.array_equal(saved, expected)
     assert {path.name for path in tmp_path.iterdir()} - {"table.npy.json"} == {name}
+
+
+@pytest.mark.filterwarnings("error")
+def test_xarray_opens_a_saved_table_with_its_ids_and_a_lost_chunk_shows(product, tmp_path):
+    job, expected = product
+    table, path = job.result(), tmp_path / "table.zarr"
+    table.save(path)
+    saved = xarray.open_zarr(path, zarr_format=2)
+    assert np.array_equal(saved["c"], expected) and np.array_equal(zarr.open(path)[:], expected)
+    assert (list(saved["row"].values), list(saved["column"].values)) == (
+        table.row_samples,
+        table.column_samples,
+    )
+    assert json.loads(saved.attrs["provenance"]) == table.provenance
+    (path / "c/0/0").unlink()
+    assert np.isnan(xarray.open_zarr(path, zarr_format=2)["c"][0, 0])
 
 
 def test_xarray_and_dask_read_it_lazily_by_sample_id(product):

@@ -9,7 +9,7 @@ import numpy as np
 
 from kinmul import disks
 from kinmul.analyses.storage import compress_tile, expand_tile
-from kinmul.client.export import npy
+from kinmul.client.export import npy, xarray_view
 from kinmul.client.export.destinations import ZARR_METADATA, check_destination, sidecar, together, whole
 from kinmul.client.tiles.tiled import Bands, TiledMatrix
 from kinmul.client.transport.transfer import Progress
@@ -83,4 +83,5 @@ def _save_zarr(table: Table, path: Path, progress: Progress | None) -> None:
     with whole(path) as draft:
         # Unlike those that fetch, these threads have ended before a failure removes the draft.
         list(in_order(write, table.each_tile(list(places), arrange, progress), WRITERS))
-        (draft / ZARR_METADATA).write_text(json.dumps(zarr_metadata(table), indent=1))
+        (draft / ZARR_METADATA).write_text(json.dumps(metadata := zarr_metadata(table), indent=1))
+        xarray_view.add(draft, metadata)
