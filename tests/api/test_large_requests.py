@@ -5,13 +5,15 @@ import json
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 
+from kinmul.client.cohorts.upload import upload
 from kinmul.coordinator.api import completion
-from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.user_limits import AT_ONCE, COSTLY_S, Turns
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused
-from kinmul.protocol import models
+from kinmul.protocol import label_limits, models
 from tests.api.caller import Caller, genotypes
 from tests.cluster import Cluster
 from tests.matrices import product
@@ -81,10 +83,18 @@ def test_real_labels_pass_in_and_out_and_are_compared(ann: Caller) -> None:
 
 
 def test_labels_too_large_for_the_ledger_are_refused(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(labels, "PACKED_BYTES", 1000)
+    monkeypatch.setattr(label_limits, "PACKED_BYTES", 1000)
     body = json.dumps({"digests": ["0" * 64], "labels": {"samples": [str(n**3) for n in range(1000)]}})
     with pytest.raises(Refused, match="the most is 1,000"):
         completion.read(body.encode(), 1000, 4)
+
+
+@pytest.mark.parametrize(("limit", "form"), [("PACKED_BYTES", "compressed"), ("LABELS_BYTES", "as JSON")])
+def test_the_client_refuses_them_before_it_sends_anything(monkeypatch, limit, form):
+    monkeypatch.setattr(label_limits, limit, 1000)
+    frame = pd.DataFrame(genotypes(0, 1000, 4), index=[str(n**3) for n in range(1000)])
+    with pytest.raises(Refused, match=f"bytes {form}, and the most is 1,000"):
+        upload(None, open_source(frame), name=None, shared=False, progress=None)
 
 
 def test_the_outline_of_a_completion_has_every_field_of_its_model() -> None:

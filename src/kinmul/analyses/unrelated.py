@@ -8,6 +8,7 @@ the set is never smaller than plink2's. journal/an-unrelated-set.md compares the
 import heapq
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import filterfalse
 
 Relatives = dict[int, set[int]]  # of each sample that has any
 
@@ -19,12 +20,12 @@ def choose(samples: int, related: Iterable[tuple[int, int]], without: Collection
         if first not in without and second not in without:
             graph[first].add(second)
             graph[second].add(first)
-    kept = set(range(samples)).difference(graph, without)
+    dropped = {*graph, *without}  # and not those that are kept, who may be millions
     for family in _families(graph):
-        kept |= max(
+        dropped -= max(
             keep_least_related(family, drop_most_related(family)), keep_least_related(family), key=len
         )
-    return sorted(kept)
+    return list(filterfalse(dropped.__contains__, range(samples)))
 
 
 def worse_duplicates(duplicates: Iterable[tuple[int, int]], called: Mapping[int, int]) -> set[int]:

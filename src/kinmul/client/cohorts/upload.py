@@ -19,7 +19,7 @@ from kinmul.data import chunks
 from kinmul.data.cohorts.chromosomes import needed_pedigree
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
-from kinmul.protocol import label_digests, models
+from kinmul.protocol import label_digests, label_limits, models
 
 FIRST_STREAMS, STREAMS = 8, 32  # a stream idles for a round trip and the store's own delay after each chunk
 HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
@@ -34,8 +34,9 @@ ANNOUNCED = 256  # chunks in one call
 def upload(
     service: ServiceConnection, source: Source, *, name: str | None, shared: bool, progress: Progress | None
 ) -> models.CohortInfo:
-    # Made first, so that a bad name is refused before any chunk is sent.
+    # Made first, so that a bad name or too many labels are refused before any chunk is sent.
     completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    label_limits.refuse_too_large(completion.labels)
     with _key(source, completion) as key:
         cohort = _Upload(service, source, key).run(completion, progress)
     return with_labels(service, cohort, completion.labels, is_own=True)

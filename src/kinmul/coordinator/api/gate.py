@@ -31,9 +31,9 @@ from kinmul.ledger.fairness import on_behalf_of
 from kinmul.net import proof
 from kinmul.net.proof import token_hash
 from kinmul.protocol import models
+from kinmul.protocol.label_limits import LABELS_BYTES
 
 BODY_BYTES = MIB // 16
-LABELS_BYTES = 128 * MIB  # the body that completes an upload: about three million markers
 CHOICE_BYTES = 4 * MIB  # a body that chooses samples or markers of a stored cohort
 BODY_DEADLINE_S = 120
 REQUESTS_PER_USER = 2048

@@ -36,6 +36,8 @@ Answers = dict[bytes, list[Member]]  # who has given each
 
 COUNTED_ROWS = 2048  # in one request to a worker, whose answer is then a 32nd of the size of what it reads
 FEWEST_COUNTED_ROWS = 512  # and then an eighth
+# Short rows go in greater numbers, up to this many bytes, or the call would cost more than the count.
+COUNTED_BYTES, MOST_COUNTED_ROWS = 24 << 20, 1 << 15
 # An answer has 16 bytes a marker. It shares the connection to a driver, and its heartbeat, with all jobs.
 COUNTED_MARKERS = 1 << 20  # in one request to a worker
 ANSWERS_BYTES = 256 << 20  # that one count may have under way
@@ -233,8 +235,9 @@ def refuse_too_many_markers(cohort: CohortFacts) -> None:
 
 
 def _counted_rows(rows: int, markers: int, workers: int) -> int:
-    """For one request: whole chunks, and so few that every worker gets some, within the two limits."""
-    share = min(COUNTED_ROWS, max(FEWEST_COUNTED_ROWS, rows // max(1, min(TASKS_PER_USER, workers))))
+    """For one request: whole chunks, and so few that every worker gets some, within the limits."""
+    most = min(MOST_COUNTED_ROWS, max(COUNTED_ROWS, COUNTED_BYTES // chunks.row_bytes(markers)))
+    share = min(most, max(FEWEST_COUNTED_ROWS, rows // max(1, min(TASKS_PER_USER, workers))))
     return -(-share // chunks.chunk_rows(markers)) * chunks.chunk_rows(markers)
 
 

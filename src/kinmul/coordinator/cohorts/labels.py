@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping, Sized
 from itertools import repeat
 from typing import Any
 
+import msgspec
 from pydantic_core import PydanticSerializationError
 
 from kinmul.config import MIB
@@ -24,11 +25,9 @@ from kinmul.data.labels import (
 )
 from kinmul.errors import Refused
 from kinmul.ledger.records.cohorts import PackedLabels
-from kinmul.protocol import label_digests, models
+from kinmul.protocol import label_digests, label_limits, models
 
 NOTES_BYTES = MIB  # of the alignment report and the file names, which every manifest repeats
-# Compressed. They pass through the event loop on their way to and from the ledger.
-PACKED_BYTES = 32 * MIB
 
 # What stands in for a list that one of two cohorts lacks, in the order of `Marker`'s fields.
 _BLANKS = {
@@ -38,6 +37,10 @@ _BLANKS = {
     "counted": UNKNOWN_ALLELE,
     "other": UNKNOWN_ALLELE,
 }
+
+
+class _Notes(msgspec.Struct):
+    steps: list[dict[str, Any]] = []
 
 
 def pack(labels: models.Labels, samples: int, markers: int) -> PackedLabels:
@@ -55,13 +58,11 @@ def pack(labels: models.Labels, samples: int, markers: int) -> PackedLabels:
     if notes > NOTES_BYTES or _depth(labels.alignment) > 16:
         raise notes_too_large()
     digests = label_digests.of_labels(labels, of_markers)
-    packed = PackedLabels(digests, zlib.compress(of_samples, 1), zlib.compress(of_markers, 1))
-    if (size := len(packed.sample_labels) + len(packed.marker_labels)) > PACKED_BYTES:
-        raise Refused(
-            "bad-input",
-            f"the sample IDs and markers take {size:,} bytes compressed, and the most is {PACKED_BYTES:,}; "
-            "use fewer markers, or shorter names",
-        )
+    packed = PackedLabels(
+        digests, *(zlib.compress(each, label_limits.LEVEL) for each in (of_samples, of_markers))
+    )
+    size = len(packed.sample_labels) + len(packed.marker_labels)
+    label_limits.refuse_above(label_limits.PACKED_BYTES, size, "compressed")
     return packed
 
 
@@ -76,13 +77,12 @@ def json_bytes(*compressed: bytes) -> int:
     return sum(len(zlib.decompressobj().decompress(each, INLINE_BYTES + 1)) for each in compressed)
 
 
-def without_markers(sample_labels: bytes) -> models.Labels:
-    return models.Labels.model_validate_json(zlib.decompress(sample_labels))
-
-
 def as_json(packed: PackedLabels) -> bytes:
-    whole = without_markers(packed.sample_labels).model_copy(update={"markers": _markers(packed)})
-    return whole.model_dump_json().encode()
+    """Joins the two parts as text, so that no ID becomes an object."""
+    fields = msgspec.json.decode(zlib.decompress(packed.sample_labels), type=dict[str, msgspec.Raw])
+    markers = msgspec.Raw(zlib.decompress(packed.marker_labels))
+    blank = models.Labels().model_dump()  # for the fields that the first versions did not store
+    return msgspec.json.encode(blank | fields | {"markers": markers})
 
 
 def differences(a: PackedLabels, b: PackedLabels) -> str | None:
@@ -122,7 +122,10 @@ def not_autosomal(packed: PackedLabels) -> int:
 
 
 def _steps(packed: PackedLabels) -> list[Step]:
-    return [Step(**dict(step)) for step in without_markers(packed.sample_labels).steps]
+    """Skips the IDs, which may be millions."""
+    return [
+        Step(**step) for step in msgspec.json.decode(zlib.decompress(packed.sample_labels), type=_Notes).steps
+    ]
 
 
 def _markers(packed: PackedLabels) -> models.Markers:
