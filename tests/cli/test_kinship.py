@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import tarfile
+from collections import Counter
 from pathlib import Path
 
 import bed_reader
@@ -101,6 +102,27 @@ def test_a_minimum_keeps_just_the_relatives_among_many_tiles(run, code):
     run(f"kinship a --min 0.177 --no-reuse --out a.kin0 {code}")
     assert read_kin0("a.kin0") == count_directly(data, data, relatives)
     assert kinmul.verify("a.kin0", "a.bed").pairs == len(relatives)
+
+
+def test_it_ends_with_the_degrees_contaminated_samples_and_swaps(run, cluster):
+    data = study(60, 9000)
+    data.calls[7] = data.calls[8]
+    data.calls[20, data.calls[20] != data.calls[21]] = 1
+    write(data, Path("a.bed"))
+    said = run("kinship a.bed --min 0.0442 -o a.kin0").stderr
+    lines = [line.split("\t") for line in Path("a.kin0").read_text().splitlines()[1:]]
+    review = json.loads(Path("a.kin0.json").read_text())["review"]
+    assert review["degrees"] == Counter(line[-1] for line in lines) and "by degree: duplicate 1, " in said
+    assert f"implausibly many relatives (1): s20 ({sum('s20' in line for line in lines)})." in said
+    assert "or identical twins (1): s7 = s8." in said
+
+    again = data.take([0, 1, 2, 3])
+    again.samples[1:3] = "s2", "s1"
+    write(again, Path("b.vcf"))
+    said = run("kinship b.vcf a.bed --min 0.177 -o b.kin0").stderr
+    assert "(2): s2 = s1, s1 = s2." in said and "two people (2 of the 4 that occur twice): s2, s1." in said
+    review = kinmul.kinship("a.bed", "b.vcf", min=0.177, client=cluster.connect()).review()
+    assert [(one.row, other.row) for one, other in review.one_id_two_people] == [(1, 2), (2, 1)]
 
 
 def test_missing_calls_and_mismatched_markers_are_refused_and_nothing_is_written(run):

@@ -14,7 +14,7 @@ from kinmul.client.export.destinations import check_apart, check_text, sidecar
 from kinmul.client.export.kin0 import check_unrelated, save
 from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_kinship
-from kinmul.client.results.pairs import Pairs, describe_poorly_called, unrelated_rows
+from kinmul.client.results.pairs import Pairs, describe_poorly_called, reviewer_of, unrelated_rows
 from kinmul.data.cohorts.reading import Reading
 
 _OUT = typer.Option("--out", "-o", help="The .kin0 file to write. Its provenance goes to FILE.json.")
@@ -70,8 +70,8 @@ def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | Non
     lists = {unrelated: unrelated_rows(pairs, pairs.cutoff())} if unrelated else {}
     poor = pairs.poorly_called()
     with bar(f"fetch {out.name}") as progress:
-        count = save(pairs, pairs.tiles(progress), out, poor, lists)
-    answer = {**job.info.model_dump(), "out": out, "pairs": count, "poorly_called": poor}
+        count, review = save(pairs, pairs.tiles(progress), out, poor, reviewer_of(pairs), lists)
+    answer = {**job.info.model_dump(), "out": out, "pairs": count, "poorly_called": poor, "review": review}
     told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, exact and checked."
     if unrelated:
         answer["unrelated"] = kept = len(lists[unrelated])
@@ -79,4 +79,4 @@ def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | Non
         told += f"with no pair above {pairs.cutoff():g}."
     if poor:
         told += f"\n{describe_poorly_called(poor)}"
-    confirm(told, answer, json)
+    confirm(f"{told}\n{review}".rstrip(), answer, json)

@@ -2,12 +2,14 @@
 
 import json
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import asdict
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import PAIR, degrees, six_digits
+from kinmul.analyses.review import Review, Reviewer
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
 from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import Described
@@ -23,9 +25,10 @@ def save(
     tiles: Iterable[NDArray[np.void]],
     path: Path,
     poorly_called: Sequence[PoorlyCalled],
+    reviewer: Reviewer,
     lists: Mapping[Path, list[int]] = {},
-) -> int:
-    """Writes the pairs, with their provenance and any `lists` of samples. Returns the number of pairs."""
+) -> tuple[int, Review]:
+    """Writes the pairs, with their provenance and any `lists` of samples. Returns their number and review."""
     for each in (path, *lists):
         check_text(each)
     count = 0
@@ -33,13 +36,19 @@ def save(
         for other, samples in zip(others, lists.values(), strict=True):
             with open_text(other) as listed:
                 listed.writelines(_sample_lines(pairs, samples))
-        for many, part in text(pairs, tiles):
+        for many, part in text(pairs, reviewer.watch(tiles)):
             count += many
             file.write(part)
         named = [each.model_dump() for each in poorly_called]
-        told = {"pairs": count, "poorly_called": named, "provenance": pairs.provenance}
+        review = reviewer.review(poorly_called)
+        told = {
+            "pairs": count,
+            "poorly_called": named,
+            "review": asdict(review),
+            "provenance": pairs.provenance,
+        }
         notes.write_text(json.dumps(told, indent=1))
-    return count
+    return count, review
 
 
 def text(pairs: Described, tiles: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, str]]:
@@ -71,9 +80,10 @@ def save_samples(pairs: Described, rows: list[int], path: Path) -> int:
 def _sample_lines(pairs: Described, rows: list[int]) -> Iterator[str]:
     ids = pairs.identities()[0]
     families = ids.get("FID1") or ["0"] * pairs.shape[0]
-    named, kept = list(zip(families, ids["IID1"], strict=True)), set(rows)
-    dropped = {each for row, each in enumerate(named) if row not in kept}
-    if shared := dropped.intersection(named[row] for row in rows):
+    left_out = np.ones(len(families), bool)
+    left_out[rows] = False
+    dropped = {(families[row], ids["IID1"][row]) for row in np.flatnonzero(left_out).tolist()}
+    if shared := dropped.intersection((families[row], ids["IID1"][row]) for row in rows):
         raise Refused(
             "bad-input",
             f"the unrelated set cannot be listed by ID: {min(shared)[1]!r} means a sample in it and one that "

@@ -14,11 +14,13 @@ from numpy.typing import NDArray
 
 from kinmul.analyses import kinship, unrelated
 from kinmul.analyses.kinship import CALLS, THIRD_DEGREE, coefficients, degrees
+from kinmul.analyses.review import Review, Reviewer
 from kinmul.client import facts
 from kinmul.client.export import kin0
 from kinmul.client.tiles.manifests import stored_tiles
 from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.labels import SourceLabels
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
@@ -74,7 +76,7 @@ class Pairs(StoredResult):
             progress: Is called with the number of tiles read, and their total.
         """
         _warn(poor := self.poorly_called())
-        return kin0.save(self, self.tiles(progress), Path(path), poor)
+        return kin0.save(self, self.tiles(progress), Path(path), poor, reviewer_of(self))[0]
 
     def poorly_called(self, threshold: float | None = None) -> list[PoorlyCalled]:
         """The samples that have too few calls to be told from a relative at the threshold.
@@ -85,6 +87,13 @@ class Pairs(StoredResult):
             threshold: By default the job's minimum, or 0.0442 if it had none.
         """
         return poorly_called(self, self._edge_calls, self.outline.minimum if threshold is None else threshold)
+
+    def review(self) -> Review:
+        """Counts the pairs by degree, and finds samples with implausibly many relatives and likely swaps."""
+        reviewer = reviewer_of(self)
+        for pairs in self:
+            reviewer.add(pairs)
+        return reviewer.review(self.poorly_called())
 
     def unrelated(self, threshold: float | None = None) -> list[int]:
         """The row numbers of a large set of samples in which no pair's kinship is above the threshold.
@@ -163,6 +172,15 @@ def poorly_called(
         fid, iid = families[row] if families else None, samples[row] if samples else str(row)
         named.append(PoorlyCalled(cohort=side + 1, row=row, fid=fid, iid=iid, calls=called))
     return named
+
+
+def reviewer_of(pairs: Described) -> Reviewer:
+    ids = pairs.labelled
+    sides = (
+        SourceLabels(ids.row_samples, ids.row_families),
+        SourceLabels(ids.column_samples, ids.column_families),
+    )
+    return Reviewer(sides[: 1 if ids.within else 2], pairs.shape, ids.minimum)
 
 
 def unrelated_rows(pairs: Pairs, threshold: float) -> list[int]:

@@ -1,0 +1,172 @@
+"""What a list of pairs says of a study: its degrees, samples with too many relatives, and likely swaps."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.kinship import DUPLICATE, THIRD_DEGREE, coefficients, degrees
+from kinmul.data.labels import SourceLabels
+
+LISTED = 10_000  # entries of each list. Identical samples could make millions
+_NAMED = 10  # in a sentence
+# A sample has implausibly many relatives from this number on, if that is also this many times the median of
+# those who have any. journal/quality-control.md has the figures.
+_MANY, _TIMES_USUAL = 20, 10
+_DEGREES = ("duplicate", "parent-child", "siblings", "second", "third", "unrelated", "unknown")
+
+
+class Placed(Protocol):
+    @property
+    def cohort(self) -> int: ...
+
+    @property
+    def row(self) -> int: ...
+
+
+@dataclass(frozen=True)
+class Sample:
+    cohort: int  # 1 or 2
+    row: int
+    fid: str | None
+    iid: str
+
+
+@dataclass(frozen=True)
+class Review:
+    """What stands out among a job's pairs. Printing it gives a few sentences. A list has at most 10,000."""
+
+    degrees: dict[str, int]  # the number of pairs of each
+    many_relatives: list[tuple[Sample, int]]  # with their numbers, most first
+    one_person_two_ids: list[tuple[Sample, Sample]]  # or identical twins
+    one_id_two_people: list[tuple[Sample, Sample]]
+    shared_ids: int  # the pairs of samples that have the same ID and enough calls to be compared
+
+    def __str__(self) -> str:
+        counts = ", ".join(f"{degree} {count:,}" for degree, count in self.degrees.items())
+        lines = [f"Pairs by degree: {counts}."] if counts else []
+        if many := [f"{each.iid} ({count:,})" for each, count in self.many_relatives]:
+            lines.append(
+                f"Samples with implausibly many relatives ({_count(many)}): {_some(many)}. Contamination "
+                "does that, and so does mixed ancestry; see `kinmul qc` and --remove."
+            )
+        if same := [" = ".join(_names(*pair)) for pair in self.one_person_two_ids]:
+            lines.append(f"Two IDs that are one person, or identical twins ({_count(same)}): {_some(same)}.")
+        if swapped := [one.iid for one, _ in self.one_id_two_people]:
+            lines.append(
+                f"IDs that are two people ({_count(swapped)} of the {self.shared_ids:,} that occur twice): "
+                f"{_some(swapped)}. Their samples may have been swapped."
+            )
+        return "\n".join(lines)
+
+
+class Reviewer:
+    """Looks at PAIR records as they pass, in memory that follows the samples and not the pairs."""
+
+    def __init__(self, sides: Sequence[SourceLabels], shape: tuple[int, int], minimum: float | None) -> None:
+        """`sides` has one cohort if the pairs lie within it."""
+        self._sides, self._degrees = sides, Counter[str]()
+        self._relatives = [np.zeros(count, np.int64) for count in shape[: len(sides)]]
+        self._namesakes = _namesakes(sides)
+        # The list tells that two samples are not one person only if it would have had them otherwise.
+        self._lists_duplicates = minimum is None or minimum <= DUPLICATE
+        self._confirmed: set[tuple[int, int]] = set()
+        self._duplicates: list[tuple[int, int]] = []
+
+    def watch(self, parts: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
+        for pairs in parts:
+            self.add(pairs)
+            yield pairs
+
+    def add(self, pairs: NDArray[np.void]) -> None:
+        named, values = np.array(degrees(pairs), object), coefficients(pairs)
+        self._degrees.update(named)
+        related = pairs[(values >= THIRD_DEGREE) & (named != "unknown")]
+        np.add.at(self._relatives[0], related["row"], 1)
+        np.add.at(self._relatives[-1], related["column"], 1)
+        alike = ~(values < DUPLICATE)
+        for pair, degree in zip(pairs[alike][["row", "column"]].tolist(), named[alike], strict=True):
+            if pair in self._namesakes:
+                self._confirmed.add(pair)
+            elif degree == "duplicate" and len(self._duplicates) < LISTED:
+                self._duplicates.append(pair)
+
+    def review(self, poorly_called: Iterable[Placed]) -> Review:
+        """A sample that is poorly called is not compared with its namesake."""
+        poor = {(each.cohort, each.row) for each in poorly_called}
+        judged = [
+            (row, column)
+            for row, column in (self._namesakes if self._lists_duplicates else ())
+            if (1, row) not in poor and (len(self._sides), column) not in poor
+        ]
+        many = [
+            (self._sample(side, row), int(counts[row]))
+            for side, counts in enumerate(self._relatives)
+            for row in _outstanding(counts)
+        ]
+        return Review(
+            {degree: self._degrees[degree] for degree in _DEGREES if self._degrees[degree]},
+            sorted(many, key=lambda each: -each[1])[:LISTED],
+            self._pairs(self._duplicates),
+            self._pairs(pair for pair in judged if pair not in self._confirmed),
+            len(judged),
+        )
+
+    def _pairs(self, pairs: Iterable[tuple[int, int]]) -> list[tuple[Sample, Sample]]:
+        last = len(self._sides) - 1
+        return [(self._sample(0, row), self._sample(last, column)) for row, column in sorted(pairs)[:LISTED]]
+
+    def _sample(self, side: int, row: int) -> Sample:
+        families, samples = self._sides[side].families, self._sides[side].samples
+        return Sample(
+            side + 1, row, families[row] if families else None, samples[row] if samples else str(row)
+        )
+
+
+def _outstanding(relatives: NDArray[np.int64]) -> list[int]:
+    if relatives.max() < _MANY:
+        return []
+    least = max(_MANY, _TIMES_USUAL * float(np.median(relatives[relatives > 0])))
+    rows = np.flatnonzero(relatives >= least)
+    return list(map(int, rows[np.argsort(-relatives[rows], kind="stable")][:LISTED]))
+
+
+def _namesakes(sides: Sequence[SourceLabels]) -> set[tuple[int, int]]:
+    """The pairs that have the same ID. The FID is part of it only where an IID does not tell samples apart.
+
+    A sample is paired only with the first that has its ID, so that the pairs stay as few as the samples.
+    """
+    if not all(side.samples for side in sides):
+        return set()
+    unique = all(len(set(side.samples or ())) == len(side.samples or ()) for side in sides)
+    if unique and len(sides) == 1:
+        return set()
+    by_family = not unique and any(side.families for side in sides)
+
+    def ids(side: SourceLabels) -> Iterable[object]:
+        samples = side.samples or []
+        return zip(side.families or ["0"] * len(samples), samples, strict=True) if by_family else samples
+
+    columns, wanted = defaultdict(list), set(ids(min(sides, key=lambda side: len(side.samples or ()))))
+    for column, each in enumerate(ids(sides[-1])):
+        if each in wanted:
+            columns[each].append(column)
+    pairs = {(row, column) for row, each in enumerate(ids(sides[0])) for column in columns.pop(each, ())}
+    return pairs if sides[1:] else {(row, column) for row, column in pairs if row != column}
+
+
+def _names(one: Sample, other: Sample) -> list[str]:
+    return [
+        f"{each.fid} {each.iid}" if one.iid == other.iid and each.fid else each.iid for each in (one, other)
+    ]
+
+
+def _count(listed: Sequence[str]) -> str:
+    return f"{len(listed):,}" + " or more" * (len(listed) == LISTED)
+
+
+def _some(listed: Sequence[str]) -> str:
+    return ", ".join(listed[:_NAMED]) + ", …" * (len(listed) > _NAMED)

@@ -1,0 +1,56 @@
+"""The review of a list of pairs raises no false alarm, and stays small."""
+
+import numpy as np
+import pytest
+
+from kinmul.analyses import review
+from kinmul.analyses.kinship import PAIR
+from kinmul.data.labels import SourceLabels
+
+# nsnp, hethet, ibs0, het1 and het2
+SAME, CHILD, FEW_CALLS = (9000, 3000, 0, 3000, 3000), (9000, 1500, 0, 3000, 3000), (9, 3, 0, 3, 3)
+
+
+def reviewed(sides, pairs, minimum=0.0442, poor=()):
+    shape = [len(side.samples) if side.samples else 100 for side in (sides[0], sides[-1])]
+    reviewer = review.Reviewer(sides, shape, minimum)
+    reviewer.add(np.array([(row, column, *counts) for row, column, counts in pairs], PAIR))
+    return reviewer.review(poor)
+
+
+def rows(pairs):
+    return [(one.row, other.row) for one, other in pairs]
+
+
+AB = SourceLabels(["a", "b"])
+
+
+@pytest.mark.parametrize(
+    ("pairs", "options", "expected"),
+    [
+        ([(0, 0, SAME), (1, 1, CHILD)], {}, [(1, 1)]),
+        ([(0, 0, SAME), (1, 1, FEW_CALLS)], {}, []),
+        ([(0, 0, SAME)], {"poor": [review.Sample(2, 1, None, "b")]}, []),
+        ([], {"minimum": 0.49}, []),
+    ],
+)
+def test_an_id_is_two_people_only_if_the_list_shows_it(pairs, options, expected):
+    found = reviewed([AB, AB], pairs, **options)
+    assert rows(found.one_id_two_people) == expected and not found.one_person_two_ids
+
+
+def test_families_tell_repeated_iids_apart_and_row_numbers_are_no_ids():
+    numbered = SourceLabels(["1", "1", "1"], ["f", "g", "f"])
+    found = reviewed([numbered], [(0, 1, SAME)])
+    assert (rows(found.one_id_two_people), rows(found.one_person_two_ids)) == ([(0, 2)], [(0, 1)])
+    assert "f 1 = g 1" in str(found)
+    assert not reviewed([SourceLabels(), SourceLabels()], []).one_id_two_people
+
+
+def test_in_a_herd_many_relatives_are_usual_and_lists_are_cut(monkeypatch):
+    monkeypatch.setattr(review, "LISTED", 30)
+    found = reviewed(
+        [SourceLabels()], [(row, column, SAME) for column in range(100) for row in range(column)]
+    )
+    assert (found.degrees, found.many_relatives) == ({"duplicate": 4950}, [])
+    assert len(found.one_person_two_ids) == 30 and "(30 or more)" in str(found)
