@@ -12,6 +12,7 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,8 +22,9 @@ import psutil
 
 import kinmul
 from kinmul.config import Config, Role, load
-from kinmul.engine import stock
+from kinmul.engine import placement, stock
 from kinmul.ops import configure
+from kinmul.ops.nodes.ray_node import Drivers, self_certified
 from kinmul.supervision import children, ports
 from kinmul.supervision.children import alive, send, tail
 from tests import health, logs, matrices, needs
@@ -151,7 +153,10 @@ class Node:
         """What will not heal by itself."""
         if not self.alive:
             return "dead"
-        if any(map(is_stopped, tree(self.process))):
+        # A node stops its own raylet once that has lost its head for good.
+        if any(
+            is_stopped(each) and Path(command_line(each)[0]).name != "raylet" for each in tree(self.process)
+        ):
             return "frozen"
         return f"running the drill {self.drill}" if self.drill else None
 
@@ -340,6 +345,8 @@ class Cluster:
         self._require_no_damage()
         for node in self.role("ledger") + self.role("store"):
             wait_until(node.ready.exists, f"{node.name} to be ready")
+        for node in self.workers:  # one that has lost its head is yet to restart its workers
+            wait_until(partial(self._has_joined, node), f"{node.name} to join a head")
         with self.connect() as client:
             wait_until(lambda: not self._unregistered(client), "each worker's process to be registered")
             for coordinator in range(len(self.role("coordinator"))):
@@ -351,6 +358,14 @@ class Cluster:
     def _require_no_damage(self) -> None:
         if damaged := [f"{node.name} is {damage}" for node in self.nodes if (damage := node.damage)]:
             raise AssertionError(", ".join(damaged))
+
+    def _has_joined(self, node: Node) -> bool:
+        config, words = self.config, (word for each in tree(node.process) for word in command_line(each))
+        offered = next((word for word in words if word.startswith("--resources=")), None)
+        start = offered and placement.start_of(next(iter(json.loads(offered.partition("=")[2]))))
+        heads = config.nodes_of("head")
+        drivers = Drivers(self_certified(config, heads[0]))
+        return bool(start) and any((told := drivers.status(head, start)) and told.has_node for head in heads)
 
     def _unregistered(self, client: kinmul.Client) -> list[str]:
         """A worker that was just restarted still counts as live, but under its old process."""

@@ -217,8 +217,13 @@ def test_a_coordinator_that_starts_while_there_is_no_head_finds_the_workers(clus
     cluster.wait_for_state("live")
     assert multiplies(cluster, p=1, q=3, workers=3)
     cluster["head-0"].restart()
-    for worker in cluster.workers:
-        comes_back(cluster, worker, before[worker.name])
+
+    def all_have_moved() -> bool:
+        assert sum(not ports.listens("127.0.0.1", each.ports[0]) for each in cluster.workers) <= 1
+        return not set(actors(cluster).values()) & set(before.values())
+
+    wait_until(all_have_moved, "the nodes to join the new head, one at a time")
+    cluster.wait_for_state("live")
     assert multiplies(cluster)
 
 

@@ -26,6 +26,7 @@ from kinmul.engine import messages, stock
 from kinmul.engine.actor import StartWorker, WorkerActor
 from kinmul.engine.messages import RosterChanges, Status, encode
 from kinmul.engine.placement import Placement, RayNode, placements, start_of
+from kinmul.engine.turns import Turns
 from kinmul.net import calls, tls
 from kinmul.net.listener import Listener
 from kinmul.protocol.members import Member
@@ -64,6 +65,7 @@ class Driver:
         self._actors: dict[str, _Actor] = {}  # by their names in Ray
         self._running: dict[str, _Actor] = {}  # by `Member.actor`, in the order in which they answered
         self._nodes = 0
+        self._turns = Turns()
         self._departed: deque[str] = deque(maxlen=messages.DEPARTURES)
         self._coordinators: set[asyncio.Event] = set()  # each is set when its roster is out of date
         self._removals: set[asyncio.Future[None]] = set()
@@ -83,6 +85,8 @@ class Driver:
         application.router.add_get("/roster", self._serve_coordinator)
         application.router.add_get("/nodes/{start}", self._serve_status)
         application.router.add_delete("/nodes/{start}", self._drain_node)
+        application.router.add_put("/turns/{node}", self._take_turn)
+        application.router.add_delete("/turns/{node}", self._give_turn_back)
         return application
 
     async def follow_nodes(self) -> None:
@@ -235,9 +239,22 @@ class Driver:
         actors = self._actors_of(request)
         failure = next((actor.failure for actor in actors if actor.failure), None)
         status = Status(
-            self._incarnation, len(self._coordinators), self._nodes, bool(actors), failure, self._leaving
+            self._incarnation,
+            len(self._coordinators),
+            self._nodes,
+            bool(actors),
+            failure,
+            self._leaving,
+            stock.RAY_VERSION,
         )
         return web.Response(body=msgspec.json.encode(status), content_type="application/json")
+
+    async def _take_turn(self, request: web.Request) -> web.Response:
+        return web.Response(status=204 if self._turns.take(request.match_info["node"], self._nodes) else 409)
+
+    async def _give_turn_back(self, request: web.Request) -> web.Response:
+        self._turns.give_back(request.match_info["node"])
+        return web.Response(status=204)
 
     async def _drain_node(self, request: web.Request) -> web.Response:
         """Drains a node's workers. With `node_start`, also those that were killed count as departed."""

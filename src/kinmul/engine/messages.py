@@ -29,6 +29,7 @@ class Status(msgspec.Struct, frozen=True):
     has_node: bool  # whether Ray counts the asking node as alive
     failure: str | None  # why one of that node's workers cannot start
     leaving: bool = False  # the driver has been told to stop
+    ray: str = ""  # its version
 
 
 def driver_nodes(config: Config) -> tuple[Node, ...]:

@@ -4,12 +4,14 @@ import json
 import os
 import socket
 import sys
+from importlib.metadata import version
 from pathlib import Path
 
 from kinmul.config import Config, Node
 from kinmul.engine.placement import resource
 from kinmul.net.tls import for_ray
 
+RAY_VERSION = version("ray")  # a node can join only a head that has the same
 LOCALHOST = "127.0.0.1"
 SESSION = Path("ray-session")  # Ray's logs and sockets, in the node's folder
 
@@ -21,9 +23,14 @@ _OPTIONS = (
     "--include-log-monitor=false",  # a worker's log stays on its machine
     "--disable-usage-stats",
 )
+_WEEKS_S = 2_000_000  # in milliseconds it still fits 32 bits
 _SETTINGS = {
     "RAY_worker_niceness": "0",  # by default an actor yields to every other program on its machine
     "RAY_ROTATION_MAX_BYTES": "8000000",  # by default each of Ray's logs grows to 512 MB, and five are kept
+    # Workers need no head for their work. By default their node would end a minute after it has lost its
+    # head, and so would all others at once. Its supervisor now chooses the moment.
+    "RAY_gcs_rpc_server_reconnect_timeout_s": str(_WEEKS_S),
+    "RAY_raylet_liveness_self_check_interval_ms": str(1000 * _WEEKS_S),
 }
 # glibc would give each of a worker's 70 threads an arena, which keeps freed memory for that thread alone.
 # It reads this limit only once, and Ray has started its threads before any code of ours runs.

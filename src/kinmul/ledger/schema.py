@@ -1,4 +1,8 @@
-"""Versioned migrations: the files in migrations/, each applied once, in the order of their names."""
+"""Versioned migrations: the files in migrations/, each applied once, in the order of their names.
+
+A name that ends in `.fromN.sql` says that coordinators of protocol N and later can run on what it leaves,
+also those that lack the file. Any other file keeps out all that lack it.
+"""
 
 import contextlib
 import re
@@ -11,6 +15,7 @@ from psycopg.errors import UndefinedTable, UniqueViolation
 
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger.database import Database
+from kinmul.protocol.tasks import PROTOCOL
 
 MIGRATION_S = 600  # a script may rewrite a long history
 
@@ -27,6 +32,7 @@ _IDENTITY = f"""SELECT {LEDGER_NAME} AS name,
         EXISTS (SELECT FROM cohorts WHERE state = 'ready') OR EXISTS (SELECT FROM jobs) AS has_data
     FROM migrations LIMIT 1"""
 
+_FROM_PROTOCOL = re.compile(r"\.from(\d+)\.sql$")
 _TABLE_CHANGE = re.compile(
     r"^(?:CREATE TABLE (\w+)|DROP TABLE (\w+)|ALTER TABLE (\w+) RENAME TO (\w+))", re.MULTILINE
 )
@@ -77,7 +83,7 @@ async def migrate(database: Database, sequels: Mapping[str, str]) -> None:
     """
     known = scripts()
     applied = {row["name"] for row in await database.run(_APPLIED)}
-    if unknown := sorted(applied - set(known)):
+    if unknown := sorted(name for name in applied - set(known) if not _suits_this_version(name)):
         raise SchemaTooNew(f"the ledger has migrations that this version lacks, {unknown}; upgrade kinmul")
     for name, script in known.items():
         if name not in applied:
@@ -85,6 +91,10 @@ async def migrate(database: Database, sequels: Mapping[str, str]) -> None:
                 record = f"INSERT INTO migrations VALUES ({sql.quote(name)});"
                 whole = f"{_LOCK} {_WHOLE_TABLES} {record}\n{script}{sequels.get(name, '')}"
                 await database.run(whole, deadline_s=MIGRATION_S)
+
+
+def _suits_this_version(name: str) -> bool:
+    return bool((said := _FROM_PROTOCOL.search(name)) and int(said[1]) <= PROTOCOL)
 
 
 async def identity(database: Database) -> Identity:

@@ -30,7 +30,7 @@ from kinmul.pool.membership import Membership
 from kinmul.pool.spreading import Homes
 from kinmul.pool.timeouts import AdaptiveTimeout
 from kinmul.protocol.members import Member
-from kinmul.protocol.tasks import PROTOCOL, Address, Assignment, JobAssignment, Load, Outcome, Report
+from kinmul.protocol.tasks import Address, Assignment, JobAssignment, Load, Outcome, Report
 from kinmul.protocol.tiles import Holding, Release
 
 log = logging.getLogger(__name__)
@@ -102,6 +102,7 @@ class Pool:
         self.misheard: dict[str, list[str]] = {}  # which the jobs' schedulers keep between them
         self.homes = Homes(())
         self.lag_s = 0.0  # how far behind this coordinator's event loop has lately been
+        self._protocols: list[int] = []  # of the workers that get work
         self._membership = Membership()  # the addresses of `homes`
         self._absent: dict[str, Address] = {}  # the workers that were called and do not answer
         self._looks: list[tuple[float, int, WorkerSession]] = []  # a heap, by `look_at`
@@ -195,7 +196,7 @@ class Pool:
                 idle=not session.backlog_s(),
             )
             for session in sessions
-            if session.member.protocol == PROTOCOL
+            if session.member.protocol in self._protocols
         ]
 
     def set_members(self, members: Iterable[Member], remembered: Iterable[str] = ()) -> None:
@@ -218,7 +219,10 @@ class Pool:
                 session.member = member
                 self._update_liveness(session)
         self._census = None
-        current = [each for _, each in sorted(listed.items()) if each.protocol == PROTOCOL]
+        # Two versions may each suit this one, and not each other.
+        self._protocols = sorted({each.protocol for each in listed.values() if each.compatible})
+        self._protocols = [each for each in self._protocols if each >= self._protocols[-1] - 1]
+        current = [each for _, each in sorted(listed.items()) if each.protocol in self._protocols]
         sizes = Counter(each.machine for each in current if each.quarantined is None and not each.draining)
         alike = max(sizes.values(), default=0) if len(self.machines) > 1 else 1
         self.bearable_losses = max(0, sizes.total() - alike - 1)
@@ -282,7 +286,7 @@ class Pool:
         if now < session.retry_at:
             self._look_by(session, session.retry_at)
             return
-        if session.member.protocol != PROTOCOL:
+        if session.member.protocol not in self._protocols:
             session.tried = True
             return
         # Drawn at random, so that a large pool's answers come evenly.

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from kinmul.protocol.tasks import Address, Message
+from kinmul.protocol.tasks import PROTOCOL, Address, Message
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True):
@@ -22,6 +22,11 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     # Only the ledger's record counts for these two, never the worker's own.
     quarantined: str | None = None  # the reason
     draining: bool = False
+
+    @property
+    def compatible(self) -> bool:
+        """Whether this process can work with it."""
+        return abs(self.protocol - PROTOCOL) <= 1
 
 
 class PoolChanges(Message, frozen=True):

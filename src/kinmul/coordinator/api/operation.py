@@ -121,7 +121,7 @@ def _worker(member: Member, view: WorkerView | None) -> models.WorkerInfo:
 
 
 def _incompatibility(member: Member) -> str | None:
-    if member.protocol == PROTOCOL:
+    if member.compatible:
         return None
     return (
         f"it runs kinmul {member.version} with protocol {member.protocol}, and this coordinator "

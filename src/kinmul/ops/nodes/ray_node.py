@@ -63,6 +63,18 @@ class Drivers:
             with contextlib.suppress(httpx.HTTPError):
                 self._http.delete(url, params={"node_start": departed}, timeout=messages.LEAVE_S + 1)
 
+    def take_turn(self, head: Node, node: str) -> bool:
+        """Whether this node may now restart its workers to join that head."""
+        return self._about_turn("PUT", head, node)
+
+    def give_turn_back(self, head: Node, node: str) -> None:
+        self._about_turn("DELETE", head, node)
+
+    def _about_turn(self, method: str, head: Node, node: str) -> bool:
+        with contextlib.suppress(httpx.HTTPError):
+            return self._http.request(method, f"{messages.driver_urls(head)[0]}/turns/{node}").is_success
+        return False
+
     def _url(self, head: Node, start: str) -> str:
         driver = messages.driver_urls(head)[messages.driver_for(start, head.drivers)]
         return f"{driver}/nodes/{start}"
