@@ -82,12 +82,42 @@ def sparse_matrix(values: str, missing: float) -> Work:
     return screened if hasattr(grm, "grm_screen") else whole
 
 
+def dense_matrix(values: str, missing: float) -> Work:
+    kernel, grm = module("arithmetic.kernel", "kernel"), module("analyses.grm", "reducers.grm")
+    (a, first), (b, second) = (block(values, missing, 1024, seed) for seed in (0, 2))
+    terms = grm.GrmReducer().terms(first + second)
+    limbs = module("analyses.terms", "reducers.terms").choose_rounding(terms, "").limbs(terms)
+    return partial(kernel.sum_terms, [a], [[b]], limbs[:1])
+
+
+def kinship(values: str) -> Work:
+    """At 0.0442, with 1% missing. A worker counts a band's codes once for all its tiles."""
+    kernel, king = module("arithmetic.kernel", "kernel"), module("analyses.kinship", "reducers.kinship")
+    encode, reducer = module("arithmetic.coding.encode", "coding.encode"), king.KinshipReducer(0.0442)
+    a, b = (block(values, 0.01, 1024, seed)[0] for seed in (0, 2))
+    counts, screened = [kernel.count_codes(rows) for rows in (a, b)], hasattr(reducer, "screens")
+    tile = partial(king.ExactTile, rows=range(1024), columns=range(1024), markers=MARKERS, counts=counts)
+
+    def work() -> Any:
+        codings = reducer.codings(has_missing=True)[: 1 if screened else None]
+        sums = [encode.raw_product([a], [b], each, MARKERS) for each in codings]
+        if not screened:
+            return reducer.reduce(tile(sums))
+        pairs = module("analyses.screen", "").survivors(tile(sums), 0.0442, has_missing=True, within=False)
+        found = module("arithmetic.kernel.pairs", "").count_pairs([a], [b], pairs, MARKERS, kernel.Stop())
+        return reducer.reduce(tile(sums, recounted=np.hstack([pairs, found])))
+
+    return work
+
+
 CASES: dict[str, Callable[[], Work]] = {}
 for kind in ("common", "rare"):
     for sides in (1024, 1024), (2048, 2048), (512, 512), (256, 256), (128, 256), (104, 2048), (8, 2048):
         CASES[f"{kind}: raw {sides[0]} x {sides[1]}"] = partial(product, kind, sides)
     CASES[f"{kind}: spare"] = partial(product, kind, (1024, 1024), ([1, PRIME - 1], [1, 1]))
+    CASES[f"{kind}: kinship"] = partial(kinship, kind)
     for share in (0, 0.01):
+        CASES[f"{kind}: dense matrix, {share:.0%} missing"] = partial(dense_matrix, kind, share)
         CASES[f"{kind}: sparse matrix, {share:.0%} missing"] = partial(sparse_matrix, kind, share)
 
 
