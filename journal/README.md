@@ -15,6 +15,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Who may check a tile](who-may-check.md)
 - [Multiplying genotypes by genotypes](multiplying-genotypes.md)
 - [Lists of single bits](one-bit-lists.md)
+- [Cheaper parity, and AMX](parity-on-the-matrix-unit.md)
 - [Real genotypes, and what a spare costs](real-genotypes-and-spares.md)
 - [The table of grid codes](the-table-of-grid-codes.md)
 - [The standardised relationship matrix](the-standardised-matrix.md); its 32-bit limbs were replaced by [one pass](the-matrix-in-one-pass.md)

@@ -66,6 +66,8 @@ AVX2 sums byte products in 16 bits, which the heaviest weights fill in a step. T
 
 ## AMX is not shipped
 
+*[It is now](parity-on-the-matrix-unit.md).*
+
 An earlier prototype tripled the rate on common variants on a Xeon with AMX. This machine and the six others that we tried were AMD EPYCs without it. The lines and
 panels of `SMALL` are already laid out as AMX wants them, and a path of about 100 lines gave exact products with the instructions emulated in C. But it has never
 run on the hardware, so it is neither proven nor priced, and we left it out.
