@@ -65,6 +65,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [The segment's format, and gateways](the-segments-format.md)
 - [Tasks of many tiles](tasks-of-many-tiles.md)
 - [Every ledger call is one message](one-message-transactions.md)
+- [What a tiny job costs, and what was taken off it](what-a-tiny-job-costs.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)
 - [Any two etcd nodes can start a new cluster](two-etcd-nodes-start-anew.md)

@@ -159,6 +159,10 @@ def test_expired_urls_are_signed_again(cluster):
 
     def meddle(method, path, answer):
         """The first URLs of the upload and of the table are real ones whose second has passed."""
+        if path.endswith("/bundle-urls"):  # its tiles are then asked for one by one
+            for bundle in (listing := json.loads(answer))["bundles"]:
+                bundle["urls"] = [expired_like(cluster, bundle["urls"][0])]
+            return json.dumps(listing).encode()
         if not path.endswith("/urls") or (kind := path.split("/")[2]) in expired:
             return answer
         expired[kind] = [[expired_like(cluster, json.loads(answer)["urls"][0][0])]]
