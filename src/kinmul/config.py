@@ -12,13 +12,21 @@ from msgspec.structs import replace
 
 from kinmul.errors import KinmulError
 
-Role = Literal["worker", "coordinator", "head", "ledger", "store", "etcd"]
+Role = Literal["worker", "coordinator", "head", "ledger", "store", "etcd", "gateway"]
 
 MIB = 1 << 20
 GIB = 1 << 30
 
 # A node owns this many consecutive ports, starting at its `port`, and more for the workers that it hosts.
-PORTS: dict[Role, int] = {"worker": 16, "coordinator": 3, "head": 20, "ledger": 2, "store": 9, "etcd": 3}
+PORTS: dict[Role, int] = {
+    "worker": 16,
+    "coordinator": 3,
+    "head": 20,
+    "ledger": 2,
+    "store": 9,
+    "etcd": 3,
+    "gateway": 1,
+}
 
 # A worker or driver serves on one port, and Ray needs three: it cannot reuse a killed process's for a minute.
 _PORTS_PER_PROCESS = 4
@@ -78,8 +86,8 @@ class Node(Section, frozen=True, kw_only=True):
 
     @property
     def gateway_port(self) -> int:
-        """Of a coordinator's node."""
-        return self.port + 2
+        """Of a coordinator's node, or a further gateway's."""
+        return self.port + 2 * (self.role == "coordinator")
 
     @property
     def worker_names(self) -> list[str]:
@@ -187,7 +195,9 @@ class External(Section, frozen=True, kw_only=True):
     # See journal/stock-ray.md.
     ray_cpus: Annotated[float, Range(0.0001, _MOST_CORES, "none")] = 0
     ray_directory: str = ""  # for the workers' caches and logs on its nodes; by default a temporary folder
-    gateway_urls: tuple[str, ...] = ()  # one for each coordinator, if users reach its gateway through a proxy
+    gateway_urls: tuple[
+        str, ...
+    ] = ()  # one for each of `Config.gateways`, if users reach them through a proxy
     ledger_dsn: str = ""
     store_endpoint: str = ""
     store_endpoints: tuple[str, ...] = ()  # further URLs of the same bucket
@@ -227,6 +237,11 @@ class Config(Section, frozen=True, kw_only=True):
             tls=self.tls and Tls(authority=self.tls.authority),
             external=replace(self.external, ledger_dsn=""),
         )
+
+    @property
+    def gateways(self) -> tuple[Node, ...]:
+        """The nodes that run one."""
+        return self.nodes_of("coordinator") + self.nodes_of("gateway")
 
     @property
     def runs_ceph(self) -> bool:

@@ -191,7 +191,9 @@ async def test_a_new_chunk_reaches_a_home_that_missed_the_first_offer(stack, tmp
 
 async def test_a_chunk_that_is_kept_packed_is_compressed_once(stack, tmp_path, monkeypatch):
     [worker], compress, calls = await pool_of(stack, tmp_path, None, 1), chunks.compress, []
-    monkeypatch.setattr(chunks, "compress", lambda data: calls.append(data) or compress(data))
+    monkeypatch.setattr(
+        chunks, "compress", lambda data, **options: calls.append(data) or compress(data, **options)
+    )
     await worker.keep(chunks.digest(CHUNK), CHUNK)
     assert [await worker.answer("cohort", chunks.digest(CHUNK), 0) for _ in range(3)] == 3 * [compress(CHUNK)]
     assert len(calls) == 1
@@ -224,11 +226,9 @@ def test_a_new_cohort_is_multiplied_without_the_store_and_without_one_of_its_hom
         struck = [cluster.role("store")[0], max(cluster.workers, key=lambda w: len([*w.cache.iterdir()]))]
         for node in struck:
             node.freeze()
-        job = client.submit(cohort, p=2, q=2, workers=5)
-        wait_until(
-            lambda: len({p.name for w in cluster.workers for p in w.cache.glob("?" * 64)}) == objects,
-            "every chunk",
-        )
-        for node in struck:
-            node.thaw()
-        assert (job.result(100)[:] == matrices.product(a, a)).all()
+        try:
+            table = client.submit(cohort, p=2, q=2, workers=5).result(100)[:]
+        finally:
+            for node in struck:
+                node.thaw()
+        assert (table == matrices.product(a, a)).all()

@@ -87,6 +87,9 @@ def init(
     ledger: Annotated[list[str] | None, _hosts("PostgreSQL; three replicate.")] = None,
     store: Annotated[list[str] | None, _hosts("One serves a folder; three or more run Ceph.")] = None,
     etcd: Annotated[list[str] | None, _hosts("Default: beside each replicated ledger.")] = None,
+    gateway: Annotated[
+        list[str] | None, _hosts("Carries uploads and results, as each coordinator does.")
+    ] = None,
     host: Annotated[str | None, typer.Option(help="The machine for every role not placed otherwise.")] = None,
     drivers: Annotated[int, typer.Option(min=1, help=_DRIVERS)] = 1,
     tls: Annotated[bool | None, typer.Option(help="Default: on, unless all is on loopback.")] = None,
@@ -122,6 +125,7 @@ def init(
         "ledger": ledger,
         "store": store,
         "etcd": etcd,
+        "gateway": gateway,
     }
     addresses = {role: _split(hosts) for role, hosts in given.items()}
     config = layout.on_machines(

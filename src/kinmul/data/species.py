@@ -75,7 +75,7 @@ class Census:
 def declared_autosomes(path: Path) -> int | None:
     """The number of autosomes that plink2 has written into a .pvar, VCF or BCF file, if any."""
     headed = map(path.with_suffix, (".pvar", ".pvar.zst")) if path.suffix == ".pgen" else [path]
-    for file in filter(Path.is_file, headed):
+    for file in filter(Path.is_file, headed if path.suffix != ".bed" else ()):
         if found := _DECLARATION.search(_head(file)):
             return int(found[2])
     return None

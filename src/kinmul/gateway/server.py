@@ -7,6 +7,8 @@ GET /tables/TABLE/bundle/SEGMENT.TILE,... and /tables/TABLE/bundle/START/STOP
 """
 
 import asyncio
+import logging
+import socket
 import time
 from collections import defaultdict
 from http import HTTPStatus
@@ -28,6 +30,9 @@ from kinmul.net import http, tls
 from kinmul.net.listener import Listener
 from kinmul.store.client import Missing, Store
 
+log = logging.getLogger(__name__)
+
+ANNOUNCE_EVERY_S = 1.0
 WAIT_S = 60.0  # outlasts the recomputing of a segment, and not the timeout of a simple client
 AT_ONCE_PER_USER = 32  # requests that hold bytes, so that no user's stalled downloads hold up another's
 
@@ -40,13 +45,22 @@ _HEADERS = {
 }
 
 
-async def serve(config: Config, node: Node, node_start: str, folder: Path) -> None:
-    """Runs until cancelled. `folder` is shared with the node's coordinator."""
+async def serve(
+    config: Config, node: Node, node_start: str, port: socket.socket, folder: Path | None
+) -> None:
+    """Runs until cancelled. One of a gateway's processes has the `folder` that a coordinator would share."""
     database, store = Database(config, size=4), Store(config)
     segments, intake = Segments(database), Intake(config, node, database)
     reader = Reader(config, segments, store)
-    await Gateway(Signer(config, node_start), segments, reader, intake).listen(config, node)
-    await Packer(reader, store).listen(folder)
+    await Gateway(Signer(config, node_start), segments, reader, intake).listen(config, port)
+    if folder:
+        await Packer(reader, store).listen(folder)
+    while folder and node.role == "gateway":  # a coordinator announces its own
+        try:
+            await segments.announce_gateway(node.name, node_start)
+        except Exception as error:  # also before a coordinator has made the ledger's tables
+            log.warning("the coordinators cannot be told of this gateway: %s", error)
+        await asyncio.sleep(ANNOUNCE_EVERY_S)
     await asyncio.Future()
 
 
@@ -57,7 +71,7 @@ class Gateway:
         self._receiver = Receiver(signer, intake, self._listener)
         self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(AT_ONCE_PER_USER))
 
-    async def listen(self, config: Config, node: Node) -> None:
+    async def listen(self, config: Config, port: socket.socket) -> None:
         app = web.Application()
         app.router.add_get(r"/tables/{table}/segments/{segment}/tiles/{tile}", self._serve, allow_head=False)
         app.add_routes(self._receiver.routes())
@@ -65,9 +79,7 @@ class Gateway:
         app.router.add_route("*", "/{path:.*}", _forbid)
         await (runner := http.app_runner(app)).setup()
         assert runner.server
-        self._listener.start(
-            node.host, node.gateway_port, runner.server, tls.api_context(config), reserved=True
-        )
+        self._listener.accept(port, runner.server, tls.api_context(config))
 
     async def _serve(self, request: web.Request) -> web.StreamResponse:
         if (user := self._signer.user_of(request.path, request.query)) is None:

@@ -15,8 +15,8 @@ from kinmul.config import Config, Node
 
 
 def address(config: Config, node: Node, host: str | None = None) -> str:
-    """Where users reach the gateway beside this coordinator."""
-    proxies = dict(zip(config.nodes_of("coordinator"), config.external.gateway_urls, strict=False))
+    """Where users reach this node's gateway."""
+    proxies = dict(zip(config.gateways, config.external.gateway_urls, strict=False))
     return proxies.get(node, "").rstrip("/") or (
         f"{'https' if config.tls else 'http'}://{host or node.host}:{node.gateway_port}"
     )

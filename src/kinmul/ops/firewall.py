@@ -84,6 +84,7 @@ def _of_service(node: Node) -> list[str]:
     here = f'ip daddr "{node.host}" tcp dport'
     public = {
         "coordinator": [f"{here} {port} accept" for port in (node.port, node.gateway_port)],
+        "gateway": [f"{here} {node.port} accept"],
         "store": [f"{here} {node.port} goto bounded"],
     }
     return [*public.get(node.role, []), f"{here} {_span(node.ports)} goto only_services"]

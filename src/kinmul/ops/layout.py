@@ -31,6 +31,7 @@ DEFAULT_PORTS: dict[Role, int] = {
     "ledger": 7200,
     "store": 7300,
     "etcd": 7400,
+    "gateway": 7002,
 }
 _REPLICATED: dict[Role, int] = {"etcd": 3, "ledger": 3, "store": 3, "head": 2, "coordinator": 2}
 _SINGLE: dict[Role, int] = {"ledger": 1, "store": 1, "head": 1, "coordinator": 1}

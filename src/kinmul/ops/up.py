@@ -33,7 +33,7 @@ DESCRIPTION = "cluster.json"
 _AUTHORITY = "ca.pem"
 _STOP_ORDER: tuple[tuple[Role, ...], ...] = (
     ("worker",),  # while a coordinator can record that they have left
-    ("coordinator",),
+    ("coordinator", "gateway"),
     ("head", "store", "ledger"),
     ("etcd",),
 )
@@ -125,7 +125,7 @@ class _Cluster:
         for node in self._config.nodes:
             if node.role == "coordinator" or (node.role == "store" and not self._config.runs_ceph):
                 self._reserve(node, node.port)
-            if node.role == "coordinator":
+            if node in self._config.gateways:
                 self._reserve(node, node.gateway_port)
             for port in node.ports[: len(node.worker_names)]:
                 self._reserve(node, port)

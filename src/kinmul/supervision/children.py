@@ -21,6 +21,13 @@ from kinmul.errors import KinmulError
 
 LOG_BYTES = 8 * MIB  # a log and its one predecessor each stay near this size
 _STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
+# The environment of a child that moves bytes. Otherwise the memory of each piece goes back to the system, and
+# is faulted in again for the next.
+KEEP_FREED_MEMORY = {
+    "MALLOC_MMAP_THRESHOLD_": str(8 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
+    "MALLOC_ARENA_MAX": "1",
+}
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _prctl = ctypes.CDLL(None).prctl

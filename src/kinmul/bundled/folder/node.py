@@ -29,7 +29,7 @@ from kinmul.integrity import agreement
 from kinmul.ledger.records import room as ledger_room
 from kinmul.store import durability
 from kinmul.supervision import history, ports
-from kinmul.supervision.children import Child, Children, require_alive
+from kinmul.supervision.children import KEEP_FREED_MEMORY, Child, Children, require_alive
 from kinmul.supervision.polling import Poll
 
 log = logging.getLogger(__name__)
@@ -37,12 +37,6 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 MOST_SERVERS = 4  # each moves over 1 GB/s
-# Otherwise the memory of each piece goes back to the system, and is faulted in again for the next.
-_MALLOC = {
-    "MALLOC_MMAP_THRESHOLD_": str(4 * MIB),
-    "MALLOC_TRIM_THRESHOLD_": str(32 * MIB),
-    "MALLOC_ARENA_MAX": "1",
-}
 RECOUNT_S, RECOUNT_SHARE = 60, 0.01  # the least time between two counts, and the most time that they may take
 
 
@@ -127,7 +121,7 @@ class _Node:
                 argv = [sys.executable, "-Pm", server.__name__, *map(str, inherited)]
                 started.append(
                     self._children.start(
-                        "server", argv, env=_MALLOC, stop_signal=signal.SIGKILL, pass_fds=inherited
+                        "server", argv, env=KEEP_FREED_MEMORY, stop_signal=signal.SIGKILL, pass_fds=inherited
                     )
                 )
         return started

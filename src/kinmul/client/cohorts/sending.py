@@ -17,8 +17,8 @@ from kinmul.protocol import models
 
 BATCH = 128  # chunks signed at once
 PART = 1 << 19  # bytes, after each of which a transfer reports progress and asks if it is still wanted
-# A chunk that takes longer shows a link or a store of under about 100 MB/s, where every byte saved counts.
-SLOW_S = 0.5
+# Every byte saved counts on a link or a store that is slower than this. Shorter waits may be a cold start.
+SLOW_BYTES_S, SLOW_S = 150e6, 0.4
 
 
 class _Stale(Unreachable):
@@ -28,7 +28,7 @@ class _Stale(Unreachable):
 class Sender:
     def __init__(self, service: ServiceConnection, upload: models.Upload) -> None:
         self._service, self._upload = service, upload
-        self.is_slow = False  # whether the latest chunk took long
+        self.is_slow = False  # whether little got through while the latest chunk was under way
         self._signing = threading.Lock()
         self._signed: dict[int, list[list[str]]] = {}  # by batch
         self._unsigned_because: Unavailable | None = None  # the latest failure to sign
@@ -38,7 +38,7 @@ class Sender:
         connections, began, failing_since = self._service.connections, time.monotonic(), math.inf
         # On a slow link or a busy store, every chunk takes long.
         timeout_s = self._service.timeout_s + 4 * connections.uploads.hedge_delay_s
-        damaged = 0
+        damaged, sent_before = 0, connections.uploaded_bytes
 
         def send(attempt: Attempt) -> None:
             nonlocal failing_since, damaged
@@ -71,7 +71,9 @@ class Sender:
         connections.uploads.call_blocking(
             2 * (gateways[first:] + gateways[:first]), send, timeout_s=timeout_s
         )
-        self.is_slow = time.monotonic() - began > SLOW_S
+        connections.uploaded_bytes += len(data)
+        seconds = time.monotonic() - began
+        self.is_slow = seconds > max(SLOW_S, (connections.uploaded_bytes - sent_before) / SLOW_BYTES_S)
 
     def _urls(self, chunk: int) -> list[str]:
         batch, earlier = chunk // BATCH, self._unsigned_because

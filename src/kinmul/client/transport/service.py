@@ -91,6 +91,7 @@ class Connections:
         # Uploads have connections of their own, since each is challenged before it carries genotypes.
         self.sending = _http(trust)
         self.uploads = Policy("gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, in_flight=64)
+        self.uploaded_bytes = 0  # which shows the rate; an update that a thread loses does no harm
         self._by_authority = {"": self.http}
 
     def trusting(self, authority: str) -> httpx.Client:

@@ -1,4 +1,4 @@
-"""The gateways to which a coordinator sends readers."""
+"""The gateways to which a coordinator sends its users."""
 
 from collections.abc import Sequence
 
@@ -19,13 +19,13 @@ class Gateways:
         starts = await self._segments.announce_gateway(self._node.name, self._node_start)
         self._others = {
             signing.address(self._config, node): signing.Signer(self._config, starts[node.name])
-            for node in self._config.nodes_of("coordinator")
+            for node in self._config.gateways
             if node.name != self._node.name and node.name in starts
         }
 
     def addresses(self, host: str | None) -> list[str]:
         """Of all gateways, for a user who reached this coordinator as `host`."""
-        listed = [signing.address(self._config, node) for node in self._config.nodes_of("coordinator")]
+        listed = [signing.address(self._config, node) for node in self._config.gateways]
         return list(dict.fromkeys([*self._signers(host), *listed]))
 
     def urls(self, paths: Sequence[str], user: str, host: str | None) -> list[list[str]]:

@@ -1,6 +1,5 @@
 """A coordinator and its gateway. Without a head, it runs a driver too, and must be on one of Ray's nodes."""
 
-import contextlib
 import logging
 import secrets
 from pathlib import Path
@@ -8,8 +7,8 @@ from pathlib import Path
 from kinmul.config import Config, Node
 from kinmul.coordinator.jobs import watchdog
 from kinmul.ops.nodes import ray_node
+from kinmul.ops.nodes.gateway_node import holding_port
 from kinmul.ops.nodes.ray_node import Setup
-from kinmul.supervision import ports
 from kinmul.supervision.children import Child, NodeFailed
 
 log = logging.getLogger(__name__)
@@ -23,11 +22,7 @@ def run(config: Config, node: Node, directory: Path) -> None:
     if not config.nodes_of("head"):
         others["driver"] = Setup(config.for_pool(), node, str(directory))
     running: dict[str, Child] = {}
-    # A gateway that is started again honours the same URLs, so nobody else may take its port in between.
-    reservation = ports.reserve(node.host, node.gateway_port) or contextlib.nullcontext()
-    with reservation, ray_node.supervising() as children:
-        if ports.listens(node.host, node.gateway_port):
-            raise NodeFailed(f"port {node.gateway_port} is in use, and {node.name} needs it for its gateway")
+    with holding_port(node), ray_node.supervising() as children:
         while True:
             kills = watchdog.out_of_memory_kills()
             api = ray_node.start_program(children, "coordinator", setup)

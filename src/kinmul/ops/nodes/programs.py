@@ -41,11 +41,13 @@ def coordinator(setup: Setup) -> None:
 
 
 def gateway(setup: Setup) -> None:
+    from kinmul.gateway import processes
     from kinmul.gateway.server import serve
 
     logs.configure(setup.node.name, "gateway")
     _collect_rarely()
-    uvloop.run(serve(setup.config, setup.node, setup.node_start, PRIVATE))
+    is_first, port = processes.fork(setup.node)
+    uvloop.run(serve(setup.config, setup.node, setup.node_start, port, PRIVATE if is_first else None))
 
 
 def driver(setup: Setup) -> None:

@@ -21,7 +21,7 @@ from kinmul.net import tls
 from kinmul.ops import layout
 from kinmul.ops.admin import admin_client
 from kinmul.supervision import logs
-from kinmul.supervision.children import Child, Children, NodeFailed
+from kinmul.supervision.children import KEEP_FREED_MEMORY, Child, Children, NodeFailed
 
 log = logging.getLogger(__name__)
 
@@ -124,7 +124,8 @@ def _environment(program: str, setup: Setup) -> dict[str, str]:
     for_ray = (
         {} if program in ("coordinator", "gateway") else stock.environment(setup.config, setup.node, PRIVATE)
     )
-    return {**_BLAS, **for_ray, SETUP_VARIABLE: str(file.absolute()), "KINMUL_TOKEN": ""}
+    malloc = KEEP_FREED_MEMORY if program == "gateway" else {}
+    return {**_BLAS, **malloc, **for_ray, SETUP_VARIABLE: str(file.absolute()), "KINMUL_TOKEN": ""}
 
 
 def self_certified(config: Config, node: Node) -> Config:

@@ -84,7 +84,7 @@ class DiskCache:
     """Nothing here is synced or trusted: a file is hashed whenever it is read, and a bad one is a miss.
 
     A chunk that this worker uses is kept packed, since a warm job would otherwise expand it again and again.
-    One that it serves is kept as it travels, under `stored_name`.
+    One that it serves is kept as it travels, under `stored_name`. One file serves both if they are alike.
 
     `neighbours` names the other caches of this machine. A file of theirs is taken over as a hard link, so
     each worker keeps its own bound and its own expiry, and the disk and the page cache hold the bytes once.
@@ -119,7 +119,8 @@ class DiskCache:
             return data
         self._discard(digest)
         if chunk := (data := self.read_unchecked(stored_name(digest))) and expand(data, digest):
-            self.write(digest, chunk.packed)
+            if chunk.packed is not chunk.stored:
+                self.write(digest, chunk.packed)
             return chunk.packed
         self._discard(stored_name(digest))
         return None

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import threading
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -79,6 +80,8 @@ class Inputs:
         self._threads = Threads(3, niceness=0)
         self._transfers = Gate(TRANSFERS)
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
+        self._reading = [threading.Lock() for _ in range(64)]  # by the digest's first digits
+        self._wanted: set[str] = set()  # of those that are arriving, the ones that a task here will use
         self._offers: set[asyncio.Task[None]] = set()
 
     async def open(self, cohort: CohortFacts) -> Input:
@@ -203,15 +206,19 @@ class Inputs:
         return self._disk.has(digest) or bool(self.memory.get(digest)) or self._disk.has(stored_name(digest))
 
     def _read(self, digest: str) -> Bytes | None:
-        data = self._recall(digest)
-        if data is None and (data := self._disk.read(digest)):
-            self.memory.remember(digest, data)
-        return data
+        """From a thread. Tasks that start together want the same chunks, and only one of them reads each."""
+        with self._reading[int(digest[:4], 16) % len(self._reading)]:
+            data = self._recall(digest)
+            if data is None and (data := self._disk.read(digest)):
+                self.memory.remember(digest, data)
+            return data
 
     def _read_stored(self, digest: str) -> Bytes | None:
         stored: Bytes | None = self._disk.read_unchecked(stored_name(digest))
         if not stored and (packed := self._disk.read(digest) or self._recall(digest)):
-            self._disk.write(stored_name(digest), stored := chunks.compress(packed))
+            stored = chunks.compress(packed, least_saving=chunks.WORTHWHILE_SAVING)
+            if stored is not packed:
+                self._disk.write(stored_name(digest), stored)
         return stored
 
     def _recall(self, digest: str) -> Bytes | None:
@@ -232,16 +239,19 @@ class Inputs:
 
         async def obtain() -> Chunk:
             chunk = await self._fetcher.fetch(cohort, digest, route)
-            if use:
-                await self.keep(digest, chunk.packed)
-            if serve:
+            if serve and not (digest in self._wanted and chunk.stored is chunk.packed):
                 await asyncio.to_thread(self._disk.write, stored_name(digest), chunk.stored)
+            if digest in self._wanted:
+                await self.keep(digest, chunk.packed)
             return chunk
 
+        if use:
+            self._wanted.add(digest)
         if digest not in self._arriving:
             self._arriving[digest] = asyncio.create_task(obtain())
             self._arriving[digest].add_done_callback(lambda _: self._arrived(digest))
 
     def _arrived(self, digest: str) -> None:
+        self._wanted.discard(digest)
         with contextlib.suppress(KinmulError, asyncio.CancelledError):  # whoever still waits hears of it
             self._arriving.pop(digest).result()
