@@ -3,6 +3,7 @@
     table       two .bed files to a .npy, beside bed-reader with float32 numpy
     pairs       a .bed file with missing calls to its related pairs, beside plink2
     vcf-pairs   the same from a vcf.gz
+    pca         a .bed file of three populations to ten components, beside plink2 --pca approx
 
 Both get the cores that this process may use, so pin it with taskset. Each round has new genotypes of common
 variants, and the two answers must agree. It imports nothing of kinmul, so --kinmul may be of any version.
@@ -25,7 +26,7 @@ from pathlib import Path
 import numpy as np
 
 CORES = len(os.sched_getaffinity(0))
-SAMPLES = {"table": 16_000, "pairs": 30_000, "vcf-pairs": 30_000}
+SAMPLES = {"table": 16_000, "pairs": 30_000, "vcf-pairs": 30_000, "pca": 20_000}
 STEP = 256  # markers that are drawn at a time
 NUMPY = """
 import bed_reader, numpy
@@ -36,12 +37,18 @@ numpy.save("theirs.npy", a @ b.T)
 ENVIRONMENT = {k: v for k, v in os.environ.items() if k not in ("OPENBLAS_CORETYPE", "OPENBLAS_L2_SIZE")}
 
 
-def write_bed(path: Path, samples: int, markers: int, missing: float, seed: int) -> None:
-    """Of every hundred samples, the first is a parent of the second."""
+def write_bed(path: Path, samples: int, markers: int, missing: float, seed: int, drift: int = 0) -> None:
+    """Of every hundred samples, the first is a parent of the second.
+
+    With `drift` they are of three populations, whose frequencies differ by up to so many 256ths.
+    """
     frequencies = (np.random.default_rng(0).uniform(0.05, 0.95, (markers, 1)) * 256).astype(np.uint8)
 
     def draw(first: int) -> bytes:
         rng, some = np.random.default_rng((seed, first)), frequencies[first : first + STEP]
+        if drift:
+            own = (some + rng.integers(-drift, drift + 1, (len(some), 3))).clip(1, 255).astype(np.uint8)
+            some = own[:, np.arange(samples) // 100 % 3]
         one, other = rng.integers(256, size=(2, len(some), samples), dtype=np.uint8) < some
         one[:, 1::100] = one[:, :-1:100]
         calls = one.view(np.uint8) + other.view(np.uint8)
@@ -83,6 +90,18 @@ class Race:
         found, expected = (read_pairs(self._folder / name) for name in ("ours", "theirs.kin0"))
         if not found or found != expected:
             raise SystemExit(f"kinmul found {len(found):,} pairs and plink2 {len(expected):,}, not the same")
+        return ours, theirs
+
+    def pca(self, samples: int, seed: int) -> tuple[float, float]:
+        """Only the two components with structure can agree: plink2 stops long before the others converge."""
+        options = self._options
+        write_bed(self._folder / "a.bed", samples, options.markers, options.missing, seed, drift=40)
+        ours = self._time_kinmul("pca", "a.bed", "--missing", "pairwise", "-o", "ours")
+        plink2 = options.plink2, "--threads", CORES, "--memory", options.plink2_memory
+        theirs, _ = self._run(*plink2, "--bfile", "a", "--pca", "approx", "--out", "theirs")
+        a, b = (np.loadtxt(self._folder / f"{n}.eigenvec", usecols=(-10, -9)) for n in ("ours", "theirs"))
+        if np.linalg.svd(a.T @ b)[1].min() < 0.9999:
+            raise SystemExit("the components differ")
         return ours, theirs
 
     def _time_kinmul(self, *words: object) -> float:
@@ -139,7 +158,7 @@ def running(kinmul: Path, folder: Path, workers: int) -> Iterator[dict[str, str]
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--cases", nargs="+", choices=SAMPLES, default=list(SAMPLES))
+    parser.add_argument("--cases", nargs="+", choices=SAMPLES, default=["table", "pairs", "vcf-pairs"])
     parser.add_argument("--samples", type=int, help="in each cohort: 16,000 for a table, 30,000 for pairs")
     parser.add_argument("--markers", type=int, default=60_000)
     parser.add_argument("--missing", type=float, default=0.01, help="the share of calls, for pairs")
@@ -163,11 +182,8 @@ def _rounds(case: str, options: argparse.Namespace, service: dict[str, str]) -> 
     for seed in range(options.rounds):
         with tempfile.TemporaryDirectory() as folder:
             race = Race(options, Path(folder), service)
-            times.append(
-                race.table(samples, seed)
-                if case == "table"
-                else race.pairs(samples, seed, vcf=case != "pairs")
-            )
+            own = {"table": race.table, "pca": race.pca}.get(case)
+            times.append(own(samples, seed) if own else race.pairs(samples, seed, vcf=case != "pairs"))
         print(
             f"{case}: kinmul {times[-1][0]:.2f} s, {peer} {times[-1][1]:.2f} s, the same answer", flush=True
         )

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from kinmul.analyses.steps.interface import Genotypes, Steps
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
-from kinmul.arithmetic.thin.step import Plane, Step, scale_for
+from kinmul.arithmetic.thin.step import Plane, Step, Thin, scale_for
 
 MOST_ERROR = 2.0**-19  # as the root of a mean square
 _UNIT_ERROR = math.sqrt(1 / 12)  # of rounding to an integer
@@ -54,35 +54,34 @@ class Standardised:
 
     def times(self, by_marker: Vectors) -> Steps[Matrix]:
         """Z·x for each row x."""
-        limbs: list[tuple[int, float]] = []  # the column and the scale of each
-        thin = np.empty((len(self._planes), 2 * len(by_marker), by_marker.shape[1]), np.int32)
-        for column, (row, length) in enumerate(zip(by_marker, _lengths(by_marker), strict=True)):
+        limbs, row = _Limbs(len(self._planes), *by_marker.shape), np.empty(by_marker.shape[1])
+        for column, length in enumerate(_lengths(by_marker)):
+            row[:] = by_marker[column]
+            row *= self._weights
             # A mean is up to 2, and its product with an entry must fit too.
-            for scale, rounded in _rounded(row * self._weights, 2, length / (self._spread or 1)):
-                thin[0, len(limbs)] = rounded
-                if len(thin) > 1:
-                    thin[1, len(limbs)] = np.rint(np.multiply(rounded, self._means, rounded), rounded)
-                limbs.append((column, scale))
-        thin = thin[:, : len(limbs)]
-        centres = dense.inner(self._means[None].astype(np.float32), thin[0].astype(np.float32))[0]
+            for scale, rounded in _rounded(row, 2, length / (self._spread or 1)):
+                place = limbs.add(column, scale)
+                place[0] = rounded
+                if len(place) > 1:
+                    place[1] = np.rint(np.multiply(rounded, self._means, rounded), rounded)
+        thin = limbs.thin
+        centres = dense.inner(thin[0].astype(np.float32), self._means[None].astype(np.float32))[:, 0]
         [sums] = yield Step("markers", self._planes, thin)
         products = np.zeros((len(by_marker), self._genotypes.samples))
-        for (column, scale), row, centre in zip(limbs, sums, centres, strict=True):
-            products[column] += (row - centre) * (1 / scale)
+        for (column, scale), own, centre in zip(limbs.scales, sums, centres, strict=True):
+            products[column] += (own - centre) * (1 / scale)
         return products
 
     def transposed_times(self, by_sample: Vectors) -> Steps[Vectors]:
         """Zᵀ·y for each row y."""
-        limbs: list[tuple[int, float]] = []  # the column and the scale of each
-        thin = np.empty((1, 2 * len(by_sample), by_sample.shape[1]), np.int32)
+        limbs, samples = _Limbs(1, *by_sample.shape), by_sample.shape[1]
         for column, (row, length) in enumerate(zip(by_sample, _lengths(by_sample), strict=True)):
-            for scale, rounded in _rounded(row.astype(np.float64), 1, length / math.sqrt(len(row))):
-                thin[0, len(limbs)] = rounded
-                limbs.append((column, scale))
-        sums = yield Step("samples", self._planes, thin[:, : len(limbs)])
+            for scale, rounded in _rounded(row.astype(np.float64), 1, length / math.sqrt(samples)):
+                limbs.add(column, scale)[0] = rounded
+        sums = yield Step("samples", self._planes, limbs.thin)
         products = np.zeros((len(by_sample), self._genotypes.markers), np.float32)
-        for nth, (column, scale) in enumerate(limbs):
-            everybody = thin[0, nth].sum(dtype=np.int64)
+        for nth, (column, scale) in enumerate(limbs.scales):
+            everybody = limbs.thin[0, nth].sum(dtype=np.int64)
             centred = (everybody - sums[1, nth] if len(sums) > 1 else everybody) * self._means
             np.subtract(sums[0, nth], centred, centred)
             centred *= self._weights
@@ -98,6 +97,25 @@ class Standardised:
         limbs = list(_rounded(terms, 1, 0))  # always two, since the terms of a rare allele cancel
         [sums] = yield Step("markers", planes, np.stack([each for _, each in limbs], axis=1).astype(np.int32))
         return dense.total(sums / np.array([[scale] for scale, _ in limbs])) + dense.total(none)
+
+
+class _Limbs:
+    """A thin matrix that is filled a column at a time. It may get up to twice as many as are expected."""
+
+    def __init__(self, planes: int, expected: int, length: int) -> None:
+        self.scales: list[tuple[int, float]] = []  # the real column that each stands for, and its scale
+        self._room = np.empty((planes, expected, length), np.int32)
+
+    @property
+    def thin(self) -> Thin:
+        return self._room[:, : len(self.scales)]
+
+    def add(self, column: int, scale: float) -> Thin:
+        """Where to write it, in each plane."""
+        if len(self.scales) == self._room.shape[1]:
+            self._room = np.concatenate([self._room, self._room], axis=1)
+        self.scales.append((column, scale))
+        return self._room[:, len(self.scales) - 1]
 
 
 def _lengths(rows: Vectors) -> Matrix:

@@ -8,6 +8,8 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.arithmetic.kernel.library import has_amx
+
 PORTABLE = "numpy"
 
 
@@ -16,7 +18,8 @@ def usable_paths() -> list[str]:
     """The fastest first. Without a compiler the package is installed with numpy's alone."""
     library = _library()
     compiled = [each for each in ("avx512vnni", "avx2") if library and getattr(library, f"{each}_usable")()]
-    return [*compiled, PORTABLE]
+    amx = "avx512vnni" in compiled and hasattr(library, "amx_multiply") and has_amx()
+    return [*["amx"] * amx, *compiled, PORTABLE]
 
 
 def path() -> str:
@@ -27,7 +30,8 @@ def path() -> str:
 
 def call(function: str, *arguments: ctypes.Structure | NDArray[np.generic] | int) -> int:
     """ctypes lets other threads run meanwhile."""
-    status = int(getattr(_library(), f"{path()}_{function}")(*map(_argument, arguments)))
+    own = "avx512vnni" if path() == "amx" and function != "multiply" else path()
+    status = int(getattr(_library(), f"{own}_{function}")(*map(_argument, arguments)))
     if status < 0:
         raise MemoryError(f"there is no memory for the scratch space of {function}")
     return status

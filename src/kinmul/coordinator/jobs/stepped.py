@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 HOLD_S, RETRY_S = 0.5, 0.2
 LOOK_EVERY_S, PROGRESS_EVERY_S = 0.1, 1.0
 
+_TOTALS: dict[str, Callable[[list[float]], float]] = {"multiply": max, "check": sum, "lead": sum}
 _dismissals: set[asyncio.Task[None]] = set()  # which outlast their jobs
 
 
@@ -189,8 +190,9 @@ class SteppedJob:
             workers=list(dict.fromkeys([*leaders.called, *holders])),
             waiting_for=None if leaders.segments is not None else waiting_for or None,
             quarantined=sorted(leaders.quarantined),
-            cpu_s={
-                kind: sum(each.cpu_s.get(kind, 0) for each in said) for kind in ("multiply", "check", "lead")
+            cpu_s={  # each leader counts the same products
+                kind: total([0, *(each.cpu_s.get(kind, 0) for each in said)])
+                for kind, total in _TOTALS.items()
             },
             steps_done=said[:2][-1].steps if said else 0,
         )

@@ -85,19 +85,22 @@ class Holder:
 
     async def _multiply(self, ask: Ask) -> Reply:
         key, self._steps[ask.leader.name] = (ask.share, ask.checksum), (ask.step, time.monotonic())
-        while self._is_passed(ask) and not (key in self._computing or self._replies.get(key)):
+        while self._is_passed(ask) and not self._knows(key):
             await asyncio.sleep(ACTIVE_S / 10)
         making = self.prepare(ask.share, ask.rank)
-        if not (key in self._computing or self._replies.get(key)):
+        if not self._knows(key):
             thin = ask.thin or await self._fetch(ask)
-            if not (key in self._computing or self._replies.get(key)):
+            if not self._knows(key):
                 self._computing[key] = self._start(self._compute(ask, making, thin))
         if reply := self._replies.get(key):
-            return reply._replace(cpu_s=0)
+            return reply
         await asyncio.wait([computing := self._computing[key]])  # which goes on for the other leaders
         if computing.cancelled():
             raise Unavailable("the job has ended")
         return computing.result()
+
+    def _knows(self, key: tuple[ShareName, str]) -> bool:
+        return key in self._computing or self._replies.get(key) is not None
 
     def _is_passed(self, ask: Ask) -> bool:
         """Two leaders are enough, so no work is repeated for a third that has fallen behind them."""
@@ -112,7 +115,7 @@ class Holder:
                 self._equipment, await asyncio.shield(making), ask.share, thin, effort
             )
             reply = Reply(body := sums.data.cast("B"), checksum(body), effort.cpu_s)
-            self._replies.put(key, reply, len(body))
+            self._replies.put(key, reply, min(len(body), KEPT_BYTES // 2))
             return reply
         finally:
             del self._computing[key]

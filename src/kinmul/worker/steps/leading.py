@@ -7,24 +7,22 @@ from functools import partial
 from typing import TypeVar
 
 import numpy as np
-from msgspec.structs import replace
 
 from kinmul.analyses import storage
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, Steps, from_packed_codes
-from kinmul.arithmetic.thin import code
 from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.arithmetic.thin.step import Over, Step, Sums, Thin
 from kinmul.check.thin import Sketch
 from kinmul.data.chunks import digest
-from kinmul.errors import KinmulError, Unavailable
-from kinmul.net.http import Bytes
+from kinmul.errors import Unavailable
 from kinmul.planning.steps import bands
 from kinmul.protocol.steps import Ask, Lead, Led, ShareName
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.steps import shares, sketching
+from kinmul.worker.steps import sketching
 from kinmul.worker.steps.asking import Group, Workers
+from kinmul.worker.steps.checking import Checker
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply, checksum
 from kinmul.worker.steps.shares import ShareMemory
@@ -48,7 +46,7 @@ class Leader:
     ) -> None:
         assert isinstance(asked.plan.reducer, Analysis)
         self._job, self._plan, self._analysis = asked.job, asked.plan, asked.plan.reducer
-        self._equipment, self._holder, self._memory, self._links = equipment, holder, memory, links
+        self._equipment, self._holder, self._links = equipment, holder, links
         self._workers, size = Workers(own, asked.crew), asked.plan.workers
         self._bands = bands(asked.plan)
         self._groups = [
@@ -56,6 +54,7 @@ class Leader:
             for first in range(0, asked.plan.slots, size)
         ]
         self._efforts = {kind: Effort(asked.rank) for kind in ("multiply", "check", "lead")}
+        self._checker = Checker(equipment, memory, self._efforts["check"])
         self._steps = self._decoded = 0
         self._stepped_at = time.monotonic()
 
@@ -181,47 +180,9 @@ class Leader:
         self._decoded += max(first) >= plan.p
         self._efforts["multiply"].cpu_s += sum(reply.cpu_s for _, reply in first.values())
         replies = {point: reply.sums for point, (_, reply) in first.items()}
-
-        def checked() -> Sums | None:
-            shape = shares.shape_of(share)
-            size = (1 if step.over == "markers" else len(step.planes), ask.columns, shape.block)
-            if any(len(data) != 8 * np.prod(size) for data in replies.values()):
-                return None
-            arrays = {point: np.frombuffer(data, "<i8").reshape(size) for point, data in replies.items()}
-            blocks = enumerate(code.decode(plan.p, arrays))
-            sums = np.concatenate(
-                [b[:, :, : max(0, shape.outputs - n * shape.block)] for n, b in blocks], axis=2
-            )
-            passed = self._equipment.drill.verdict(sketch.passes(step.over, step.planes, thin, sums))
-            return sums if passed else None
-
-        if (sums := await self._aside("check", checked)) is not None:
-            return sums
-        return await self._audit(
-            share, thin, {p: sender for p, (sender, _) in first.items()}, replies, checked
-        )
-
-    async def _audit(
-        self,
-        share: ShareName,
-        thin: Thin,
-        senders: dict[int, str],
-        replies: dict[int, Bytes],
-        checked: Callable[[], Sums | None],
-    ) -> Sums:
-        """Puts its own products in place of replies until the check passes, and accuses their senders."""
-        effort, wrong = self._efforts["check"], []
-        for point, sender in senders.items():
-            name = replace(share, point=point)
-            parts = await shares.make(self._equipment, self._memory, name, effort)
-            own = (await shares.multiply(self._equipment, parts, name, thin, effort)).tobytes()
-            if own != bytes(replies[point]):
-                replies[point] = own
-                wrong.append(sender)
-                if (sums := await self._aside("check", checked)) is not None:
-                    self._workers.accused.update(wrong)
-                    return sums
-        raise KinmulError(f"{self._workers.own.name} finds that even its own product fails the check")
+        sums, wrong = await self._checker.product(share, thin, sketch, replies)
+        self._workers.accused.update(first[point][0] for point in wrong)
+        return sums
 
     async def _send(self, holder: Address, ask: Ask) -> Reply:
         if holder.name == self._workers.own.name:

@@ -23,6 +23,7 @@ from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks.context import Equipment
 
 BATCH_BYTES = 8 << 20  # of packed rows, for each thread
+LINE = 64  # of the cache. The kernel is slower on a share that does not begin at one
 THREAD_ENTRIES = 1 << 22  # the fewest that are worth a thread of their own
 
 
@@ -34,8 +35,8 @@ class ShareMemory:
 
     def allocate(self, size: int) -> NDArray[np.uint8]:
         if self._take(size):
-            weakref.finalize(array := np.zeros(size, np.uint8), self._take, -size)
-            return array
+            weakref.finalize(array := np.zeros(size + LINE, np.uint8), self._take, -size)
+            return array[-array.ctypes.data % LINE :][:size]
         try:
             with tempfile.TemporaryFile(dir=self._directory) as file:
                 os.posix_fallocate(file.fileno(), 0, size)  # or a full disk would kill the process later

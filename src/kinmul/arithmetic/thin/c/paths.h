@@ -10,7 +10,8 @@
 
 #if defined(__x86_64__)
 #include <immintrin.h>
-#define AVX512 __attribute__((target("avx512bw,avx512dq,avx512vl,avx512vnni,fma,prefer-vector-width=512")))
+#define AVX512_FEATURES "avx512bw,avx512dq,avx512vl,avx512vnni,fma,prefer-vector-width=512"
+#define AVX512 __attribute__((target(AVX512_FEATURES)))
 #define AVX2 __attribute__((target("avx2,fma")))
 /* Exports the inline function `name` as avx512vnni_name and avx2_name. */
 #define ON_EACH_PATH(name, parameters, ...)                                                                  \

@@ -138,13 +138,13 @@ typedef void tiler(const uint32_t *bytes, const int8_t *digits, int64_t run, int
 INLINE int64_t multiply(const struct form *form, int64_t reach, const struct operands *of, expander *expand,
                         tiler *tile) {
     int64_t groups = (of->columns + GROUP - 1) / GROUP, run = 32767 / (2 * 128 * reach);
-    int8_t *digits = calloc(groups * GROUP * DIGITS, APART);
+    int8_t *digits = aligned_alloc(64, groups * GROUP * DIGITS * APART);
     _Alignas(64) uint32_t expanded[QUARTETS * PANEL];
     _Alignas(64) int32_t sums[GROUP * DIGITS][PANEL];
     if (!digits) return -1;
     for (int64_t slab = 0; slab * SLAB < of->terms; slab++) {
         int64_t terms = SMALLER(SLAB, of->terms - slab * SLAB);
-        if (terms < SLAB) memset(digits, 0, groups * GROUP * DIGITS * APART);
+        if (!slab || terms < SLAB) memset(digits, 0, groups * GROUP * DIGITS * APART);
         FOR(c, of->columns) EACH(d, DIGITS) {
             const int32_t *restrict from = of->thin + c * of->thin_apart + slab * SLAB;
             int8_t *restrict to = digits + (c * DIGITS + d) * APART;
@@ -307,6 +307,40 @@ AVX512 int64_t avx512vnni_multiply(const struct form *form, int64_t reach, const
 AVX2 int64_t avx2_multiply(const struct form *form, int64_t reach, const struct operands *of) {
     return multiply(form, reach, of, expand_avx2, tile_avx2);
 }
+
+/* The layout of `bytes` is the one that the matrix unit wants of its right side. */
+#if defined(__linux__) && (__GNUC__ >= 11 || __clang_major__ >= 12)
+#define AMX __attribute__((target(AVX512_FEATURES ",amx-tile,amx-int8")))
+
+AMX static void tile_amx(const uint32_t *bytes, const int8_t *digits, int64_t run, int32_t (*sums)[PANEL]) {
+    __asm__ volatile("" ::: "memory"); /* GCC does not know that the unit reads and writes memory */
+    _tile_zero(0);
+    _tile_zero(1);
+    for (int64_t q = 0; q < QUARTETS; q += 16) {
+        _tile_loadd(2, digits + 4 * q, APART);
+        _tile_loadd(3, bytes + q * PANEL, 4 * PANEL);
+        _tile_dpbsud(0, 2, 3);
+        _tile_loadd(4, bytes + q * PANEL + 16, 4 * PANEL);
+        _tile_dpbsud(1, 2, 4);
+    }
+    _tile_stored(0, sums[0], 4 * PANEL);
+    _tile_stored(1, sums[0] + 16, 4 * PANEL);
+    __asm__ volatile("" ::: "memory");
+}
+
+AMX int64_t amx_multiply(const struct form *form, int64_t reach, const struct operands *of) {
+    enum { ROWS = GROUP * DIGITS };
+    static const _Alignas(64) struct {
+        uint8_t palette[16];
+        uint16_t widths[16];
+        uint8_t heights[16];
+    } shapes = {{1}, {64, 64, 64, 64, 64}, {ROWS, ROWS, ROWS, 16, 16}};
+    __asm__ volatile("ldtilecfg %0" ::"m"(shapes));
+    int64_t status = multiply(form, reach, of, expand_avx512, tile_amx);
+    _tile_release();
+    return status;
+}
+#endif
 #else
 int64_t avx2_usable(void) { return 0; }
 
