@@ -150,8 +150,8 @@ def test_an_array_and_the_summary():
     assert list(quality.smiss.loc[30]) == ["30", 400, 3000, 400 / 3000]
     assert np.allclose(quality.afreq["ALT_FREQS"], np.ma.masked_less(calls, 0).mean(axis=0) / 2)
     assert quality.hardy_x is None and len(quality.hardy) == len(quality.vmiss) == 3000
-    assert "1 samples lack over 5%" in quality.summary()
-    assert f"contaminated ones are: 17 ({quality.het['F'][17]:.2f})." in quality.summary()
+    assert "Samples that lack over 5% of their calls: 1." in quality.summary()
+    assert f"(1 with F below -0.15): 17 ({quality.het['F'][17]:.2f})." in quality.summary()
 
 
 @pytest.mark.parametrize(
@@ -178,6 +178,11 @@ def test_lists_that_leave_nothing_out_are_noted():
         kinmul.qc("a.bed", remove=["x", "y", "s1"], exclude=["1:100"])
     assert "--remove lists 3 samples, and only 1" in str(notes[0].message)
     assert "--exclude left no marker out" in str(notes[1].message)
+
+
+def test_an_empty_list_removes_nobody():
+    Path("none").touch()
+    assert len(kinmul.qc("a.bed", remove="none").smiss) == 301
 
 
 def test_a_cohort_without_founders_needs_the_option():

@@ -88,10 +88,10 @@ class Quality:
         dropped = {what: count for step in self._findings.steps for what, count in step.counts.items()}
         lines = [f"{last.samples:,} samples and {last.markers:,} markers"]
         lines[0] += f" are left ({describe(dropped)})." if dropped else "."
-        for what, report, option in (("samples", "smiss", "mind"), ("markers", "vmiss", "geno")):
+        for what, report, option in (("Samples", "smiss", "mind"), ("Markers", "vmiss", "geno")):
             if count := int((np.asarray(found[report]["F_MISS"]) > _OFTEN_MISSING).sum()):
                 lines.append(
-                    f"{count:,} {what} lack over {_OFTEN_MISSING:.0%} of their calls; see --{option}."
+                    f"{what} that lack over {_OFTEN_MISSING:.0%} of their calls: {count:,}. See --{option}."
                 )
         inbreeding = np.asarray(found["het"]["F"])
         if len(known := inbreeding[~np.isnan(inbreeding)]) >= 50:  # with fewer, frequencies are too rough
@@ -100,9 +100,10 @@ class Quality:
             if len(rows := np.flatnonzero(inbreeding < least)):
                 worst = rows[np.argsort(inbreeding[rows])][:_NAMED]
                 named = ", ".join(f"{found['het']['IID'][row]} ({inbreeding[row]:.2f})" for row in worst)
+                more = ", …" * (len(rows) > _NAMED)
                 lines.append(
-                    f"{len(rows):,} samples are far more heterozygous than the rest (F below {least:.2f}), "
-                    f"as contaminated ones are: {named}{', …' * (len(rows) > _NAMED)}. See --remove."
+                    "Samples that are far more heterozygous than the rest, as if contaminated "
+                    f"({len(rows):,} with F below {least:.2f}): {named}{more}. See --remove."
                 )
         return "\n".join(lines)
 

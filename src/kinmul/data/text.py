@@ -106,6 +106,7 @@ def even_columns(path: Path, first_line: int, width: int, used: Sequence[int]) -
     with open_text(path, "surrogateescape") as file:
         deque(islice(file, first_line - 1), 0)
         while text := file.read(_BATCH_LETTERS) + file.readline():
+            text = text.rstrip("\n") + "\n"  # the last line may have no break, or blank ones after it
             fields, count = text.replace("\n", " \0 ").split(), text.count("\n")
             ends = set(fields[width::step])
             if not text.isascii() or "\0" in text or len(fields) != count * step or ends != {"\0"}:

@@ -18,12 +18,13 @@ from kinmul.data.cohorts.source import refuse_missing
 from kinmul.data.cohorts.view import View
 from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
 from kinmul.data.packing import MISSING
-from kinmul.data.tallies import WEIGHT_BITS, Weights
+from kinmul.data.tallies import SKIPPED, WEIGHT_BITS, Weights
 from kinmul.errors import Corrupt, Refused
 from kinmul.protocol import count_sums, models, numbers, receipts
 from kinmul.protocol.numbers import Numbers
 
 BATCH = 64  # chunks in one request. It is all that is done again if a coordinator fails
+WEIGHTS_BYTES = 5 << 19  # in one request, whose 4 MiB also hold its rows. That is about 500,000 markers
 TRIES = 3  # at an upload whose staged chunks turn out to be lost or damaged
 
 
@@ -103,7 +104,14 @@ def tally_calls(
     service: ServiceConnection, cohort: models.CohortInfo, rows: Numbers, weights: Weights
 ) -> Numbers:
     """(lists, rows, 3), as workers have tallied these samples."""
-    asked = models.TallyRequest(rows=numbers.to_text(rows), weights=list(map(numbers.to_text, weights)))
+    if sum(map(len, texts := list(map(numbers.to_text, weights)))) > WEIGHTS_BYTES:
+        used = np.flatnonzero((weights != SKIPPED).any(axis=0))
+        early = np.arange(cohort.markers) < used[len(used) // 2]
+        one, other = (
+            tally_calls(service, cohort, rows, np.where(half, weights, SKIPPED)) for half in (early, ~early)
+        )
+        return one + other
+    asked = models.TallyRequest(rows=numbers.to_text(rows), weights=texts)
     path, work_s = f"/cohorts/{cohort.id}/tallies", _work_s(cohort, rows)
     answer = service.call(models.Tallies, "POST", path, asked, work_s=work_s)
     hets, missed, high, low = (
