@@ -134,24 +134,35 @@ class StandIn:
 class StandInDriver:
     """It lists its workers, and answers for all of them at its own port."""
 
-    def __init__(self, workers: int, port: int) -> None:
+    def __init__(self, config: Config, workers: int) -> None:
+        self._config, self._port = config, config.nodes_of("head")[0].driver_ports[0]
         self.counts: Counter[str] = Counter()
         made: dict[Key, asyncio.Event] = defaultdict(asyncio.Event)
         keys: dict[Key, bytes] = {}
-        self._members = [_member(number, port) for number in range(workers)]
+        self._members = [_member(number, self._port) for number in range(workers)]
         self._answerers = {
             each.actor: calls.Answerer(each.actor, partial(self._answer, StandIn(made, keys)))
             for each in self._members
         }
 
-    async def serve_roster(self, request: web.Request) -> web.StreamResponse:
+    async def start(self) -> web.AppRunner:
+        application = web.Application()
+        application.add_routes(
+            [web.get("/roster", self._serve_roster), web.get(calls.ROUTE, self._serve_calls)]
+        )
+        await (runner := web.AppRunner(application, shutdown_timeout=0.1)).setup()
+        trust, backlog = tls.control_context(self._config, server=True), 4 * len(self._members)
+        await web.TCPSite(runner, "127.0.0.1", self._port, ssl_context=trust, backlog=backlog).start()
+        return runner
+
+    async def _serve_roster(self, request: web.Request) -> web.StreamResponse:
         await (socket := web.WebSocketResponse()).prepare(request)
         await socket.send_bytes(encode(RosterChanges(self._members)))
         async for _ in socket:
             pass
         return socket
 
-    async def serve_calls(self, request: web.Request) -> web.StreamResponse:
+    async def _serve_calls(self, request: web.Request) -> web.StreamResponse:
         return await self._answerers[request.match_info["actor"]].serve(request)
 
     async def _answer(self, worker: StandIn, method: str, payload: bytes) -> bytes:
@@ -248,14 +259,7 @@ def _meter(service: Kinmul, driver: StandInDriver) -> Callable[[str, int], None]
 
 
 async def measure(service: Kinmul, config: Config, asked: argparse.Namespace) -> None:
-    port = config.nodes_of("head")[0].driver_ports[0]
-    driver, application = StandInDriver(asked.stand_ins, port), web.Application()
-    application.add_routes(
-        [web.get("/roster", driver.serve_roster), web.get(calls.ROUTE, driver.serve_calls)]
-    )
-    await (runner := web.AppRunner(application, shutdown_timeout=0.1)).setup()
-    trust = tls.control_context(config, server=True)
-    await web.TCPSite(runner, "127.0.0.1", port, ssl_context=trust, backlog=asked.stand_ins).start()
+    runner = await (driver := StandInDriver(config, asked.stand_ins)).start()
     small = _small_jobs(round(20 * asked.seconds), asked.seconds)
     jobs = round(asked.jobs_an_hour * asked.stand_ins * asked.seconds / 3600)
     mix = workload.requests(workload.Traffic(1, jobs, asked.seconds))

@@ -40,7 +40,9 @@ async def line_to(port, key=KEY, actor=ACTOR, config=CONFIG):
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=tls.control_context(config))
     ) as client:
-        with contextlib.closing(calls.Line(client, key, f"127.0.0.1:{port}", actor, lambda: None)) as line:
+        with contextlib.closing(
+            calls.Line(client, key, f"127.0.0.1:{port}", actor, asyncio.Lock(), lambda: None)
+        ) as line:
             yield line
 
 

@@ -66,6 +66,7 @@ class Engine:
         self._running: dict[str, _Process] = {}  # by actor, as last merged
         self._members: dict[str, Member] | None = None  # until something changes
         self._lines: dict[str, calls.Line] = {}  # by actor
+        self._dialling = asyncio.Lock()
         self._missing_since: dict[str, float] = {}  # by actor, while a driver answers
 
     @property
@@ -108,7 +109,9 @@ class Engine:
             self._lines.pop(actor).close()
         for actor in wanted.keys() - self._lines.keys():
             endpoint, key = f"{wanted[actor].host}:{wanted[actor].port}", self._config.secrets.pool_key
-            self._lines[actor] = calls.Line(self._client, key, endpoint, actor, self._note_change)
+            self._lines[actor] = calls.Line(
+                self._client, key, endpoint, actor, self._dialling, self._note_change
+            )
 
     async def call(self, actor: str, method: str, payload: bytes, hold_s: float = 0) -> bytes:
         """As `calls.Line.call`. The worker may hold its answer back for `hold_s`."""

@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 ROUTE = "/calls/{actor}"
 LARGEST_MESSAGE = 64 << 20
 CONNECT_S = 5.0
+HANDSHAKE_S = 0.005  # about the CPU that a new connection costs its caller
 # A coordinator closes a connection whose ping goes unanswered for half as long. A worker's pings only rid it
 # of dead connections, so it waits longer, and a coordinator that was paused still has its own.
 HEARTBEAT_S, WORKERS_HEARTBEAT_S = 10, 120
@@ -70,13 +71,22 @@ class Line:
     """The caller's end, for one process of one worker. It connects whenever a call needs that."""
 
     def __init__(
-        self, client: aiohttp.ClientSession, key: str, endpoint: str, actor: str, lost: Callable[[], None]
+        self,
+        client: aiohttp.ClientSession,
+        key: str,
+        endpoint: str,
+        actor: str,
+        dialling: asyncio.Lock,
+        lost: Callable[[], None],
     ) -> None:
-        """`client` must have the pool's TLS. `lost` is called whenever an open connection ends."""
+        """`client` must have the pool's TLS, and all lines share `dialling`.
+
+        `lost` is called whenever an open connection ends.
+        """
         target = ROUTE.format(actor=quote(actor, safe=""))
         self._url = URL(f"https://{endpoint}{target}", encoded=True)
         self._headers = {"Authorization": http.signature(key, "GET", target)}
-        self._client, self._actor, self._lost = client, actor, lost
+        self._client, self._actor, self._dialling, self._lost = client, actor, dialling, lost
         self._socket: Socket | None = None
         self._connection: asyncio.Task[None] | None = None
         self._tried = asyncio.Event()  # the latest attempt to connect has ended, either way
@@ -121,6 +131,9 @@ class Line:
     async def _listen(self) -> None:
         socket = None
         try:
+            # One in each turn of the loop. A thousand at once would stop it for seconds, and all time out.
+            async with self._dialling:
+                await asyncio.sleep(0)
             async with asyncio.timeout(CONNECT_S):
                 socket = self._socket = await self._client.ws_connect(
                     self._url, headers=self._headers, heartbeat=HEARTBEAT_S, max_msg_size=LARGEST_MESSAGE

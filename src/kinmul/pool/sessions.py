@@ -23,6 +23,7 @@ import msgspec
 
 from kinmul.engine.client import Engine
 from kinmul.errors import Unavailable
+from kinmul.net.calls import HANDSHAKE_S
 from kinmul.planning.census import Census
 from kinmul.planning.pool import WorkerView
 from kinmul.pool import ring
@@ -294,6 +295,8 @@ class Pool:
         if session.slow_until > now:  # so that it is soon seen to have recovered
             hold_s = min(hold_s / 4, SHORTEST_HOLD_S)
         session.due_at = min(session.due_at, now) if session.calls else now + hold_s
+        if not session.sequence:  # it may have to wait until all the others are connected
+            session.due_at += HANDSHAKE_S * (len(self.sessions) - len(self._live))
         self._look_by(session, session.due_at + GRACE_S)
         session.stale = False
         session.sequence += 1
