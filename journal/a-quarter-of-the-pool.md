@@ -31,3 +31,8 @@ The last column is the customer's run on other machines, which read three blocks
 4. **What we had not asked: a cold job takes twice as long as a warm one,** and every new cohort is cold. Each machine served eight groups with unrelated regions, and so fetched nearly both cohorts.
    See [neighbouring regions](neighbouring-regions.md).
 5. The owner took 0.75 ms of the coordinator for each task, and the driver as much again. That is what bounds 15,000², whose products are 0.2 s of the pool.
+
+## The second run's questions
+
+Uploads now pass through a gateway, coordinators call workers directly, readers fetch bundles, and machines have neighbouring regions. What does each gain across machines, and how near is an upload to the store's raw rate?
+Does a table of over 262,144 tiles run? And what does one frozen machine of 19 cost small and medium jobs today, before any work on stragglers?
