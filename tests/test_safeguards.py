@@ -474,7 +474,13 @@ POLICIES = {
         "0 * neighbours",
         "test_placement.py",
     ),
-    "a machine serves neighbours": ("placement.py", "group // together", "group", "test_placement.py"),
+    "a machine serves neighbours": (
+        "placement.py",
+        "workers, group // together",
+        "workers, group",
+        "test_placement.py",
+    ),
+    "machines take turns as spares": ("placement.py", "point + turn * spares", "point", "test_placement.py"),
     "neighbours' regions are compact": (
         "regions.py",
         "unit = together if",

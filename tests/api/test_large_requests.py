@@ -51,9 +51,9 @@ def test_a_body_of_millions_of_lists_is_refused_without_building_them(
 
 def test_a_table_of_too_many_tiles_is_refused(ann: Caller, cluster: Cluster) -> None:
     with cluster.connect(ann.token) as client:
-        tall = client.upload(np.ones((3_200_000, 1), np.int8)).id
+        tall = client.upload(np.ones((9_000_000, 1), np.int8)).id
     for path in ("/plans", "/jobs"):
-        assert "3,200,000 x 3,200,000" in ann.refused("no-room", "POST", path, a=tall)
+        assert "9,000,000 x 9,000,000" in ann.refused("no-room", "POST", path, a=tall)
 
 
 def test_digests_of_chunks_that_were_never_sent_are_not_all_looked_for(ann: Caller) -> None:

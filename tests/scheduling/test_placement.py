@@ -1,7 +1,7 @@
 """Which workers a job gets, and which rows each of them then reads."""
 
 import random
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -97,8 +97,14 @@ def test_the_workers_of_a_machine_need_mostly_the_same_rows():
     bands = defaultdict(set)
     for batch in JobScheduler("job", 1, plan, (), workers, 0).state.stripes:
         for tile in batch.tiles.values():
-            for number in tile.index, *batch.tiles_after(tile):
-                bands[batch.group.members[tile.point].machine] |= {*enumerate(plan.bands_of(number))}
+            for slot in batch.group.members[tile.point], *batch.group.members[4:]:
+                for number in tile.index, *batch.tiles_after(tile):
+                    bands[slot.machine] |= {*enumerate(plan.bands_of(number))}
     rows = [sum(plan.tile_shape[side] for side, _ in each) for each in bands.values()]
-    # Half of each side of a square that is eight groups' share of the table.
-    assert max(rows) < 1.25 * 200_000 * (8 / plan.groups) ** 0.5
+    assert max(rows) < 1.1 * 2 * 200_000 * (8 / plan.groups) ** 0.5, "both sides of eight groups' square"
+
+
+def test_no_machine_has_more_than_its_share_of_the_spares():
+    plan = replace(planner.plan(Request(a=PANEL, b=OTHER), workers := pool(152, per_machine=8)), groups=24)
+    spares = Counter(each.machine for group in placement.choose(plan, workers, 24) for each in group[4:])
+    assert max(spares.values()) == 3

@@ -26,8 +26,8 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
     cohort is. So a popular panel stays resident on the pool, in slices. Places are first drawn as if all
     workers were well, so that one that is not costs one cache, and does not displace a chain of others.
 
-    A machine's workers share its link and its cache. So they get the same point in neighbouring groups, whose
-    regions have most of their rows in common.
+    A machine's workers share its link and its cache. So they serve neighbouring groups, whose regions have
+    most of their rows in common.
     """
     panel = panel_of(plan)
     keys, machine_keys = (
@@ -36,9 +36,15 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
     )
     machines, together = np.unique(machine_keys, return_inverse=True)[1], neighbourhood(pool)
 
+    def role(place: tuple[int, int]) -> tuple[int, int]:
+        """Places with the same one share a machine. Machines take turns as spares, who get all replies."""
+        (group, point), spares = place, max(1, plan.workers - plan.needed)
+        turn = group % together * (plan.workers // spares) // together
+        return (point + turn * spares) % plan.workers, group // together
+
     @cache
-    def liking(neighbours: int, point: int) -> NDArray[np.float64]:
-        return _hashes(machine_keys, f"{groups}/{neighbours}/{point}")
+    def liking(role: tuple[int, int]) -> NDArray[np.float64]:
+        return _hashes(machine_keys, f"{groups}/{role}")
 
     refill_s = _refill_s(plan, groups, pool[0])
     waiting = np.array([_waiting(each.backlog_s, refill_s) for each in pool])
@@ -51,10 +57,10 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
         chosen = {place: at for place, at in chosen.items() if not impaired[at]}
         neighbours = np.zeros((groups, machines.max() + 1))
         # Spares choose first. Sharing a machine with each other costs less than sharing one with the grid.
-        for group, point in dict.fromkeys([*chosen, *places[::-1]]):
+        for group, point in dict.fromkeys([*chosen, *sorted(places, key=role, reverse=True)]):
             if (group, point) not in chosen:
                 score = (
-                    liking(group // together, point)
+                    liking(role((group, point)))
                     + WITHIN_MACHINE * _hashes(keys, f"{groups}/{group}/{point}")
                     - cost
                     - NEIGHBOUR * neighbours[group, machines]
