@@ -284,7 +284,7 @@ POLICIES = {
     ),
     "the least busy checks": (
         "policies/tiles.py",
-        "self._burden(slot, tile)), default",
+        "self._burden(s, tile), s.reviewed), default",
         "0), default",
         "all_the_checking",
     ),
@@ -447,6 +447,8 @@ POLICIES = {
         "pass",
         "without_the_coordinator",
     ),
+    "reports come in time": ("job.py", "self._rounds_in_hand * self._product_s", "1e9", "run_out"),
+    "all members check": ("job.py", "costs.outruns_spares(plan, timing)", "False", "keep_up"),
     "reports are gathered": (
         "job.py",
         "REPORT_SHARE * self.remaining_s",

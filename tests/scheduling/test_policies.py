@@ -8,6 +8,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from kinmul.analyses.above import AboveReducer
 from kinmul.planning import planner
 from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.plan import Request
@@ -324,3 +325,23 @@ def test_a_wide_codes_decoders_are_given_time_to_connect():
     world.timing = dataclasses.replace(world.timing, check_s=4.0)  # half of that is for decoding
     world.run()
     assert len(world.begun(Decode)) == 2 * len(world.plan.tiles)
+
+
+def narrow_job(check_share):
+    """Its products take milliseconds, and a check this share of one."""
+    workers = pool(6, cores=5)
+    sides = {"a": cohort(60_000, 512), "b": cohort(60_000, 512, name="b")}
+    plan = planner.plan(Request(**sides, reducer=AboveReducer(1e9)), workers)
+    world = Timed(replace(plan, block_shape=(1024, 1024)), workers)
+    world.timing = dataclasses.replace(world.timing, check_s=check_share * world.timing.product_s)
+    return world, len(world.plan.tiles) / 30
+
+
+def test_workers_with_quick_products_report_before_they_run_out():
+    world, ideal = narrow_job(0.01)
+    assert rounds(world) < 1.15 * ideal
+
+
+def test_all_members_check_if_the_spares_could_not_keep_up():
+    world, ideal = narrow_job(1)
+    assert rounds(world) < 1.5 * ideal

@@ -25,6 +25,7 @@ COMBINE = 18.0  # a term of an interpolation
 PANEL = 256  # the kernel pads a product's longer side to a multiple of this
 # In seconds of one core.
 MAKE_S, CHECK_S = 5e-9, 8e-9  # for an entry: to compress, hash and sync it; to read, test and sync it
+SELECT_S = 1.5e-9  # in place of either, if one pass finds the few entries that are kept
 TASK_S = 0.008  # whatever its size: messages, a file and its sync
 MESSAGE_S = 0.0003
 OWNER_S = 0.0003  # what a task costs the job's owner, which has one core: to deal it, hear of it, record it
@@ -157,8 +158,9 @@ def timing(plan: Plan, pool: Sequence[WorkerView]) -> Timing:
 def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     entries, link = math.prod(plan.tile_shape) * len(plan.products), capacity.link_bytes_s
     work = math.prod(plan.reply_shape) * plan.markers * price(plan, 0, capacity.byte_price)
-    product_s = discount * work / capacity.core_rate + TASK_S + plan.systematic * entries * MAKE_S
-    check_s = entries * (CHECK_S + ENTRY_BYTES / link) + TASK_S
+    making_s, checking_s = (SELECT_S, SELECT_S) if plan.reducer.least_entry > 0 else (MAKE_S, CHECK_S)
+    product_s = discount * work / capacity.core_rate + TASK_S + plan.systematic * entries * making_s
+    check_s = entries * (checking_s + ENTRY_BYTES / link) + TASK_S
     if plan.rounding:
         terms_s = plan.markers * MARKER_TERMS / capacity.core_rate
         product_s, check_s = product_s + terms_s, check_s + terms_s
@@ -180,10 +182,19 @@ def connecting_s(plan: Plan) -> float:
 
 def spare_slowness(plan: Plan, times: Timing) -> float:
     """A spare of a grid multiplies only in the time that checking the grid's tiles leaves it."""
+    return 1 if outruns_spares(plan, times) else 1 / max(1 - _checking(plan, times), 1 / SLOWEST_SPARE)
+
+
+def outruns_spares(plan: Plan, times: Timing) -> bool:
+    """Whether a grid makes tiles faster than its spares can check them, as it does with few markers."""
+    return _checking(plan, times) > 1
+
+
+def _checking(plan: Plan, times: Timing) -> float:
+    """The share of a spare's time that checking a grid's tiles would take."""
     if not (plan.systematic and 1 < plan.needed < plan.workers):
-        return 1
-    checking = plan.needed * times.check_s / (plan.workers - plan.needed) / times.product_s
-    return 1 / max(1 - checking, 1 / SLOWEST_SPARE)
+        return 0
+    return plan.needed * times.check_s / (plan.workers - plan.needed) / times.product_s
 
 
 def region_rows(plan: Plan) -> float:
@@ -209,7 +220,10 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     tiles_each = stripes * tiles / plan.stripe_count
     last_wave = min(stripes, threads * (plan.workers if plan.needed == 1 else 2))
     spares = plan.workers - plan.needed
-    checkers = (spares or plan.workers) if plan.systematic and plan.needed > 1 else plan.workers
+    shared = stripes > last_wave and outruns_spares(plan, times)
+    checkers = (
+        (spares or plan.workers) if plan.systematic and plan.needed > 1 and not shared else plan.workers
+    )
     parity_s = parity_ready_s = 0.0
     if plan.scheme == "polynomial" and spares:
         parities = last_wave / (min(2, last_wave, spares) if plan.systematic else 1)  # of each spare

@@ -87,13 +87,15 @@ class JobScheduler:
         live = [worker for worker in pool if worker.live]
         timing = costs.timing(plan, live)
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
-        self._check_s = timing.check_s
+        self._check_s, state.all_check = timing.check_s, costs.outruns_spares(plan, timing)
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
         most = min(largest_batch(plan, live[0]), live[0].threads * max(1, int(longest_s / timing.product_s)))
         if plan.reducer.minimum is None:
             most = min(most, tiles_that_fit(plan, segment_bytes))
-        self._products = Products(state, max(replies_held(plan, live[0]), 2 * most), most, segment_bytes)
+        window = max(replies_held(plan, live[0]), 2 * most)
+        self._products = Products(state, window, most, segment_bytes)
+        self._rounds_in_hand = min(DEEPEST_QUEUE, window / live[0].threads) / 2  # with as many on their way
         stripe_s = timing.product_s / live[0].threads
         sizes = Sizes(least=int(costs.shortest_batch_s(plan) / stripe_s), most=most)
         self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s, sizes)
@@ -146,9 +148,11 @@ class JobScheduler:
     def report_delay_s(self, name: str | None = None) -> float:
         """How long a worker may collect outcomes before it reports them.
 
-        A worker that has only its last products left may wait longer, since their checkers report them too.
+        It gets new products only after a report, so it must not run out of them meanwhile. One that has only
+        its last products left may wait longer, since their checkers report them too.
         """
         delay_s = min(LONGEST_REPORT_DELAY_S, REPORT_SHARE * self.remaining_s)
+        delay_s = min(delay_s, max(self._rounds_in_hand * self._product_s, costs.shortest_batch_s(self.plan)))
         slot = self.state.by_name.get(name or "")
         if (
             slot

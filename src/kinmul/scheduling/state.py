@@ -87,6 +87,7 @@ class Slot:
     tile_tasks: dict[int, "Run"] = field(default_factory=dict)  # decoding, checking and auditing
     queued: int = 0  # the stripes of those products
     reviewing: int = 0  # the tiles of those other tasks
+    reviewed: int = 0  # the tiles of all such tasks that it was ever given
     held: dict[int, "Run"] = field(default_factory=dict)  # finished, and still needed
     probe: Probe | None = None
     failures: int = 0  # of its own, in any stripe, since it last synced a tile. A hung task counts double
@@ -258,6 +259,7 @@ class JobState:
         self.stripes: dict[Stripe, None] = {}
         self.stripes_left = self.tiles_left = 0  # of the plan's
         self.spare_slowness = 1.0  # how many times as long a grid's spare takes for a product
+        self.all_check = False  # the spares could not check all that the grid makes
         self.machines: set[str] = set()  # of the whole pool, answering or not, and those that have left
         self.reserve: list[WorkerView] = []  # the pool's live workers that have no slot
         self.unsettled: dict[Stripe, None] = {}  # those that may lack a task, in order
@@ -469,6 +471,7 @@ def _count(run: Run, stripes: int) -> None:
         run.slot.queued += stripes
     else:
         run.slot.reviewing += stripes
+        run.slot.reviewed += max(0, stripes)
 
 
 def size_of(batches: Iterable[Stripe]) -> int:

@@ -241,7 +241,9 @@ class Tiles:
     def _near(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
         """A prompt, independent member of the group that has the tile's blocks already."""
         members = self._state.spares(stripe.group)
-        if stripe.group and tile.point is not None and (owner := stripe.group.members[tile.point]):
+        if stripe.group and self._state.all_check and not stripe.last_wave:
+            members = stripe.group.present()
+        elif stripe.group and tile.point is not None and (owner := stripe.group.members[tile.point]):
             members = [*members, owner]
         return self._independent(members, tile, candidate)
 
@@ -305,7 +307,7 @@ class Tiles:
             s for s in slots if (s.is_prompt(now) and s not in tile.failures if prompt else s.takes_work(now))
         )
         able = (slot for slot in able if self._state.has_room_for_tile_task(slot))
-        return min(able, key=lambda slot: (tile.failures[slot], self._burden(slot, tile)), default=None)
+        return min(able, key=lambda s: (tile.failures[s], self._burden(s, tile), s.reviewed), default=None)
 
     def _burden(self, slot: Slot, tile: Tile) -> int:
         """The spares divide the larger cohort's blocks between them, so each has fewer to fetch."""
