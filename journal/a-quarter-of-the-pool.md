@@ -36,3 +36,24 @@ The last column is the customer's run on other machines, which read three blocks
 
 Uploads now pass through a gateway, coordinators call workers directly, readers fetch bundles, and machines have neighbouring regions. What does each gain across machines, and how near is an upload to the store's raw rate?
 Does a table of over 262,144 tiles run? And what does one frozen machine of 19 cost small and medium jobs today, before any work on stragglers?
+
+## The second run, at 40c0392 with the last line of [neighbouring regions](neighbouring-regions.md)
+
+The layout was the same, but the machines were others, and their kernel took 30% less CPU. So the two runs are no race.
+
+| | |
+| --- | --- |
+| the store's raw rate, from one client | 113 MB/s in objects of 1 MiB, and 169 in 4 MiB |
+| one client's upload of 60,000 to 250,000 samples | 119 to 141 MB/s, with 1.1 cores of one gateway |
+| of 15,000 samples, and of 2,000 | 2.8 s, and 1.0 to 2.1 s |
+| 30,000², until read: cold; warm | 4.0; 1.4 to 1.5 s |
+| 100,000² above a threshold, warm, until read | 7.9 to 8.2 s. Its products' CPU is 4.4 s of the pool |
+| the head during that job | 0.2 of a core, and its driver 0.04. In the first run, 0.5 and 0.3 |
+| kinship of 250,000, cold, until read | 50 s, with the placement that lost, and 14.5 s of the pool in its products |
+
+- **A large upload runs at the store's rate.** A small one does not.
+- **The sparse job is still 1.85 times its kernel's time,** and the aim is 1.5. Of a machine's 64 core-seconds, the products took 36, the rest of its workers 10, and the machines' own tunnels about 7. The host took 2.5, and 7 were idle,
+  since the last neighbourhood ended 1.0 s after the first. Every entry crosses the network to its checker, at 1.26 bytes.
+- **A pool that grows after an upload reads the cohort from the store again,** since the chunks' homes move. That, and not the placement, made the first cold jobs of both runs take 18 and 19 s.
+- **Two questions went unanswered, by our own mistakes.** For over 262,144 tiles we chose 1,100,000² x 256, without reckoning that its replies are 840 GB. It had not ended after 200 s. Nobody cancelled it, so all later timings
+  shared the pool with it, and we have dropped them. And the plan of faults was refused for a bad argument, which we saw only afterwards, so no machine was ever frozen.

@@ -30,10 +30,40 @@ The tests of the scheduler's policies, with their limits unchanged, showed five 
 | all slow down together; repeated products | 48 | 53 | A laggard's waiting batch was repeated as urgent. It now goes back to its queue. |
 | the slow worker again, after that fix | 38.4 | 48.6 | It took the same batch again. A laggard now gets one round at a time. |
 
-## What is left
+## Pricing the owner, and tables of millions of tiles
 
-- A batch is at most eight rounds, because its replies stay in memory until all are checked. So the tasks of a very large table still grow with
-  the table, and the limit on tiles stays. Writing the replies to an unsynced file would lift that.
-  Making the maker wait for its checker would too, but two checkers and an audit each need the replies again.
-- No progress is reported within a task, and a late batch is made again from its start.
-- The last wave has about 25 tasks for each of its two batches in each group, which is over two fifths of all tasks in the job above.
+`benchmarks.scheduler` runs the real scheduler on 1,000 simulated eight-core workers. The machine was busy, so its seconds are high by up to half.
+
+| 200,000², each change on top of the last | tasks | segments | CPU |
+| --- | --- | --- | --- |
+| as above, timed again | 14,592 | 5,120 | 2.7 s |
+| regions cut in arrays; and no batch so short that the owner could not keep up | 8,448 | 2,048 | 1.6 s |
+| the planner prices the owner; a decoded tile has one checker; the usual case is told quickly | 6,804 | 2,560 | 0.7 to 0.9 s |
+
+The planner now gives that job 384 workers and not 768. With no cost for the owner, the simulator takes 1.8 s for it and not 1.0, but a real owner needs 0.3 ms a task, or 2.5 s for the larger plan.
+Idle workers then joined the job by themselves, and had to be told the same price. The aim of 0.5 s is missed. Two fifths of the tasks are still the last wave's, and the profile is flat.
+
+Every worker used to list all of a plan's stripes, and the owner each tile. Now nobody does, so the limit went from 262,144 tiles to 8,388,608, which is all pairs of 8 million samples. It stays, since the ledger and a new owner hold a few bytes for each tile.
+
+| 2,000,000² above a threshold: 954,529 tiles in 46 s | tasks | segments | CPU |
+| --- | --- | --- | --- |
+| batches sized as if every entry were kept | 244,551 | 119,961 | 39 s |
+| sized by hope, and split if they overflow | 59,726 | 27,549 | 15 s |
+| the same, looking for late tasks as seldom as a real owner | 59,726 | 27,549 | 8.6 s |
+
+The aim of 2 s is missed, though the owner is no longer that job's limit. A task whose tiles pass four times a segment's size gives up, and its batch is dealt again in parts that are sure to fit.
+
+## Narrow jobs
+
+With 512 markers, six workers used 9 of 32 cores. We blamed Python's cost for each tile. The simulator showed two other causes. Workers gathered reports for up to a second, but had a third of a second of products in hand.
+And two spares had to fetch every tile that the other four made. Simulated, 100,000² x 512 on six workers took 1.41 times the ideal with quick checks, and 1.09 once reports came in time. If the spares cannot keep up, all members now check.
+
+## A tiny job in a crowd
+
+A job of 128² x 1,000 was 12 tasks and three segments. While a coordinator accepts many jobs a second, such a job is one product and one check. We did not make that the rule: on a quiet pool the code costs nobody anything, and passes a straggler without a timeout.
+
+## Not built
+
+- **Progress within a task.** A batch is at most a fifth of the time left, so a late one is made again in good time, and the simulated jobs with a worker 100 times slower end within 1.2 times the ideal.
+  Cutting a running task short would need its maker and checker to agree on the new end, and would save only the laggard's own part.
+- **Replies on disk.** A batch is at most eight rounds, and fewer on a worker with little memory, because its replies stay in memory until all are checked.
