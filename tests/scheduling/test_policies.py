@@ -330,7 +330,7 @@ def test_a_wide_codes_decoders_are_given_time_to_connect():
 def narrow_job(check_share):
     """Its products take milliseconds, and a check this share of one."""
     workers = pool(6, cores=5)
-    sides = {"a": cohort(60_000, 512), "b": cohort(60_000, 512, name="b")}
+    sides = {"a": cohort(100_000, 512), "b": cohort(100_000, 512, name="b")}
     plan = planner.plan(Request(**sides, reducer=AboveReducer(1e9)), workers)
     world = Timed(replace(plan, block_shape=(1024, 1024)), workers)
     world.timing = dataclasses.replace(world.timing, check_s=check_share * world.timing.product_s)
