@@ -10,9 +10,16 @@ import kinmul
 from tests import matrices
 from tests.api.caller import Caller
 from tests.client.relay import relay
+from tests.cluster import running
 
 CALLS = matrices.cohort(40, 300, seed=37)
 EXACT = matrices.product(CALLS, CALLS)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with running(workers=6, settings={"policy.one_task_in_a_crowd": True}) as started:
+        yield started
 
 
 def test_all_of_a_crowd_are_right(cluster):

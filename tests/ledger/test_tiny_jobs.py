@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from kinmul.coordinator import admission, plans
 from kinmul.coordinator.api import app
@@ -50,7 +51,8 @@ async def test_one_of_a_crowd_stays_within_its_budgets(desk: Desk, spent: Counte
     runner = Mock(endings=Endings(), census=lambda: POOL, bearable_losses=2, lacks_second_machine=False)
     witness = Witness(ledger.marks, Mock(), memory.Memory(ledger.marks, tmp_path))
     gateways = Mock(urls=lambda *_: [["signed"]])
-    service = Service(desk.server.config, "one", ledger, Mock(), runner, Mock(), witness, gateways, Mock())
+    config = replace(desk.server.config, policy=replace(desk.server.config.policy, one_task_in_a_crowd=True))
+    service = Service(config, "one", ledger, Mock(), runner, Mock(), witness, gateways, Mock())
     service.migrated.set()
     service.plans._accepted_at.extend([float("inf")] * plans.CROWD)
     service.plans.accepted = lambda: None

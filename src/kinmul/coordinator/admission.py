@@ -253,7 +253,8 @@ def room_for(plan: Plan) -> int:
 
 
 async def _planned(service: Service, request: Request, pool: Census) -> tuple[Plan, Forecast]:
-    request = service.plans.as_of_now(request)
+    if service.config.policy.one_task_in_a_crowd:
+        request = service.plans.as_of_now(request)
     if not (found := service.plans.get(request, pool)):
         service.plans.keep(request, pool, found := await service.aside(_plan, request, pool))
     return found
