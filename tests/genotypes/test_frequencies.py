@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from kinmul.data.cohorts.sources import open_source
-from kinmul.data.packing import count_by_marker, pack
+from kinmul.data.packing import count_by_marker, count_by_sample, pack
 from tests import needs
 from tests.genotypes.writers import codes, study, write
 
@@ -17,6 +17,14 @@ def test_counts_by_marker(rows):
     calls[:, :4] = np.arange(4)
     expected = np.stack([(calls == code).sum(axis=0) for code in range(4)], axis=1)
     assert np.array_equal(count_by_marker(pack(calls), 13), expected)
+
+
+@pytest.mark.parametrize("columns", [1, 383, 384, 385, 8064, 8065, 20_000])
+def test_counts_by_sample_also_where_every_code_is_the_same(columns, either):
+    calls = np.random.default_rng(columns).integers(4, size=(7, columns))
+    calls[:4] = np.arange(4)[:, None]
+    expected = np.stack([(calls == code).sum(axis=1) for code in range(4)], axis=1)
+    assert np.array_equal(count_by_sample(pack(calls), columns), expected)
 
 
 @needs.program("plink2")

@@ -58,11 +58,36 @@ VECTORISED int transpose(const u8 *in, i64 in_step, i64 rows, i64 columns, u8 *o
     return 0;
 }
 
+/* Adds the three counts of `count_in_rows` for up to 21 times three vectors, whose sums fit their bytes. */
+INLINE void count_threes(const u8 *in, i64 bytes, i64 found[3]) {
+    Words sums[3] = {0};
+    for (i64 at = 0; at < bytes;) {
+        Words threes[3] = {0}; /* three vectors add up within the two bits of each code */
+        for (int each = 0; each < 3; each++, at += sizeof(Words)) {
+            Words codes;
+            memcpy(&codes, in + at, sizeof codes);
+            Words odd = codes & LOW_BITS, large = codes >> 1 & LOW_BITS;
+            threes[0] += odd, threes[1] += large, threes[2] += odd & large;
+        }
+        for (int kind = 0; kind < 3; kind++) {
+            Words nibbles = (threes[kind] & 0x3333333333333333) + (threes[kind] >> 2 & 0x3333333333333333);
+            sums[kind] += (nibbles + (nibbles >> 4)) & 0x0F0F0F0F0F0F0F0F;
+        }
+    }
+    for (int kind = 0; kind < 3; kind++) {
+        Words pairs = (sums[kind] & 0x00FF00FF00FF00FF) + (sums[kind] >> 8 & 0x00FF00FF00FF00FF);
+        found[kind] += (pairs[0] + pairs[1] + pairs[2] + pairs[3]) * 0x0001000100010001 >> 48;
+    }
+}
+
 /* For each row, counts the codes that have their low bit set, their high bit, and both. */
 VECTORISED int count_in_rows(const u8 *in, i64 step, i64 rows, i64 bytes, i64 *counts) {
     for (i64 row = 0; row < rows; row++, in += step) {
-        i64 odd = 0, large = 0, both = 0;
-        for (i64 at = 0; at < bytes; at += 8) {
+        i64 whole = bytes - bytes % (3 * sizeof(Words)), found[3] = {0};
+        for (i64 left = 0; left < whole; left += 63 * sizeof(Words))
+            count_threes(in + left, least(63 * sizeof(Words), whole - left), found);
+        i64 odd = found[0], large = found[1], both = found[2];
+        for (i64 at = whole; at < bytes; at += 8) {
             uint64_t word = 0;
             if (at + 8 <= bytes) memcpy(&word, in + at, 8);
             else for (i64 last = at; last < bytes; last++) word = word << 8 | in[last];
