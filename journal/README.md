@@ -109,6 +109,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Filters on stored cohorts](filters-on-stored-cohorts.md)
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Files that list only variant sites](absent-sites.md)
+- [Quality control, and what stands out among pairs](quality-control.md)
 - [Reading files near their floor](reading-near-the-floor.md)
 - [Reading a done table by bundles](reading-by-bundles.md)
 - [Kinship as plink2 gives it](kinship-as-plink2-gives-it.md)

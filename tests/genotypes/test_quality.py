@@ -41,16 +41,10 @@ def as_words(options):
 
 
 def assert_same_reports():
-    """Letter for letter, but that a P below the least normal float has lost digits in both."""
     for ending in ENDINGS:
         ours, theirs = Path(f"ours.{ending}"), Path(f"theirs.{ending}")
         assert ours.exists() == theirs.exists(), ending
-        if ours.exists():
-            for one, other in zip(*(each.read_text().splitlines() for each in (ours, theirs)), strict=True):
-                (left, _, p), (right, _, q) = one.rpartition("\t"), other.rpartition("\t")
-                assert one == other or (
-                    ending.startswith("hardy") and left == right and float(p) + float(q) < 1e-300
-                )
+        assert not ours.exists() or ours.read_text().splitlines() == theirs.read_text().splitlines()
 
 
 @pytest.fixture(autouse=True)

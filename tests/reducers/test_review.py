@@ -47,6 +47,11 @@ def test_families_tell_repeated_iids_apart_and_row_numbers_are_no_ids():
     assert not reviewed([SourceLabels(), SourceLabels()], []).one_id_two_people
 
 
+def test_three_samples_of_one_person_under_one_id_raise_no_alarm():
+    found = reviewed([SourceLabels(["a"] * 3)], [(0, 1, SAME), (0, 2, SAME), (1, 2, SAME)])
+    assert (found.one_id_two_people, found.one_person_two_ids, found.shared_ids) == ([], [], 2)
+
+
 def test_in_a_herd_many_relatives_are_usual_and_lists_are_cut(monkeypatch):
     monkeypatch.setattr(review, "LISTED", 30)
     found = reviewed(

@@ -1,8 +1,9 @@
 """What a list of pairs says of a study: its degrees, samples with too many relatives, and likely swaps."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from operator import itemgetter
 from typing import Protocol
 
 import numpy as np
@@ -91,7 +92,7 @@ class Reviewer:
         for pair, degree in zip(pairs[alike][["row", "column"]].tolist(), named[alike], strict=True):
             if pair in self._namesakes:
                 self._confirmed.add(pair)
-            elif degree == "duplicate" and len(self._duplicates) < LISTED:
+            elif degree == "duplicate" and len(self._duplicates) < LISTED and self._ids_differ(*pair):
                 self._duplicates.append(pair)
 
     def review(self, poorly_called: Iterable[Placed]) -> Review:
@@ -115,6 +116,11 @@ class Reviewer:
             len(judged),
         )
 
+    def _ids_differ(self, row: int, column: int) -> bool:
+        one, other = self._sample(0, row), self._sample(len(self._sides) - 1, column)
+        named = self._sides[0].samples and self._sides[-1].samples
+        return not named or (one.fid, one.iid) != (other.fid, other.iid)
+
     def _pairs(self, pairs: Iterable[tuple[int, int]]) -> list[tuple[Sample, Sample]]:
         last = len(self._sides) - 1
         return [(self._sample(0, row), self._sample(last, column)) for row, column in sorted(pairs)[:LISTED]]
@@ -135,27 +141,26 @@ def _outstanding(relatives: NDArray[np.int64]) -> list[int]:
 
 
 def _namesakes(sides: Sequence[SourceLabels]) -> set[tuple[int, int]]:
-    """The pairs that have the same ID. The FID is part of it only where an IID does not tell samples apart.
+    """The pairs that have the same ID. The FID is part of it only where an IID repeats within a cohort.
 
     A sample is paired only with the first that has its ID, so that the pairs stay as few as the samples.
     """
-    if not all(side.samples for side in sides):
+    short, long = sorted((sides[0].samples or [], sides[-1].samples or []), key=len)
+    if sides[1:]:
+        shared = set(short).intersection(long)  # a lookup makes no set of the panel's IDs
+    else:
+        shared = {iid for iid, count in Counter(long).items() if count > 1}
+    if not shared:
         return set()
-    unique = all(len(set(side.samples or ())) == len(side.samples or ()) for side in sides)
-    if unique and len(sides) == 1:
-        return set()
-    by_family = not unique and any(side.families for side in sides)
+    found = [[(row, iid) for row, iid in enumerate(side.samples or ()) if iid in shared] for side in sides]
+    repeated = {iid for own in found for iid, count in Counter(map(itemgetter(1), own)).items() if count > 1}
 
-    def ids(side: SourceLabels) -> Iterable[object]:
-        samples = side.samples or []
-        return zip(side.families or ["0"] * len(samples), samples, strict=True) if by_family else samples
+    def key(side: SourceLabels, row: int, iid: str) -> tuple[str, str]:
+        return side.families[row] if side.families and iid in repeated else "0", iid
 
-    columns, wanted = defaultdict(list), set(ids(min(sides, key=lambda side: len(side.samples or ()))))
-    for column, each in enumerate(ids(sides[-1])):
-        if each in wanted:
-            columns[each].append(column)
-    pairs = {(row, column) for row, each in enumerate(ids(sides[0])) for column in columns.pop(each, ())}
-    return pairs if sides[1:] else {(row, column) for row, column in pairs if row != column}
+    firsts = {key(sides[0], row, iid): row for row, iid in reversed(found[0])}
+    pairs = ((firsts.get(key(sides[-1], column, iid)), column) for column, iid in found[-1])
+    return {(row, column) for row, column in pairs if row is not None and (sides[1:] or row != column)}
 
 
 def _names(one: Sample, other: Sample) -> list[str]:

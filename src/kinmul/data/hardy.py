@@ -71,7 +71,8 @@ def _summarise(counts: Counts) -> tuple[Counts, Counts, Counts]:
 
 def _in_batches(test: Callable[[slice], Floats], markers: int, step: int) -> Floats:
     batches = (slice(first, first + step) for first in range(0, markers, step))
-    return np.concatenate([np.empty(0), *in_order(test, batches, threads_for(16 << 20))]).clip(max=1)
+    found = np.concatenate([np.empty(0), *in_order(test, batches, threads_for(16 << 20))])
+    return np.where(found < np.finfo(float).tiny, 0, found.clip(max=1))  # those have lost digits
 
 
 class _Chances:
