@@ -48,7 +48,7 @@ The outcome is in [docs/qc.md](../docs/qc.md#speed). Three runs each, with all 3
 | --- | --- | --- |
 | the 21,000 x 60,000 as `.bed` | 1.10 to 1.30 | 0.60 to 0.67 |
 | with `--mind`, `--geno`, `--hwe` and `--maf` | 1.37 to 1.54 | 0.60 to 0.63 |
-| with 2,000 markers on X | 1.13 to 1.39 | 0.52 to 0.57 |
+| with 2,320 markers on X | 1.13 to 1.39 | 0.52 to 0.57 |
 | as `.pgen` | 1.39 to 1.51 | 0.40 to 0.44 |
 | three chromosomes as VCF | 0.89 to 1.03 | 1.46 to 1.68 |
 | 1,000,000 x 10,000 as `.bed` | 2.44, 3.28 and 8.69, at 0.32 GB | 3.85 to 4.04, at 3.2 GB |

@@ -60,11 +60,11 @@ class Connection:
     def __init__(self, service):
         self.service, self.requests = service, []
 
-    def call(self, model, method, path, body=None, work_s=0):
+    def call(self, model, method, path, body=None, query=None, work_s=0):
         self.requests.append(f"{method} {path}")
         if path.endswith("/derive"):
             user = SimpleNamespace(name="ann")
-            return asyncio.run(routes.derive_chunks("u", body, user, self.service))
+            return asyncio.run(routes.derive_chunks("u", body, user, self.service, **query or {}))
         if path.endswith("/complete"):
             return SimpleNamespace(id="u", label_digests=label_digests.of_labels(body.labels))
         return models.Upload(id="u", chunks=3, staged=[])
@@ -121,7 +121,7 @@ def test_no_cohort_is_stored_if_a_coordinator_has_changed_the_choice(derive, fau
     assert connection.requests == ["POST /uploads", "POST /uploads/u/derive", "DELETE /uploads/u"]
 
 
-def test_a_service_that_has_no_checksums_or_receipts_is_refused_in_plain_words(derive):
+def test_a_service_that_has_no_checksums_or_receipts_is_not_believed(derive):
     def answer(request):
         if request.method == "DELETE":
             return httpx.Response(204)
@@ -132,5 +132,5 @@ def test_a_service_that_has_no_checksums_or_receipts_is_refused_in_plain_words(d
     connection.connections.http = httpx.Client(transport=httpx.MockTransport(answer))
     with pytest.raises(Refused, match="as new as this client"):
         deriving.count_calls(connection, PARENT)
-    with pytest.raises(Refused, match="as new as this client"):
+    with pytest.raises(Corrupt, match="did not take what was chosen"):
         derive(connection)

@@ -7,7 +7,7 @@ An error is a `Problem`, with the status that `STATUS` gives for its reason.
     POST   /v1/uploads                    NewUpload    -> Upload       the same key resumes it
     POST   /v1/uploads/{id}/urls          UploadChunks -> Urls         where to PUT each chunk
     POST   /v1/uploads/{id}/arrived       Arrived      -> 204          optional; confirms those chunks now
-    POST   /v1/uploads/{id}/derive        Derivation   -> DerivedChunks made by workers from its parent
+    POST   /v1/uploads/{id}/derive?receipts= Derivation -> DerivedChunks made by workers from its parent
     POST   /v1/uploads/{id}/complete      Completion   -> CohortInfo   the cohort has the upload's ID
     GET    /v1/cohorts                                 -> [CohortInfo] yours and the shared ones
     GET    /v1/cohorts/{id or name}                    -> CohortInfo
@@ -318,7 +318,7 @@ class Derivation(RequestBody):
 
 class DerivedChunks(ResponseBody):
     digests: list[str]
-    receipts: list[str]  # `protocol/receipts.py` defines them
+    receipts: list[str] | None = None  # only if they were asked for; `protocol/receipts.py` defines them
 
 
 class TileRequest(Chunks):

@@ -189,7 +189,9 @@ def _make_chunks(
             first_chunk=first, rows=numbers.to_text(rows), columns=columns, swapped=swapped
         )
         path, work_s = f"/uploads/{upload.id}/derive", _work_s(parent, rows)
-        made = service.call(models.DerivedChunks, "POST", path, asked, work_s=work_s)
+        made = service.call(
+            models.DerivedChunks, "POST", path, asked, query={"receipts": True}, work_s=work_s
+        )
         parts = [rows[at : at + step] for at in range(0, len(rows), step)]
         if len(made.digests) != len(parts) or made.receipts != [
             receipts.receipt(markers, first + at, part, made.digests[at]) for at, part in enumerate(parts)

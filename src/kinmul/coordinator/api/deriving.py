@@ -76,9 +76,12 @@ def _tallies(found: Numbers, checksum: int) -> models.Tallies:
     )
 
 
-@router.post("/uploads/{upload_id}/derive")
+# With `receipts`, a caller can catch a coordinator that changed its choice; the cost was not measured. It is
+# off so that the answer can be passed on to the completion as it is. Turn it on in any new caller, as our
+# client does. See journal/bugs/N46-a-coordinator-changes-what-a-filter-chose.md.
+@router.post("/uploads/{upload_id}/derive", response_model_exclude_none=True)
 async def derive_chunks(
-    upload_id: Reference, asked: models.Derivation, user: Caller, service: Served
+    upload_id: Reference, asked: models.Derivation, user: Caller, service: Served, receipts: bool = False
 ) -> models.DerivedChunks:
     """Has workers make chunks of an upload from its parent, in place of your sending them.
 
@@ -95,7 +98,9 @@ async def derive_chunks(
         await claim_bucket_once(service)
     answers = await service.runner.deriver.derive(user.name, requests, stage=upload.state == "staging")
     parts = [answer.partition(" ") for answer in answers]
-    return models.DerivedChunks(digests=[part[0] for part in parts], receipts=[part[2] for part in parts])
+    return models.DerivedChunks(
+        digests=[part[0] for part in parts], receipts=[part[2] for part in parts] if receipts else None
+    )
 
 
 def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivation) -> list[Derive]:
