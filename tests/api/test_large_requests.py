@@ -13,7 +13,7 @@ from kinmul.coordinator.api import completion
 from kinmul.coordinator.user_limits import AT_ONCE, COSTLY_S, Turns
 from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused
-from kinmul.protocol import label_limits, models
+from kinmul.protocol import label_digests, label_limits, models
 from tests.api.caller import Caller, genotypes
 from tests.cluster import Cluster
 from tests.matrices import product
@@ -117,3 +117,17 @@ async def test_a_costly_turn_is_followed_by_a_rest_that_holds_up_no_other_user(
     done, waiting = await asyncio.wait(order, return_when=asyncio.FIRST_COMPLETED)
     assert [task.get_name() for task in done] == ["bob"]
     await asyncio.gather(*waiting)
+
+
+def test_markers_that_were_read_before_are_still_held_against_the_cohorts_shape() -> None:
+    def read(names: list[str], markers: int) -> dict[str, str]:
+        whole = models.Completion(
+            digests=["0" * 64], labels=models.Labels(markers=models.Markers(names=names))
+        )
+        digests = completion.read(whole.model_dump_json().encode(), 1, markers).labels.label_digests
+        assert digests == label_digests.of_labels(whole.labels)
+        return digests
+
+    assert read(["a", "b"], 2) == read(["a", "b"], 2) != read(["a", "c"], 2)
+    with pytest.raises(Refused, match="3 markers, but 2"):
+        read(["a", "b"], 3)

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import uvicorn
 
-from kinmul.config import Config, Node
+from kinmul.config import MIB, Config, Node
 from kinmul.coordinator import maintenance
-from kinmul.coordinator.api import app
+from kinmul.coordinator.api import app, completion
 from kinmul.coordinator.api.gate import SERVING
 from kinmul.coordinator.api.parsing import BoundedProtocol
 from kinmul.coordinator.jobs.watchdog import noted_crash
@@ -81,6 +81,7 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
                 if crash := noted_crash(folder):
                     await runner.report(crash)
                 service.migrated.set()
+                service.offload.prepare(MIB, completion.read)  # or the first upload would wait a second
                 tasks.create_task(runner.run())
                 for task in (
                     maintenance.relay_endings,

@@ -11,10 +11,16 @@ def of_ids(samples: list[str] | None, families: list[str] | None) -> str:
     return digest(msgspec.json.encode([samples, families]))
 
 
-def of_labels(labels: models.Labels, markers_json: bytes | None = None) -> dict[str, str]:
-    digests = {"samples": of_ids(labels.samples, labels.families)}
-    if labels.markers != models.Markers():
-        digests["markers"] = digest(markers_json or labels.markers.model_dump_json().encode())
-    if labels.pedigree:
-        digests["pedigree"] = digest(labels.pedigree.encode())
-    return digests
+def of_labels(labels: models.Labels) -> dict[str, str]:
+    return of_samples(labels) | of_markers(labels.markers)
+
+
+def of_samples(labels: models.Labels) -> dict[str, str]:
+    pedigree = {"pedigree": digest(labels.pedigree.encode())} if labels.pedigree else {}
+    return {"samples": of_ids(labels.samples, labels.families)} | pedigree
+
+
+def of_markers(markers: models.Markers, as_json: bytes | None = None) -> dict[str, str]:
+    if markers == models.Markers():
+        return {}
+    return {"markers": digest(as_json or markers.model_dump_json().encode())}

@@ -30,7 +30,6 @@ from kinmul.store import keys
 
 MAX_CHUNKS = 1 << 18  # a quarter to half a terabyte, packed
 INDEX_S = 2.0  # for reading an earlier cohort's index; without it the client only sends more
-LABEL_BYTES = 10  # at least, as a rule, for each sample and marker
 
 ARCHIVE_FIRST_S = 5.0  # after which the cohort is hidden all the same, and erased later
 
@@ -42,7 +41,6 @@ async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -
     """Begins an upload, or resumes the one with this key."""
     chunks = _chunks_of(asked)
     size = asked.samples * row_bytes(asked.markers)
-    service.offload.prepare(LABEL_BYTES * (asked.samples + asked.markers), completion.read)
     parent = await read_cohort(service, user.name, asked.parent) if asked.parent else None
     async with service.turns.of(user.name):
         upload = await service.ledger.cohorts.begin(
@@ -118,7 +116,7 @@ async def complete_upload(
     """Completes an upload. The store must have a chunk with each of these digests."""
     upload, body = await find_upload(service, user.name, upload_id), await request.body()
     shape = upload.samples, upload.markers
-    asked = await service.offload.run(user.name, len(body), completion.read, body, *shape)
+    asked = await service.offload.run(user.name, len(body), completion.read, body, *shape, user.name)
     if asked.shared:
         refuse_sharing(upload.borrowed_from)
     digests = dict(enumerate(asked.digests))

@@ -1,6 +1,7 @@
 """Reading the request that completes an upload. It is the only large one, since it carries the labels."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any
 
 import msgspec
@@ -11,6 +12,8 @@ from kinmul.data.chunks import chunk_count
 from kinmul.errors import Refused
 from kinmul.ledger.records.cohorts import PackedLabels
 from kinmul.protocol import models
+
+REMEMBERED_BYTES = 16 << 20  # of a list of markers, as JSON
 
 
 @dataclass(frozen=True)
@@ -38,7 +41,7 @@ class _Labels(msgspec.Struct, forbid_unknown_fields=True):
     samples: list[str] | None = None
     families: list[str] | None = None
     pedigree: str | None = None
-    markers: _Markers = msgspec.field(default_factory=_Markers)
+    markers: msgspec.Raw = msgspec.field(default_factory=lambda: msgspec.Raw(b"{}"))
     alignment: msgspec.Raw = msgspec.field(default_factory=lambda: msgspec.Raw(b"null"))
     sources: list[str] = []
     steps: msgspec.Raw = msgspec.field(default_factory=lambda: msgspec.Raw(b"[]"))
@@ -53,9 +56,12 @@ class _Outline(msgspec.Struct, forbid_unknown_fields=True):
     namings: int | None = None
 
 
-def read(body: bytes, samples: int, markers: int) -> CheckedCompletion:
+def read(body: bytes, samples: int, markers: int, user: str = "") -> CheckedCompletion:
     try:
-        asked = models.Completion.model_validate(_fields(msgspec.json.decode(body, type=_Outline)))
+        outline = msgspec.json.decode(body, type=_Outline)
+        asked, listed = models.Completion.model_validate(_fields(outline)), bytes(outline.labels.markers)
+        pack = _packed_markers if len(listed) <= REMEMBERED_BYTES else _packed_markers.__wrapped__
+        packed_markers = pack(user, listed, markers)
     except ValidationError as error:
         raise Refused("bad-input", models.describe_faults(error.errors(include_input=False))) from None
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
@@ -64,9 +70,24 @@ def read(body: bytes, samples: int, markers: int) -> CheckedCompletion:
         raise Refused(
             "bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests were sent"
         )
-    packed, source = labels.pack(asked.labels, samples, markers), _source(asked.labels.sources)
+    packed, source = (
+        labels.pack(asked.labels, samples, markers, packed_markers),
+        _source(asked.labels.sources),
+    )
     return CheckedCompletion(
         asked.digests, packed, asked.name, asked.shared, asked.earlier, source, asked.namings
+    )
+
+
+@lru_cache(maxsize=4)
+def _packed_markers(user: str, listed: bytes, count: int) -> labels.PackedMarkers:
+    """Most of a completion's work, and the same for both cohorts of a job.
+
+    Each user's are kept apart, or a quick answer would show what markers another has.
+    """
+    given = {"markers": msgspec.structs.asdict(msgspec.json.decode(listed, type=_Markers))}
+    return labels.pack_markers(
+        models.Completion.model_validate({"digests": [], "labels": given}).labels.markers, count
     )
 
 
@@ -90,7 +111,7 @@ def _fields(outline: _Outline) -> dict[str, Any]:
     if len(given.alignment) + len(given.steps) > labels.NOTES_BYTES:
         raise labels.notes_too_large()
     parts = {
-        "markers": msgspec.structs.asdict(given.markers),
+        "markers": {},
         "alignment": msgspec.json.decode(given.alignment),
         "steps": msgspec.json.decode(given.steps),
     }

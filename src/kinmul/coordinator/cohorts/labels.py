@@ -3,7 +3,7 @@
 import zlib
 from collections.abc import Iterator, Mapping, Sized
 from itertools import repeat
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from pydantic_core import PydanticSerializationError
@@ -27,6 +27,7 @@ from kinmul.errors import Refused
 from kinmul.ledger.records.cohorts import PackedLabels
 from kinmul.protocol import label_digests, label_limits, models
 
+_NOTES = {"alignment", "sources", "steps"}
 NOTES_BYTES = MIB  # of the alignment report and the file names, which every manifest repeats
 
 # What stands in for a list that one of two cohorts lacks, in the order of `Marker`'s fields.
@@ -43,27 +44,41 @@ class _Notes(msgspec.Struct):
     steps: list[dict[str, Any]] = []
 
 
-def pack(labels: models.Labels, samples: int, markers: int) -> PackedLabels:
+class PackedMarkers(NamedTuple):
+    digests: dict[str, str]  # empty if the cohort has no marker labels
+    packed: bytes
+
+
+def pack_markers(markers: models.Markers, count: int) -> PackedMarkers:
+    _check_lengths(dict(markers), count, "markers")
+    refuse_control_characters(*(entries for name, entries in markers if name != "positions"))
+    text = _as_json(markers)
+    return PackedMarkers(label_digests.of_markers(markers, text), zlib.compress(text, label_limits.LEVEL))
+
+
+def pack(
+    labels: models.Labels, samples: int, markers: int, known: PackedMarkers | None = None
+) -> PackedLabels:
+    """Markers that are `known` stand in for those of `labels`."""
+    of_markers = known or pack_markers(labels.markers, markers)
     of_each_sample = {"samples": labels.samples, "families": labels.families, "pedigree": labels.pedigree}
     _check_lengths(of_each_sample, samples, "samples")
-    _check_lengths(dict(labels.markers), markers, "markers")
-    texts = (entries for name, entries in labels.markers if name != "positions")
-    refuse_control_characters(labels.samples, labels.families, *texts)
-    try:
-        of_samples = labels.model_dump_json(exclude={"markers"}).encode()
-        of_markers = labels.markers.model_dump_json().encode()
-        notes = len(labels.model_dump_json(include={"alignment", "sources", "steps"}))
-    except PydanticSerializationError:
-        raise Refused("bad-input", "the labels hold broken Unicode, or are nested too deeply") from None
-    if notes > NOTES_BYTES or _depth(labels.alignment) > 16:
+    refuse_control_characters(labels.samples, labels.families)
+    of_samples, notes = _as_json(labels, exclude={"markers"}), _as_json(labels, include=_NOTES)
+    if len(notes) > NOTES_BYTES or _depth(labels.alignment) > 16:
         raise notes_too_large()
-    digests = label_digests.of_labels(labels, of_markers)
-    packed = PackedLabels(
-        digests, *(zlib.compress(each, label_limits.LEVEL) for each in (of_samples, of_markers))
-    )
+    digests = label_digests.of_samples(labels) | of_markers.digests
+    packed = PackedLabels(digests, zlib.compress(of_samples, label_limits.LEVEL), of_markers.packed)
     size = len(packed.sample_labels) + len(packed.marker_labels)
     label_limits.refuse_above(label_limits.PACKED_BYTES, size, "compressed")
     return packed
+
+
+def _as_json(part: models.Labels | models.Markers, **chosen: Any) -> bytes:
+    try:
+        return part.model_dump_json(**chosen).encode()
+    except PydanticSerializationError:
+        raise Refused("bad-input", "the labels hold broken Unicode, or are nested too deeply") from None
 
 
 def notes_too_large() -> Refused:
