@@ -100,6 +100,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [The client races servers instead of timing them out](client-failover.md)
 - [The client holds a few chunks, whatever the size](client-streaming.md)
 - [Uploads are confirmed as they arrive, and downloads keep the link busy](uploads-and-downloads.md)
+- [An upload passes through a gateway once](uploads-through-gateways.md), which replaces the first half of that
 - [Downloads share the store's streams](many-readers.md)
 - [Reading files that are stored marker by marker](reading-marker-major-files.md)
 - [What a cohort's name means](cohort-names.md)

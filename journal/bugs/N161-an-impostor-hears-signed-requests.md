@@ -18,9 +18,10 @@ It first waits until no other program holds a connection at that port, since an 
 so the store listens 0.2 to 1.2 s after it took the port. Its start is kept by the boot clock, so setting the time does not move it. That costs two things: a signed URL ends with a
 restart, and a machine whose clock is behind the store's is refused for that long after one. The client asks for new URLs meanwhile.
 
-**A gateway** has a new key at each start of its node, so a URL that was heard at its port opens nothing (`tests/gateway/test_reading.py`).
+**A gateway** has a new key at each start of its node, so a URL that was heard at its port opens nothing (`tests/gateway/test_reading.py`). The client sends it genotypes only on a connection
+on which it has given a proof under that key (`test_uploading.py`), and it hands them to a worker only over TLS (`test_intake.py`). Other programs need not ask for the proof, and behind a proxy it covers only the way to the proxy.
 
-**Still open at the store.** A signer whose clock is over 0.1 s ahead of the store's leaves that much of the outage uncovered. An impostor reads the body of an upload that is sent to it, and can
+**Still open at the store.** A signer whose clock is over 0.1 s ahead of the store's leaves that much of the outage uncovered. An impostor reads the chunks that a gateway writes to it, and can
 answer in the store's place. Ceph's gateways take a request for 15 minutes as before.
 
 **Test.** `tests/folder/test_impostors.py` repeats six kinds of request at the single store.

@@ -1,5 +1,6 @@
 """A gateway's counts stand only if a worker on another machine has given the same."""
 
+import asyncio
 import contextlib
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -8,7 +9,7 @@ import pytest
 
 from kinmul.config import Node
 from kinmul.data import chunk_counts, chunks
-from kinmul.gateway import handing, uploading
+from kinmul.gateway import handing, receiving, uploading
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
 from kinmul.net import http, tls
 from kinmul.protocol.tasks import PROTOCOL
@@ -82,3 +83,28 @@ async def test_a_stranger_at_a_dead_workers_port_hears_no_genotypes_and_confirms
     listen = AsyncMock(return_value=http.Reply(200))
     stranger = await worker(stack, "there", {("PUT", "/{path:.*}"): listen}, local_configuration({}))
     assert await recorded(stack, stranger) == [] and not listen.called
+
+
+async def test_bodies_wait_unread_for_a_place_and_one_that_stalls_gives_up_its_own():
+    places, hold, taken = asyncio.Semaphore(1), asyncio.Event(), []
+    stalled, first, second = (
+        SimpleNamespace(content_length=4, content=asyncio.StreamReader()) for _ in "123"
+    )
+
+    async def take(request):
+        async with receiving._received(request, places) as body:
+            taken.append(body)
+            await hold.wait()
+
+    first.content.feed_data(b"1111")
+    second.content.feed_data(b"2222")
+    second.content.feed_eof()
+    tasks = [asyncio.create_task(take(each)) for each in (stalled, first, second)]
+    async with asyncio.timeout(30):
+        while not taken:
+            await asyncio.sleep(0.01)
+        assert taken == [b"1111"] and not second.content.at_eof()
+        stalled.content.feed_data(b"0000")
+        hold.set()
+        await asyncio.gather(*tasks)
+    assert sorted(taken) == [b"0000", b"1111", b"2222"]

@@ -10,6 +10,7 @@ HEAD of the same
 import asyncio
 import contextlib
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from http import HTTPStatus
 
 from aiohttp import web
@@ -26,7 +27,8 @@ from kinmul.protocol.models import DIGEST_HEADER
 
 # Chunks in memory. Each user has turns of their own, so that no user's stalled uploads hold up another's.
 AT_ONCE_PER_USER = 32
-LARGE_AT_ONCE = 2  # of all users: chunks of one sample of up to 128 MiB, once they have arrived
+AT_ONCE, LARGE_AT_ONCE = 128, 2  # of all users. A large chunk is one sample, of up to 128 MiB
+PROMPT_S = 0.25
 STALLED_S = 60.0  # an uploader who sends nothing for so long loses the connection
 _STATUS = {"bad-input": 400, "unauthorized": 403, "not-found": 404, "no-room": 507}
 
@@ -36,7 +38,7 @@ class Receiver:
         self._signer, self._intake, self._listener = signer, intake, listener
         self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(AT_ONCE_PER_USER))
         self._large_turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._large = asyncio.Semaphore(LARGE_AT_ONCE)
+        self._places, self._large_places = asyncio.Semaphore(AT_ONCE), asyncio.Semaphore(LARGE_AT_ONCE)
 
     def routes(self) -> list[web.RouteDef]:
         path = "/uploads/{upload}/{samples}/{markers}/{chunk}"
@@ -69,10 +71,34 @@ class Receiver:
                 "unauthorized", f"this URL takes a body that states its length, of at most {size:,} bytes"
             )
         is_large = size > chunks.CHUNK_BYTES
-        async with (self._large_turns if is_large else self._turns)[user]:
-            try:
-                body = await http.receive(request, STALLED_S)
-            except (TimeoutError, ConnectionError):
-                raise Unavailable("the body did not arrive") from None
-            async with self._large if is_large else contextlib.nullcontext():
-                await self._intake.take(upload, number, body, request.headers.get(DIGEST_HEADER))
+        turns, places = (self._large_turns, self._large_places) if is_large else (self._turns, self._places)
+        async with turns[user], _received(request, places) as body:
+            await self._intake.take(upload, number, body, request.headers.get(DIGEST_HEADER))
+
+
+@contextlib.asynccontextmanager
+async def _received(request: web.Request, places: asyncio.Semaphore) -> AsyncIterator[bytes]:
+    """The body, with one of the `places`. It is left unread until there is one, as when the store is slow.
+
+    A body that is slow to come gives up its place meanwhile, so that nobody can hold them all.
+    """
+    reading: asyncio.Task[bytes] | None = None
+    try:
+        async with places:
+            reading = asyncio.create_task(_read(request))
+            if (await asyncio.wait([reading], timeout=PROMPT_S))[0]:
+                yield reading.result()
+                return
+        body = await reading
+        async with places:
+            yield body
+    finally:
+        if reading:
+            reading.cancel()
+
+
+async def _read(request: web.Request) -> bytes:
+    try:
+        return await http.receive(request, STALLED_S)
+    except (TimeoutError, ConnectionError):
+        raise Unavailable("the body did not arrive") from None

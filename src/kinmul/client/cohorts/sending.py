@@ -3,7 +3,7 @@
 import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import httpx
@@ -29,9 +29,14 @@ class Sender:
     def __init__(self, service: ServiceConnection, upload: models.Upload) -> None:
         self._service, self._upload = service, upload
         self.is_slow = False  # whether little got through while the latest chunk was under way
+        self._is_closed = False
         self._signing = threading.Lock()
         self._signed: dict[int, list[list[str]]] = {}  # by batch
         self._unsigned_because: Unavailable | None = None  # the latest failure to sign
+
+    def close(self) -> None:
+        """Breaks off the chunks that are under way, which could long hold up an interrupted command."""
+        self._is_closed = True
 
     def put(self, chunk: int, data: chunks.Bytes, digest: str) -> None:
         """Returns once the store has the chunk. `data` may be compressed."""
@@ -42,10 +47,14 @@ class Sender:
 
         def send(attempt: Attempt) -> None:
             nonlocal failing_since, damaged
+            if self._is_closed:
+                raise InterruptedError
             urls = self._urls(chunk)
             url = next((each for each in urls if address(each) == attempt.endpoint), urls[0])
             try:
-                status, text = _exchange(connections.sending, url, data, digest, attempt, timeout_s)
+                status, text = _exchange(
+                    connections.sending, url, data, digest, attempt, timeout_s, lambda: self._is_closed
+                )
                 if status in (httpx.codes.FORBIDDEN, httpx.codes.NOT_FOUND):
                     raise _Stale(text or "it does not take this URL")
                 if status == httpx.codes.INSUFFICIENT_STORAGE:
@@ -102,12 +111,18 @@ class Sender:
 
 
 def _exchange(
-    http: httpx.Client, url: str, data: chunks.Bytes, digest: str, attempt: Attempt, timeout_s: float
+    http: httpx.Client,
+    url: str,
+    data: chunks.Bytes,
+    digest: str,
+    attempt: Attempt,
+    timeout_s: float,
+    is_closed: Callable[[], bool],
 ) -> tuple[int, str]:
     def parts() -> Iterator[Any]:
         for at in range(0, len(data), PART):
-            if attempt.abandoned:
-                raise TryAgain("another attempt was faster")
+            if attempt.abandoned or is_closed():
+                raise Unreachable("it is no longer wanted")
             yield memoryview(data)[at : at + PART]
             attempt.progress()
 

@@ -21,7 +21,7 @@ from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, label_limits, models
 
-FIRST_STREAMS, STREAMS = 8, 32  # a stream idles for a round trip and the store's own delay after each chunk
+FIRST_STREAMS, STREAMS = 8, 48  # a stream idles for a round trip and the store's own delay after each chunk
 HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
 SAVING_ON_SLOW_LINKS = 0.03
 WORTH_RESUMING = 8  # chunks
@@ -148,7 +148,8 @@ class _Upload:
                 elif number not in staged and upload.chunks > 1:
                     arrivals.add(number, digest)
 
-            self._for_each(send, range(upload.chunks), progress)
+            with closing(sender):
+                self._for_each(send, range(upload.chunks), progress)
 
     def _send_again(self, upload: models.Upload, numbers: Sequence[int]) -> None:
         sender = Sender(self._service, upload)
@@ -157,7 +158,8 @@ class _Upload:
             self._digests[number] = chunks.digest(packed := self._packed(number))
             self._put(sender, number, packed)
 
-        self._for_each(send, numbers)
+        with closing(sender):
+            self._for_each(send, numbers)
 
     def _put(self, sender: Sender, number: int, packed: memoryview) -> None:
         least_saving = SAVING_ON_SLOW_LINKS if sender.is_slow else chunks.WORTHWHILE_SAVING
