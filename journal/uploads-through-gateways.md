@@ -1,0 +1,66 @@
+# An upload passes through a gateway once
+
+**The problem.** From two bed files of 16,000 x 60,000 to a table, uploading took 11 to 13 s of 29, and the job 3 ([the third design](the-third-design-until-read.md)).
+A chunk was compressed, PUT to a staging key, read back by a worker, expanded, written under its digest, expanded again to test that write, and fetched and expanded by a second worker.
+The coordinator made two calls to workers and one to the store for each. The floor is one synced write, about 0.3 s for those 480 MB.
+
+**The design.** The documented URLs now name gateways, so there is one path. A gateway hashes and counts a chunk, and then writes it under its digest while it hands it to one worker.
+That worker keeps it, tells the other homes, and counts again. The PUT is answered when the store has the chunk. A gateway sends twice what it takes; handing to every home would have made that three to seven times.
+
+| what had to stay | how it does |
+| --- | --- |
+| confirmed only when the store has it | counts are recorded after the checked write, and the completion lists the prefix, since a restore may have replaced the store |
+| a flipped bit is caught | before the gateway: by the digest in the header, or else by the completion's. After it: by the store's ETag and a second hash, as before |
+| the second machine's count | counts are recorded only if a worker on another machine gave the same. Otherwise the old confirmation runs, from the store, with its third machine and its quarantine |
+| no user writes a final key | the gateway names the key, by the hash that it computed |
+| a digest opens nothing | a chunk is looked for only under the upload's own prefix, and the user's own earlier cohort |
+| quotas | the ledger is asked before each write, since one URL could otherwise store any number of different bodies |
+
+**Where the counts wait for the completion.** [Earlier](uploads-and-downloads.md) we chose the coordinator's memory. A gateway is another process, and a plain HTTP client carries no receipts, so they now go to the ledger.
+It had a row for each chunk anyway, for the quota. Chunks that arrive together share a call, and these calls are not synced: a lost row costs one more reading of its chunk.
+
+## Does compressing pay?
+
+One Zen 5 core of a busy machine, and one chunk of 1.92 MB. Hashing it takes 0.5 ms, and counting 0.25.
+
+| frequencies | size | compressing | expanding |
+| --- | --- | --- | --- |
+| uniform from 0.05 to 0.95 | 80% | 6.0 ms | 5.3 ms |
+| from 0.05 to 0.5 | 67% | 5.6 | 4.2 |
+| rare, Beta(0.3, 3) | 39% | 12.6 | 4.2 |
+
+On common variants it does not. It saves 0.4 MB, which is 0.3 ms of a 10 Gbit/s link, and costs 6 ms and then 5 at each of three steps and on every worker that uses the chunk.
+So a chunk is compressed if a sample shrinks by 40%, or if the upload moves under 150 MB/s. The price is a quarter to a half more of the store's disks for such cohorts; quotas always counted packed bytes.
+Our first rule for a slow link was a PUT of over 0.5 s. With 64 PUTs at once that is any rate under 245 MB/s, and a machine that was short of CPU began to compress.
+
+## What it gained
+
+MEASURED
+
+## Racing a late write
+
+Another endpoint does not help against a slow disk, since the key chooses the disks. So a late write is repeated under `cohorts/ID/1/DIGEST`, and then `/2/`. We had meant to record which key won, in the index or the ledger.
+That would have changed the cohort's hash or the backup's format. Instead `Store` reads the keys in turn, a backup keeps the chunk under the first, and erasure deletes the prefix. A loser was never checked, so a reader passes a damaged one too.
+The single folder has one disk, and is not raced.
+
+`benchmarks/raced_writes.py` simulates 1,563 chunks, writes of 50 ms, and one node of 28 that adds 2 s to the 11% of keys that it holds. Seconds, three runs at 1.2 GB/s and two at 0.6, on two busy cores:
+
+| link | healthy | one key | two | three | four |
+| --- | --- | --- | --- | --- | --- |
+| 1.2 GB/s | 2.65, 3.65, 3.50 | 10.3, 10.5, 11.1 | 5.4, 5.9, 5.8 | 4.4, 4.5, 4.9 | 4.4, 4.2 |
+| 0.6 GB/s | 5.06, 5.07 | 9.8, 9.5 | 7.0, 6.8 | 5.9, 5.8 | 6.4 |
+
+With three keys a slow node adds 15 to 17% at 0.6 GB/s, and misses the aim of a quarter at 1.2 GB/s (22 to 67%), where a stream that waits 0.3 s for its race is itself the limit. A fourth key, and a first wait of 0.02 s in place of 0.1, gained nothing.
+A real Ceph with a slow node has not been measured. A later read of a raced chunk still asks the slow node first.
+
+## Impostors (N161)
+
+Without TLS, the client asks each new connection for a proof that only this start of the gateway's node can give. It came with the URL, as its fragment. The node holds its port for as long as that key lasts, so an impostor has nobody to relay to.
+A proof for each request would have cost a round trip a chunk. We first encrypted what goes to a worker with AES. By then workers took TLS on their own ports, which also proves who counted, so we use that.
+The way from the gateway to the store is still open, since S3's client has no step for a challenge.
+
+## Left
+
+- Derived chunks still pass through staging, and the chunks of an earlier cohort are copied by workers. So a repeated command still stores its cohorts again.
+- Both files are opened before either is sent, since cohorts that do not match are refused unsent. A bed file of over 240 MiB is then read during its upload, and a smaller one before it.
+- Nobody is given a URL of the store any more. The probe for buckets that let a signed upload copy, `Store.upload_urls` and the store's public port can go.
