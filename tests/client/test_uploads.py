@@ -71,10 +71,10 @@ def test_chunks_are_sent_and_stored_compressed_where_that_pays(
     cluster, client, sent, monkeypatch, variants, slow
 ):
     monkeypatch.setattr(sending, "SLOW_S", 0 if slow else 600)
-    calls = np.random.default_rng(1).binomial(2, 0.03 if variants == "rare" else 0.4, (20 * ROWS, 8))
+    calls = np.random.default_rng(1).binomial(2, 0.03 if variants == "rare" else 0.4, (40 * ROWS, 8))
     cohort, last = client.upload(calls), packed_chunks(calls)[-1]
     size = len(in_store(cluster, lambda store: store.get(keys.cohort_chunk(cohort.id, chunks.digest(last)))))
-    assert sent[19] == size and (size < 0.9 * len(last)) == (variants == "rare" or slow)
+    assert sent[39] == size and (size < 0.9 * len(last)) == (variants == "rare" or slow)
     assert holds(client, cohort, calls)
 
 

@@ -21,7 +21,7 @@ from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, label_limits, models
 
-FIRST_STREAMS, STREAMS = 8, 48  # a stream idles for a round trip and the store's own delay after each chunk
+FIRST_STREAMS, STREAMS = 16, 48  # a stream idles for a round trip and the store's own delay after each chunk
 HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
 SAVING_ON_SLOW_LINKS = 0.03
 WORTH_RESUMING = 8  # chunks
