@@ -225,7 +225,7 @@ def test_a_complete_upload_takes_no_more_chunks_and_its_client_still_gets_the_co
         rows, columns, swapped = (numbers.to_text(np.arange(count)) for count in (40, 60, 0))
         derivation = {"first_chunk": 0, "rows": rows, "columns": columns, "swapped": swapped}
         derived = api.ask("POST", f"/uploads/{upload}/derive", **derivation)
-        api.ask("POST", f"/uploads/{upload}/complete", **derived)
+        api.ask("POST", f"/uploads/{upload}/complete", digests=derived["digests"])
         wait_until(lambda: not site.stored(keys.STAGING), "the staged chunks to be deleted")
         written = proxy.writes(keys.staging_of(upload))
         assert api.ask("POST", f"/uploads/{upload}/derive", **derivation) == derived
