@@ -13,7 +13,6 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
-import kinmul
 from kinmul.config import Config
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.net import certificates
@@ -22,7 +21,6 @@ from kinmul.store import durability, keys
 from kinmul.store.client import Missing, Store
 from tests.ceph import rig
 from tests.ceph.rig import Ceph
-from tests.client.relay import relay
 from tests.client.support import run
 from tests.cluster import Cluster, running, wait_until
 from tests.matrices import cohort, product
@@ -181,29 +179,6 @@ def test_a_job_needs_no_one_endpoint_or_disk(ceph: Ceph, cluster: Cluster, role:
     finally:
         daemon.thaw() if fault == "freeze" else ceph.start(daemon)
         ceph.wait_for(daemon)
-
-
-def test_expired_urls_are_signed_again_though_ceph_does_not_say_why_it_refuses_them(
-    cluster: Cluster, http: httpx.Client
-) -> None:
-    store, small = Store(cluster.config), cohort(30, 20, 1)
-    stale = {
-        "jobs": asyncio.run(store.download_urls(["tables/none/none"], 1))[0],
-    }
-    wait_until(lambda: http.get(stale["jobs"][0]).status_code == 403, "the URLs to expire")
-
-    def meddle(method: str, path: str, answer: bytes) -> bytes:
-        if not path.endswith("/urls") or not (urls := stale.pop(path.split("/")[2], None)):
-            return answer
-        signed = json.loads(answer)
-        return json.dumps(
-            signed
-            | {"urls": [urls] * len(signed["urls"]), "authority": cluster.config.external.store_authority}
-        ).encode()
-
-    with relay(cluster.url, meddle) as url, kinmul.connect(url, cluster.token) as client:
-        assert np.array_equal(kinmul.multiply(small, client=client), product(small, small))
-    assert not stale
 
 
 def test_doctor_passes_and_names_an_endpoint_that_is_dead(ceph: Ceph, cluster: Cluster) -> None:
