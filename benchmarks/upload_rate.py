@@ -42,20 +42,16 @@ def cpu_by_role() -> Counter[str]:
 def upload(kinmul: Path, path: Path, service: dict[str, str], what: str) -> str:
     os.sync()
     before, began = cpu_by_role(), time.monotonic()
-    with subprocess.Popen(
-        [kinmul, "upload", path], env=ENVIRONMENT | service, stdout=subprocess.PIPE
-    ) as client:
-        cohort = client.stdout.read().decode().strip()
-        _, status, usage = os.wait4(client.pid, 0)
+    done = subprocess.run([kinmul, "upload", path], env=ENVIRONMENT | service, capture_output=True, text=True)
     seconds, spent = time.monotonic() - began, cpu_by_role() - before
-    if status:
-        raise SystemExit("the upload failed")
+    if done.returncode:
+        raise SystemExit(f"the upload failed: {done.stderr}")
     roles = ", ".join(f"{role} {cpu_s:.1f}" for role, cpu_s in spent.most_common(5))
     print(
-        f"{what}: {seconds:.2f} s, {usage.ru_maxrss >> 10} MiB; CPU {spent.total():.1f} s: {roles}",
+        f"{what}: {seconds:.2f} s; CPU {spent.total():.1f} s: {roles}",
         flush=True,
     )
-    return cohort
+    return done.stdout.strip()
 
 
 def main(argv: Sequence[str] | None = None) -> None:
