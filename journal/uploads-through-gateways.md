@@ -16,6 +16,8 @@ That worker keeps it, tells the other homes, and counts again. The PUT is answer
 | a digest opens nothing | a chunk is looked for only under the upload's own prefix, and the user's own earlier cohort |
 | quotas | the ledger is asked before each write, since one URL could otherwise store any number of different bodies |
 
+The completion lists chunks and does not read them again. So one that rots in the store after its checked write is found by the scrub or a job, as was any chunk that had been confirmed on its arrival.
+
 **Where the counts wait for the completion.** [Earlier](uploads-and-downloads.md) we chose the coordinator's memory. A gateway is another process, and a plain HTTP client carries no receipts, so they now go to the ledger.
 It had a row for each chunk anyway, for the quota. Chunks that arrive together share a call, and these calls are not synced: a lost row costs one more reading of its chunk.
 

@@ -1,10 +1,20 @@
 """What users are told when an operator's S3 turns a request down, or its settings do not fit."""
 
-import pytest
+import asyncio
+from types import SimpleNamespace
 
+import pytest
+from aiohttp import test_utils, web
+
+from kinmul.client.cohorts.sending import Sender
+from kinmul.client.transport.service import ServiceConnection
 from kinmul.data.chunks import digest
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import Refused
+from kinmul.gateway.receiving import Receiver
+from kinmul.gateway.signing import Signer, chunk_path
+from kinmul.net.listener import Listener
 from kinmul.ops.configure import fresh, with_settings
+from kinmul.protocol import models
 from kinmul.store import durability
 from kinmul.store.input_chunks import ChunkWriter
 from kinmul.supervision.children import NodeFailed
@@ -16,16 +26,26 @@ def error(status, code, message=""):
 
 
 @pytest.mark.parametrize(
-    ("answer", "kind", "words"),
+    ("answer", "reason", "words"),
     [
-        (error(403, "AccessDenied"), Unavailable, "HTTP 403 AccessDenied"),
-        (error(400, "XMinioAdminBucketQuotaExceeded"), Refused, "the store is full"),
+        (error(403, "AccessDenied"), "unauthorized", r"denied the upload.*operator"),
+        (error(400, "XMinioAdminBucketQuotaExceeded"), "no-room", "the store is full"),
     ],
 )
-async def test_an_uploader_is_told_a_denial_from_a_full_store(answer, kind, words):
-    """N371. A gateway passes these words on."""
-    with serving(lambda _: answer) as s3, pytest.raises(kind, match=words):
-        await ChunkWriter(config_for(s3.url), deadline_s=1).put("a", digest(b"chunk"), b"chunk")
+async def test_an_uploader_is_told_a_denial_from_a_full_store(answer, reason, words):
+    """N371. From the store, through a gateway's route, to the client."""
+    with serving(lambda _: answer) as s3:
+        writer, signer = ChunkWriter(config_for(s3.url)), Signer(config_for(s3.url), "start")
+        intake = SimpleNamespace(take=lambda upload, _, body, claimed: writer.put(upload.id, claimed, body))
+        (app := web.Application()).add_routes(Receiver(signer, intake, Listener()).routes())
+        async with test_utils.TestServer(app) as gateway:
+            url = f"http://127.0.0.1:{gateway.port}{signer.sign(chunk_path('c-1', 5, 4, 0), 'ann', 600)}"
+            service = ServiceConnection(s3.url, "token", ca=None, timeout_s=20)
+            service.call = lambda *_: models.Urls(urls=[[url]])
+            sender = Sender(service, models.Upload(id="c-1", chunks=1, staged=[]))
+            with pytest.raises(Refused, match=words) as refusal:
+                await asyncio.to_thread(sender.put, 0, b"chunk", digest(b"chunk"))
+    assert refusal.value.reason == reason
 
 
 @pytest.mark.parametrize(

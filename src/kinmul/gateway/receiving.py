@@ -2,7 +2,8 @@
 
 PUT /uploads/UPLOAD/SAMPLES/MARKERS/CHUNK
     200 once the store has the chunk. 400 if the body is not such a chunk, or lacks the digest in its header;
-    403 if it is too large; 404 if the upload has ended; 507 if there is no room; 503 to try again.
+    403 if it is too large; 404 if the upload has ended; 424 if the store denies it; 507 if there is no room;
+    503 to try again.
 HEAD of the same
     200 with the proof that this is the gateway which the URL was signed for.
 """
@@ -24,6 +25,7 @@ from kinmul.net import http
 from kinmul.net.listener import Listener
 from kinmul.net.proof import PROOF_HEADER
 from kinmul.protocol.models import DIGEST_HEADER
+from kinmul.store.client import Denied
 
 # Chunks in memory. Each user has turns of their own, so that no user's stalled uploads hold up another's.
 AT_ONCE_PER_USER = 32
@@ -54,6 +56,8 @@ class Receiver:
                     return web.Response(headers={PROOF_HEADER: proof, "Cache-Control": "no-store"})
                 await self._take(request, user)
             return web.Response()
+        except Denied as denial:  # a 403 would only have the uploader ask for a new URL
+            return web.Response(status=HTTPStatus.FAILED_DEPENDENCY, text=denial.message)
         except Refused as refusal:
             return web.Response(status=_STATUS[refusal.reason], text=refusal.message)
         except (Unavailable, Corrupt) as error:

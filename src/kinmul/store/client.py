@@ -86,6 +86,14 @@ class GivenUp(Corrupt):
     """The store keeps failing at this object alone. Unlike one that is missing, it may yet come back."""
 
 
+class Denied(Refused):
+    """The bucket's policy forbids the request."""
+
+    def __init__(self) -> None:
+        advice = "ask the operator to check the bucket's policy, and to run `kinmul doctor`"
+        super().__init__("unauthorized", f"the store denied the upload (AccessDenied); {advice}")
+
+
 class _Broken(TryAgain):
     """The endpoint reported an internal error, or cut the body short."""
 
@@ -94,8 +102,15 @@ class Store:
     """Use it from one event loop. A call that makes no progress for `deadline_s` raises `Unavailable`."""
 
     def __init__(
-        self, config: Config, *, deadline_s: float = DEADLINE_S, endpoints: Sequence[str] = ()
+        self,
+        config: Config,
+        *,
+        deadline_s: float = DEADLINE_S,
+        endpoints: Sequence[str] = (),
+        for_uploads: bool = False,
     ) -> None:
+        """With `for_uploads` a denial is not waited out, since a user waits: it raises `Denied`."""
+        self._for_uploads = for_uploads
         self.bytes_sent = 0  # the bodies of all writes that were begun, repeats included
         self.bytes_confirmed = 0  # of those, each object once, when its `put` has succeeded
         self.cluster_id = config.cluster_id
@@ -274,8 +289,13 @@ class Store:
     ) -> T:
         async def send(attempt: Attempt) -> T:
             await credentials.ready(self._config)
-            with _translating(key):
-                return await operation(self._bucket(attempt.endpoint), attempt)
+            try:
+                with _translating(key):
+                    return await operation(self._bucket(attempt.endpoint), attempt)
+            except TryAgain as error:
+                if self._for_uploads and "HTTP 403 AccessDenied" in str(error):
+                    raise Denied from error
+                raise
 
         order = ATTEMPTS_PER_ENDPOINT * random.sample(self._endpoints, len(self._endpoints))
         silence_s = SILENT_SHARE * self._deadline_s + extra_s / 2  # a large write is silent while it is sent

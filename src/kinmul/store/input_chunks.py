@@ -14,12 +14,10 @@ AT_ONCE = 16  # as many as one `Store` writes, so that no write looks late for w
 
 
 class ChunkWriter:
-    def __init__(self, config: Config, deadline_s: float = DEADLINE_S) -> None:
+    def __init__(self, config: Config) -> None:
         on_one_disk = not (config.external.store_urls or config.runs_ceph)
         # A `Store` for each place, so that no race waits behind the writes that it is to pass.
-        self._stores = [
-            Store(config, deadline_s=deadline_s) for _ in range(1 if on_one_disk else keys.PLACES)
-        ]
+        self._stores = [Store(config, for_uploads=True) for _ in range(1 if on_one_disk else keys.PLACES)]
         self._policy = Policy(
             "disk of the store",
             min_delay_s=MIN_HEDGE_DELAY_S,

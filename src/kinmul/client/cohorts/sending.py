@@ -59,6 +59,8 @@ class Sender:
                     raise _Stale(text or "it does not take this URL")
                 if status == httpx.codes.INSUFFICIENT_STORAGE:
                     raise Refused("no-room", text)
+                if status == httpx.codes.FAILED_DEPENDENCY:
+                    raise Refused("unauthorized", text)
                 if status == httpx.codes.BAD_REQUEST and (damaged := damaged + 1) > 2:
                     raise Refused("bad-input", f"{text}; the network or this machine's memory may be faulty")
                 if not httpx.codes.is_success(status):
