@@ -23,6 +23,7 @@ from kinmul.ledger.records.room import (
     RESERVING_LITTLE,
     UNRESERVED,
 )
+from kinmul.protocol.tasks import PROTOCOL
 
 CLOCK_SLACK_S = 5  # a smaller step of the clock is waited out
 AT_ONCE = 32  # jobs in one write, whose answer has their plans and must fit the socket's buffer
@@ -37,6 +38,7 @@ LAPSED = f"""lease_until NOT BETWEEN clock_timestamp()
 _UNOWNED = f"""(lease_until IS NULL
     OR ({LAPSED}) AND (%(overdue)s::text[] IS NULL OR id = ANY (%(overdue)s::text[])))"""
 _HAS_WORKERS = "needs <= %(live_workers)s"
+READABLE = f"protocol <= {PROTOCOL}"  # a later version's plan is left to its own coordinators
 _RUNNING = f"{BEGUN} AND waits_for_bytes IS NULL"
 
 
@@ -83,13 +85,15 @@ _LANES = """RECURSIVE lanes AS (
         WHERE state = 'queued' AND (user_name, size_class) > (lanes.user_name, lanes.size_class)
         ORDER BY user_name, size_class LIMIT 1) AS next)"""
 _IN_LANE = "user_name = lanes.user_name AND size_class = lanes.size_class"
-_LANE = f"SELECT {_JOB} AS job, id, rank FROM jobs WHERE state = 'queued' AND {_IN_LANE} AND {_HAS_WORKERS}"
+_LANE = f"""SELECT {_JOB} AS job, id, rank FROM jobs
+    WHERE state = 'queued' AND {_IN_LANE} AND {_HAS_WORKERS} AND {READABLE}"""
 
 _STATE = f"""{AS_ROOM} AS room, {seconds("now()")} AS now,
     (SELECT json_build_object('job', job_id, 'since', {seconds("since")}, 'until', {seconds("until")},
         'largest_passing', largest_passing) FROM room_turn) AS turn"""
 _OWNERLESS = f"""{BACKLOG_BYTES} AS backlog_bytes,
-    (SELECT coalesce(json_agg({_JOB}), '[]') FROM jobs WHERE {BEGUN} AND {_UNOWNED}) AS begun,
+    (SELECT coalesce(json_agg({_JOB}), '[]') FROM jobs WHERE {BEGUN} AND {_UNOWNED} AND {READABLE})
+        AS begun,
     (SELECT coalesce(json_agg(json_build_array(user_name, size_class, jobs)), '[]') FROM (
         SELECT user_name, size_class, count(*) AS jobs FROM jobs WHERE {_RUNNING} GROUP BY 1, 2) AS lanes
     ) AS running"""

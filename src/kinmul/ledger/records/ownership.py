@@ -9,7 +9,7 @@ from kinmul.budgets import Ask
 from kinmul.config import Config
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger.database import Database, Row, as_json
-from kinmul.ledger.records.claims import BEGUN, LAPSED, TRIES, Claims, guard, seconds
+from kinmul.ledger.records.claims import BEGUN, LAPSED, READABLE, TRIES, Claims, guard, seconds
 from kinmul.ledger.records.limits import ONE_AT_A_TIME, backlog_limit, outgrown
 from kinmul.ledger.records.room import GRID_SIZE, HAS_MINIMUM, STORE_REFUSES, configured_bytes
 from kinmul.planning.plan import Plan
@@ -62,7 +62,7 @@ class JobProgress(msgspec.Struct, frozen=True):
 
 # An owner without workers renews its lease for no time at all. Only a coordinator that has some relieves it.
 ABANDONED = f"lease_until < now() - interval '{GIVE_WAY_S} s'"
-_LAPSED_JOBS = f"""SELECT id, owner FROM jobs WHERE {BEGUN} AND {LAPSED}
+_LAPSED_JOBS = f"""SELECT id, owner FROM jobs WHERE {BEGUN} AND {LAPSED} AND {READABLE}
     AND (%(has_workers)s OR {ABANDONED} OR lease_until > clock_timestamp())"""
 
 # As text, which decodes several times as fast as an array.
