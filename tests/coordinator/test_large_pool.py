@@ -155,3 +155,23 @@ async def test_new_jobs_avoid_a_worker_that_is_cut_off_from_the_others(thousand)
 
     assert await avoided_after({alone: following, watcher: [alone]}) == [(alone, alone)]
     assert await avoided_after({watcher: []}) == []
+
+
+async def test_what_many_jobs_decide_in_one_turn_of_the_loop_goes_out_in_one_call(thousand):
+    made, workers = thousand
+    session, before = made.sessions["worker-1"], workers.calls["worker-1"]
+    for job in range(10):
+        session.tenants[str(job)] = Mock(assignment_for=Mock(return_value=None))
+        made.send("worker-1")
+    await settle()
+    assert workers.calls["worker-1"] == before + 1 and not session.stale
+    assert all(tenant.assignment_for.call_count == 1 for tenant in session.tenants.values())
+
+
+async def test_a_tick_looks_only_at_the_workers_that_are_due(thousand, monkeypatch):
+    made, _ = thousand
+    monkeypatch.setattr(pool, "time", Mock(monotonic=lambda: made._ticked_at))
+    monkeypatch.setattr(made, "_look", look := Mock())
+    made._look_by(made.sessions["worker-1"], 0)
+    made.tick()
+    assert [call.args[0].member.name for call in look.call_args_list] == ["worker-1"]

@@ -77,6 +77,7 @@ class WorkerSession:
     leaving: bool = False
     stale: bool = False  # the worker does not have its latest assignment
     calls: set[asyncio.Task[None]] = field(default_factory=set)
+    starting: bool = False  # one of those has yet to make its assignment
     sequence: int = 0
     due_at: float = 0
     failures: int = 0
@@ -282,7 +283,7 @@ class Pool:
 
     def _call_if_due(self, session: WorkerSession) -> None:
         now = time.monotonic()
-        if len(session.calls) >= MOST_CALLS or (session.calls and not session.stale):
+        if session.starting or len(session.calls) >= MOST_CALLS or (session.calls and not session.stale):
             return
         if now < session.retry_at:
             self._look_by(session, session.retry_at)
@@ -290,32 +291,34 @@ class Pool:
         if session.member.protocol not in self._protocols:
             session.tried = True
             return
+        session.starting = True
+        session.calls.add(asyncio.create_task(self._exchange(session)))
+
+    def _next_assignment(self, session: WorkerSession, tenants: tuple[Tenant, ...]) -> Assignment:
+        """Made only as its call starts, so that it has what all jobs decided in the loop's last turn."""
+        now = time.monotonic()
         # Drawn at random, so that a large pool's answers come evenly.
         hold_s = random.uniform(SHORTEST_HOLD_S, self._hold_s) * session.answering
         if session.slow_until > now:  # so that it is soon seen to have recovered
             hold_s = min(hold_s / 4, SHORTEST_HOLD_S)
-        session.due_at = min(session.due_at, now) if session.calls else now + hold_s
+        session.due_at = min(session.due_at, now) if len(session.calls) > 1 else now + hold_s
         if not session.sequence:  # it may have to wait until all the others are connected
             session.due_at += HANDSHAKE_S * (len(self.sessions) - len(self._live))
         self._look_by(session, session.due_at + GRACE_S)
-        session.stale = False
+        session.stale = session.starting = False
         session.sequence += 1
         name = session.member.name
-        tenants = tuple(session.tenants.values())
         session.planned.intersection_update(tenants)
         asked = (each.assignment_for(name, with_plan=each not in session.planned) for each in tenants)
         jobs, releases = tuple(filter(None, asked)), tuple(session.releases)
         session.releases.clear()
         pool = self._membership.changes_since(session.pool_version)
         absent = tuple(itertools.islice(self._absent.values(), MOST_ABSENT)) if jobs else ()
-        assignment = Assignment(
-            self._run_id, session.sequence, hold_s, jobs, releases, pool=pool, absent=absent
-        )
-        session.calls.add(asyncio.create_task(self._exchange(session, assignment, tenants)))
+        return Assignment(self._run_id, session.sequence, hold_s, jobs, releases, pool=pool, absent=absent)
 
-    async def _exchange(
-        self, session: WorkerSession, assignment: Assignment, tenants: tuple[Tenant, ...]
-    ) -> None:
+    async def _exchange(self, session: WorkerSession) -> None:
+        tenants = tuple(session.tenants.values())
+        assignment = self._next_assignment(session, tenants)
         try:
             actor, payload = session.member.actor, _encode(assignment)
             report = _decode_report(await self._engine.call(actor, "sync", payload, assignment.hold_s))
