@@ -31,6 +31,10 @@ If stopped jobs hold what one of them needs, the oldest that would then fit goes
 stops again only for more, so two cannot take each other's room for ever. A job under ten minutes old restarts no older one: the first version let a new, small
 job throw away the work of one that only waited for an upload to go, and an existing test showed it.
 
+In 600 simulated histories of an overcrowded store, with 22,591 jobs and a tenth of all decisions and commits lost to crashes, every job that fitted alone ended.
+There were 2,219 restarts, at most four of one job, and they threw away 9 to 13% of the bytes written. That is the price of estimating nothing. Reserving by
+an estimate would waste less on even answers, and was not raced.
+
 A new attempt needs keys that no late DELETE can reach. The plan was a prefix in `store/keys.py`, which gateways, workers, backups and a leaving node would all have had to learn.
 Instead the *job* gets a new name, `ID_xxxxxxxx`, for everybody outside the ledger. Workers then drop the old attempt's files as those of an unknown job, and no message changes.
 The suffix is random, since a counter would come round again after a restore.
@@ -50,3 +54,32 @@ missed its time in 6 of 18 settings.
 
 **What is not solved.** Where tables never expire, no time can be stated. Cohorts that arrive during a turn can use up the others' share, or end the turn. One user's large jobs
 can have one turn after another. A store of unknown size restarts nobody.
+
+## What the claim, the commit and the archive cost
+
+Milliseconds of PostgreSQL's CPU, by `python -m benchmarks.claim_and_commit`. One run each on a busy machine, so differences under a fifth mean nothing.
+All three columns have prepared statements, [whose gain is apart](what-a-tiny-job-costs.md). The large table has 1,960,000 tiles in 98,000 segments.
+
+| | before | with budgets | and archiving in batches |
+| --- | --- | --- | --- |
+| a claim of one job, with up to 30 queued and running | 2.3 | 2.0 | 2.3 |
+| the same with up to 300 | 4.3 | 3.8 | 4.6 |
+| the same with 20,000 more queued | 68 | 5.0 | 4.5 |
+| a tiny job's only commit | 3.5 | 1.8 | 1.9 |
+| recording a tiny table's archiving | 1.0 | 0.8 | 0.9 |
+| a commit of one segment of the large table | 284 | 1.4 | 0.8 |
+| a commit of 2,000 | 327 | 113 | 116 |
+| its last commit, which proves that every tile is there | 1,150 | 580 | 660 |
+| its takeover | 460 | 430 | 440 |
+| what each of 51 workers must keep of it | 1,820 | 1,450 | 440 |
+| recording all its archiving | 7,700 | 5,940 | 2,150 |
+
+- A commit is one message of three statements, or six at a job's end, in place of fourteen. It takes no advisory lock, and names the workers only when they have changed.
+- The claim stays two calls, and did not get cheaper for a short queue. Both reckon the free room, which grows with the running jobs and with the backlog's tables. One claim serves up to 32 jobs.
+- Batches did not make a tiny table's archiving cheaper for PostgreSQL, which was the guess. They spare the coordinator a call for each table, and the store a look for each segment.
+  With twelve users' tiny jobs, the claim is 2.7% of the coordinator's CPU, the commit 1.4% and the archiver about 2%. The scheduler is 17%.
+- The takeover reads pages of 10,000 segments. That gains no time, but no call can outgrow its deadline.
+- A count and a sum of the tiles' numbers would make the last commit constant. It was kept exact, since a missing tile of a sparse answer would be a wrong answer.
+- The archiver first rested between rounds whoever waited. On a pool of one machine every job waits for it, so now it rests only while nobody does.
+
+`tests/ledger/test_costs.py` holds the counts of calls, statements and rows.

@@ -1,5 +1,7 @@
 """The archiver's decisions, on a clock that the test sets."""
 
+from msgspec.structs import replace
+
 from kinmul.coordinator.results import backlog as rules
 from kinmul.coordinator.results.backlog import Backlog, Call
 from kinmul.ledger.records.archive import UnarchivedTile
@@ -38,6 +40,13 @@ def test_while_a_cohort_is_uploaded_only_tiles_that_are_awaited_get_all_the_stre
     assert [call.awaited for call in calls_at(backlog, 0)] == [False] * 4
     backlog.hurry(["t"], 0)
     assert [call.awaited for call in calls_at(backlog, 0)] == [True] * 12
+
+
+def test_the_tiles_of_many_tiny_tables_go_in_one_call_for_each_holder():
+    backlog = backlog_of(
+        *(replace(tile(number, str(number)), size_bytes=5000) for number in range(64)), streams=16
+    )
+    assert [len(call.entries) for call in calls_at(backlog, 0)] == [8] * 8
 
 
 def test_a_reader_of_a_whole_table_yields_to_an_upload_too():

@@ -32,8 +32,8 @@ from kinmul.store.client import Store
 log = logging.getLogger(__name__)
 
 BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
-# However often it is woken, it rests so long for each table in hand, so that a stream of small ones shares
-# its calls to the ledger, the store's mark and the workers.
+# Unless somebody waits for it, it rests so long for each table in hand however often it is woken. A stream of
+# small tables then shares its calls to the ledger, the store's mark and the workers.
 GATHER_S, LONGEST_GATHER_S = 0.02, 0.25
 UPLOADS_EVERY_S = 0.5  # between looks for uploads, to which it gives way
 PLAN_EVERY_S = 0.1
@@ -113,7 +113,8 @@ class Archiver:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(BUSY_S if busy else IDLE_S):
                 await self._woken.wait()
-        await asyncio.sleep(min(LONGEST_GATHER_S, GATHER_S * (len(self._backlog.tables) - 1)))
+        if not (self._hurried or self._backlog.is_hurried):
+            await asyncio.sleep(min(LONGEST_GATHER_S, GATHER_S * (len(self._backlog.tables) - 1)))
 
     async def _keep_planning(self) -> None:
         """Hedging and copying go on while the ledger is slow or away."""

@@ -104,6 +104,11 @@ class Backlog:
     def hurry(self, table_ids: Iterable[str], now: float) -> None:
         self._hurried_until |= dict.fromkeys(table_ids, now + WANTED_S)
 
+    @property
+    def is_hurried(self) -> bool:
+        """Whether a job or a reader waits for one of the tables."""
+        return bool(self._hurried_until or self._read_until)
+
     def keep_only(self, table_ids: Set[str], now: float) -> None:
         self._hurried_until = {each: until for each, until in self._hurried_until.items() if until > now}
         self._read_until = {each: until for each, until in self._read_until.items() if until > now}
