@@ -78,8 +78,9 @@ All three columns have prepared statements, [whose gain is apart](what-a-tiny-jo
 - The claim stays two calls, and did not get cheaper for a short queue. Both reckon the free room, which grows with the running jobs and with the backlog's tables. One claim serves up to 32 jobs.
 - Batches did not make a tiny table's archiving cheaper for PostgreSQL, which was the guess. They spare the coordinator a call for each table, and the store a look for each segment.
   With twelve users' tiny jobs, the claim is 2.7% of the coordinator's CPU, the commit 1.4% and the archiver about 2%. The scheduler is 17%.
-- The takeover reads pages of 10,000 segments. That gains no time, but no call can outgrow its deadline.
+- The takeover reads pages of 10,000 segments. No call can then outgrow its deadline. An array in place of a set cut the wait from 0.99 s to 0.63.
 - A count and a sum of the tiles' numbers would make the last commit constant. It was kept exact, since a missing tile of a sparse answer would be a wrong answer.
+  For 8 million tiles it takes 2.3 s of a call's 5. Counting bits of words instead took 1.8 s by itself, but 1.0 s against 0.66 within the real statement at 2 million, and was dropped.
 - The archiver first rested between rounds whoever waited. On a pool of one machine every job waits for it, so now it rests only while nobody does.
 
 `tests/ledger/test_costs.py` holds the counts of calls, statements and rows.

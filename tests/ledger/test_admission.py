@@ -97,7 +97,7 @@ async def test_a_sparse_answer_waits_for_the_room_that_others_have_taken(desk: D
 
     await ledger.cohorts.delete("bob", upload.id)
     [claim] = await desk.claim(through=ledger)
-    assert claim.done == {0, 1} and not (await ledger.jobs.get("ann", job.id)).short_of_bytes
+    assert set(claim.done) == {0, 1} and not (await ledger.jobs.get("ann", job.id)).short_of_bytes
     await ledger.ownership.commit(job.id, claim.epoch, tiles[2:], JobProgress(), finished=True)
     assert (await ledger.jobs.get("ann", job.id)).state == "done"
 

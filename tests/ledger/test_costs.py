@@ -3,6 +3,7 @@
 import contextlib
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from benchmarks.claim_and_commit import QUEUE
@@ -83,7 +84,12 @@ async def test_a_large_table_is_committed_archived_and_taken_over_in_bounded_par
         await ledger.archive.archived(table.tiles[:10])
     assert meter.most and meter.above(200) == {}
     [claim] = await desk.claim()
-    assert claim.done == set(range(30_000))
+    assert sorted(claim.done) == [*range(30_000)]
+    *rest, last = [replace(verified(tile), following=(tile + 1,)) for tile in range(30_000, 40_000, 2)]
+    overlapping = replace(verified(39_999), following=(63,))
+    with pytest.raises(ValueError, match="never committed"):
+        await ledger.ownership.commit(job.id, claim.epoch, [*rest, overlapping], JobProgress(), finished=True)
+    await ledger.ownership.commit(job.id, claim.epoch, [last], JobProgress(), finished=True)
 
 
 async def test_a_long_backlog_is_read_in_parts_with_the_tables_that_somebody_waits_for(desk: Desk):

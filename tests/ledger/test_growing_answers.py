@@ -148,8 +148,9 @@ async def test_two_answers_that_an_upload_crowds_for_a_while_both_end(
 async def test_room_that_is_only_reserved_puts_no_answer_ahead(desk: Desk):
     growing = Growing(desk)
     assert await growing.commit(await growing.start(*[2000] * 4))
-    await growing.commit(await growing.start(*[1950] * 4, reserved=2500))
+    assert await growing.commit(await growing.start(*[1950] * 4, reserved=2500))  # within its budget
     assert await growing.run() == ["done"] * 2
+    assert desk.server.sql("SELECT id FROM jobs ORDER BY ended_at") == list(growing.sizes)
 
 
 @pytest.mark.parametrize("measured", [False, True])

@@ -42,7 +42,7 @@ async def test_a_takeover_resumes_from_what_was_committed_and_fences_the_old_own
     [old] = await desk.claim("old", lease_s=0)
     await ledger.ownership.commit(job.id, old.epoch, TILES[:1], JobProgress(stripes_done=1), finished=False)
     [new] = await desk.claim("new")
-    assert (new.epoch, new.done, new.plan.digest) == (old.epoch + 1, {0}, job.plan.digest)
+    assert (new.epoch, set(new.done), new.plan.digest) == (old.epoch + 1, {0}, job.plan.digest)
 
     before = await ledger.jobs.get("ann", job.id)
     forged = [verified(tile, "f" * 64) for tile in range(4)]

@@ -83,7 +83,7 @@ async def test_a_pack_is_lost_as_a_whole_and_its_segments_must_come_back_as_they
         assert "other entries" in (await ledger.jobs.get("ann", job.id)).error
         return
     claim = await commit(desk, ONE, OTHER)
-    assert (claim.done, sorted(claim.lost)) == (set(), [(1, 3), (2, 0)])
+    assert (set(claim.done), sorted(claim.lost)) == (set(), [(1, 3), (2, 0)])
     stored = (await ledger.tables.locate("ann", job.id, [0]))[0]
     assert (stored.object, stored.start, stored.is_archived) == (ONE.digest, 0, False)
 

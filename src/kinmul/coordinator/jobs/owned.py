@@ -22,6 +22,7 @@ from kinmul.pool.sessions import Pool, WorkerSession
 from kinmul.protocol import vouchers
 from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, Load, Outcome, slots_named
 from kinmul.protocol.tiles import Release, VerifiedTile
+from kinmul.scheduling.batching import open_stripes
 from kinmul.scheduling.events import (
     Event,
     Outranked,
@@ -410,7 +411,7 @@ class OwnedJob:
     def _progress(self, with_timeline: bool) -> JobProgress:
         if (job := self._job) is None or self._outlook is None:
             claim = self.claim
-            done = sum(all(tile in claim.done for tile in stripe.tiles) for stripe in claim.plan.stripes)
+            done = claim.plan.stripe_count - len(open_stripes(claim.plan, claim.done))
             return JobProgress([], max(done, claim.stripes_shown), "workers: none is answering")
         slots = job.state.slots
         return JobProgress(

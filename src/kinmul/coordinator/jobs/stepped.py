@@ -109,7 +109,8 @@ class SteppedJob:
 
     async def _poll(self, name: str, crew: Crew) -> None:
         claim, leader = self.claim, self._leaders.called[name]
-        tiles = tuple(tile for tile in claim.plan.tiles if tile not in claim.done)
+        done = set(claim.done)
+        tiles = tuple(tile for tile in claim.plan.tiles if tile not in done)
         while (
             leader.verdict is None and not leader.said.trouble and (session := self._pool.sessions.get(name))
         ):

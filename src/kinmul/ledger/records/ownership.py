@@ -1,6 +1,8 @@
 """Who runs a job. Each claim raises the job's epoch, and only the current epoch can change anything."""
 
+from array import array
 from collections.abc import Collection, Mapping, Sequence
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -31,7 +33,7 @@ class Claim(msgspec.Struct, frozen=True):
     epoch: int
     plan: Plan
     rank: float
-    done: frozenset[int]  # the committed tiles
+    done: Collection[int]  # the committed tiles, of which there may be millions
     forecast_s: float | None = None
     running_s: float = 0  # since the job was first claimed
     owner: str | None = None
@@ -288,13 +290,13 @@ class Ownership:
 
     async def _with_segments(self, claim: Claim) -> Claim:
         """Whatever changes them meanwhile raises the epoch too, so the pages need no common snapshot."""
-        done, lost, page = set[int](), list[tuple[int, ...]](), {"last": -1, "found": SEGMENTS_PER_CALL}
+        done, lost, page = array("i"), list[tuple[int, ...]](), {"last": -1, "found": SEGMENTS_PER_CALL}
         while page["found"] == SEGMENTS_PER_CALL:
             [row] = await self._database.run(_SEGMENTS, {"id": claim.job_id, "after": page["last"]})
-            done.update(*_decode_tiles(row["good"]))
+            done.extend(chain.from_iterable(_decode_tiles(row["good"])))
             lost += _decode_tiles(row["lost"])
             page = row
-        return msgspec.structs.replace(claim, done=frozenset(done), lost=tuple(lost))
+        return msgspec.structs.replace(claim, done=done, lost=tuple(lost))
 
     async def renew(self, owner: str, held: Mapping[str, int], lease_s: float) -> set[str]:
         """The jobs that are still the caller's. A lapsed lease that nobody has taken is renewed too."""
