@@ -6,6 +6,7 @@ import pytest
 
 import kinmul
 from kinmul.client.export import kin0
+from kinmul.client.export.lines import Names, text
 from kinmul.client.verify import pair_verification
 from tests.reducers.families import related_cohort
 from tests.reducers.test_kinship_counts import reduce
@@ -21,7 +22,7 @@ HEADER = "#IID1\tIID2\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n"
 def lines_of(minimum):
     ids = [str(row) for row in range(len(CALLS))]
     pairs = reduce(CALLS, CALLS, has_missing=True, within=True, minimum=minimum)
-    return kin0._lines(pairs, ids, ids).splitlines(keepends=True)
+    return text(kin0._columns(Names(ids), Names(ids), pairs)).decode().splitlines(keepends=True)
 
 
 RELATED, EVERYONE = lines_of(MINIMUM), lines_of(None)

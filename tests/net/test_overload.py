@@ -3,7 +3,6 @@
 import asyncio
 import os
 import ssl
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -51,7 +50,7 @@ async def write(store: Store, count: int, size: int) -> None:
 
 def read(service: ServiceConnection, s3: FakeS3) -> None:
     numbers = range(len(s3.objects))
-    transfer = Transfer(service, "/urls", numbers)
+    transfer = Transfer(service, "/urls")
     got = in_parallel(lambda n: transfer.get(n, digest(s3.objects[str(n)])), numbers)
     assert list(got) == list(s3.objects.values())
 
@@ -187,22 +186,3 @@ async def test_an_operators_own_authority_is_trusted_by_workers_and_for_signed_u
             read(service, s3)
         coordinator.signed["authority"] = own.authority
         read(service, s3)
-
-
-def test_a_reader_asks_for_the_next_urls_before_it_has_used_up_the_last(monkeypatch):
-    monkeypatch.setattr("kinmul.client.transport.transfer.BATCH", 8)
-    with fake_s3(1) as s3:
-        s3.objects = {str(n): os.urandom(KB) for n in range(16)}
-        service, asked, second = researcher(s3), [], threading.Event()
-
-        def note(request):
-            asked.extend([request] if request.method == "POST" else [])
-            if len(asked) == 2:
-                second.set()
-
-        service.http.event_hooks["request"].append(note)
-        transfer = Transfer(service, "/urls", range(16))
-        for n in range(7):
-            transfer.get(n, digest(s3.objects[str(n)]))
-        assert second.wait(30)
-        assert all(transfer.get(n, digest(s3.objects[str(n)])) for n in range(7, 16))

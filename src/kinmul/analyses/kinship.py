@@ -165,6 +165,12 @@ def degrees(pairs: NDArray[np.void]) -> list[str]:
 
     It is "unknown" if the two samples share too few heterozygous calls to support one.
     """
+    names, numbers = degree_numbers(pairs)
+    return list(np.array(names, object)[numbers])
+
+
+def degree_numbers(pairs: NDArray[np.void]) -> tuple[list[str], NDArray[np.intp]]:
+    """The names of all degrees, and each record's place among them."""
     value, fewer_het = coefficients(pairs), np.minimum(pairs["het1"], pairs["het2"])
     with np.errstate(invalid="ignore"):
         supported = np.where(
@@ -180,8 +186,7 @@ def degrees(pairs: NDArray[np.void]) -> list[str]:
         "third": value >= THIRD_DEGREE,
         "unrelated": np.ones(len(pairs), bool),
     }
-    first_passed = np.argmax(list(tests.values()), axis=0)
-    return list(np.array(list(tests), object)[first_passed])
+    return list(tests), np.select(list(tests.values()), range(len(tests)))
 
 
 def poorly_called(calls: NDArray[np.void], markers: int, threshold: float | None) -> NDArray[np.void]:

@@ -3,21 +3,23 @@
 import json
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import asdict
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.kinship import PAIR, degrees, six_digits
+from kinmul.analyses.kinship import PAIR, degree_numbers, six_digits
 from kinmul.analyses.review import Review, Reviewer
+from kinmul.client.export import lines
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
+from kinmul.client.export.lines import Column, Names
 from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import Described
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
 SORTED_PAIRS = 1 << 22  # more than these are written in sorted runs, to bound the memory
-_PART_CHARACTERS = 1 << 22
 
 
 def save(
@@ -38,7 +40,7 @@ def save(
                 listed.writelines(_sample_lines(pairs, samples))
         for many, part in text(pairs, reviewer.watch(tiles)):
             count += many
-            file.write(part)
+            file.buffer.write(part)
         named = [each.model_dump() for each in poorly_called]
         review = reviewer.review(poorly_called)
         told = {
@@ -51,15 +53,11 @@ def save(
     return count, review
 
 
-def text(pairs: Described, tiles: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, str]]:
+def text(pairs: Described, tiles: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, bytes]]:
     """The file in parts, each with its number of pairs."""
     who, rows, columns = pairs.id_columns()
-    step = max(1, _PART_CHARACTERS // (50 + max(map(len, rows)) + max(map(len, columns))))
-    yield 0, f"#{who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n"
-    for run in _sorted_runs(tiles):
-        for start in range(0, len(run), step):
-            some = run[start : start + step]
-            yield len(some), _lines(some, rows, columns)
+    yield 0, f"#{who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n".encode()
+    yield from lines.of_records(_sorted_runs(tiles), partial(_columns, *lines.names_of(rows, columns)))
 
 
 def check_unrelated(path: Path, *, one_cohort: bool) -> None:
@@ -107,11 +105,12 @@ def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]
     yield in_order(held)
 
 
-def _lines(pairs: NDArray[np.void], first: list[str], second: list[str]) -> str:
-    counts = (pairs[name].tolist() for name in ("row", "column", "nsnp", "hethet", "ibs0"))
-    return "".join(
-        f"{first[row]}\t{second[column]}\t{nsnp}\t{hethet}\t{ibs0}\t{kinship:.6g}\t{degree}\n"
-        for row, column, nsnp, hethet, ibs0, kinship, degree in zip(
-            *counts, six_digits(pairs).tolist(), degrees(pairs), strict=True
-        )
-    )
+def _columns(first: Names, second: Names, pairs: NDArray[np.void]) -> list[Column]:
+    names, degrees = degree_numbers(pairs)
+    return [
+        Column(pairs["row"], first),
+        Column(pairs["column"], second),
+        *(Column(pairs[name]) for name in ("nsnp", "hethet", "ibs0")),
+        Column(six_digits(pairs), digits=6),
+        Column(degrees, Names(names)),
+    ]

@@ -16,6 +16,7 @@ from kinmul.analyses import grm, storage
 from kinmul.client import facts
 from kinmul.client.export.destinations import check_file, open_text, together
 from kinmul.client.export.grm_notes import method_in
+from kinmul.client.export.lines import Column, of_records
 from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.tiles.tiled import TiledMatrix
@@ -32,7 +33,6 @@ Format = Literal["gcta", "gemma"]
 
 _BLOCK_ENTRIES = 1 << 23  # that are gathered before they are written, so that each write is long
 _BUFFER_BYTES = 2 << 20
-_LINES = 1 << 16
 _OWN_ENDINGS = {".bin", ".sp", ".txt", ".txt.gz"}  # of the files that hold a matrix, after PREFIX.grm
 _MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), "", ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
 
@@ -116,12 +116,17 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
 
     def _write_square(self, path: Path, progress: Progress | None) -> None:
         side, (down, across) = self.tile_shape[0], self.outline.grid
-        line = "\t".join(["%.10g"] * len(self)) + "\n"
-        with open_text(path) as file:
+
+        def bands() -> Iterator[NDArray[np.float64]]:
             for band in range(down):
-                file.writelines(line % tuple(row.tolist()) for row in self[band * side : (band + 1) * side])
+                yield self[band * side : (band + 1) * side]
                 if progress:
                     progress((band + 1) * across, down * across)
+
+        with open_text(path) as file:
+            file.buffer.writelines(
+                part for _, part in of_records(bands(), lambda rows: [Column(rows, digits=10)])
+            )
 
     def _reaching(self, cutoff: float, progress: Progress | None) -> Iterator[NDArray[np.void]]:
         def select(number: int, data: bytes) -> tuple[int, NDArray[np.void]]:
@@ -336,13 +341,14 @@ class _Triangle:
 
 
 def _write_sparse(path: Path, bands: Iterable[NDArray[np.void]]) -> None:
-    with path.open("w") as file:
+    with path.open("wb") as file:
         file.writelines(sparse_text(bands))
 
 
-def sparse_text(bands: Iterable[NDArray[np.void]]) -> Iterator[str]:
+def sparse_text(bands: Iterable[NDArray[np.void]]) -> Iterator[bytes]:
     """A .grm.sp file in parts, from records that are ordered by row and column."""
-    for band in bands:
-        for start in range(0, len(band), _LINES):
-            some = band[start : start + _LINES].tolist()
-            yield "".join(f"{row}\t{column}\t{value:.9g}\n" for row, column, _, value in some)
+
+    def fields(some: NDArray[np.void]) -> list[Column]:
+        return [Column(some["row"]), Column(some["column"]), Column(some["value"], digits=9)]
+
+    return (part for _, part in of_records(bands, fields))

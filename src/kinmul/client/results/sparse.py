@@ -10,13 +10,13 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.above import ENTRY
 from kinmul.client import facts
+from kinmul.client.export import lines
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together
+from kinmul.client.export.lines import Column
 from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.transport.transfer import Progress
 from kinmul.protocol import models
-
-_LINES = 1 << 16
 
 
 def as_asked(manifest: models.Outline, tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
@@ -63,10 +63,13 @@ class SparseTable(StoredResult):
         """
         check_text(path := Path(path))
         entries, (headings, rows, columns) = self.read(progress), self.id_columns()
+        first, second = lines.names_of(rows, columns)
+
+        def fields(some: NDArray[np.void]) -> list[Column]:
+            return [Column(some["row"], first), Column(some["column"], second), Column(some["value"])]
+
         with together(path, sidecar(path)) as (draft, notes), open_text(draft) as file:
-            file.write(f"#{headings}\tVALUE\n")
-            for start in range(0, len(entries), _LINES):
-                some = entries[start : start + _LINES].tolist()
-                file.writelines(f"{rows[row]}\t{columns[column]}\t{value}\n" for row, column, value in some)
+            file.buffer.write(f"#{headings}\tVALUE\n".encode())
+            file.buffer.writelines(part for _, part in lines.of_records([entries], fields))
             notes.write_text(json.dumps({"entries": len(entries), "provenance": self.provenance}, indent=1))
         return len(entries)

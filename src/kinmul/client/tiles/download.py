@@ -7,25 +7,18 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
 
-import httpcore
-import httpx
-
 from kinmul.client.tiles import manifests
 from kinmul.client.tiles.manifests import LACKS_TILES, READS
 from kinmul.client.transport import transfer
-from kinmul.client.transport.service import ServiceConnection, address
+from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress, Transfer, Unreadable
 from kinmul.data.threads import in_order
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.net.policy import Attempt, TryAgain
 from kinmul.protocol import bundles, models
 
 STREAMS = 8  # bundles under way
 LISTED_BYTES = 256 << 20  # about so many are signed at once, so that a slow link uses its URLs in time
 LOOK_S = 2.0
-
-# After each read from a socket, a thread queues for the interpreter. At 64 kB that is most of the time.
-httpcore.HTTP11Connection.READ_NUM_BYTES = max(httpcore.HTTP11Connection.READ_NUM_BYTES, 1 << 20)
 
 Brought = list[tuple[int, bytes | None]]  # each part's number, and its bytes if they came and are sound
 
@@ -38,7 +31,7 @@ class Download:
         self._name: str | None = (
             None  # of a long download, which keeps to the share that the service gives it
         )
-        self._streams, self._renew_at = transfer._Streams(), math.inf
+        self._transfer, self._renew_at = Transfer(service, f"/jobs/{self._job}/urls"), math.inf
 
     def tiles(
         self, numbers: Sequence[int], only: bundles.Listing | None = None
@@ -104,7 +97,7 @@ class Download:
         for _ in range(READS):
             listing = self._service.call(bundles.Listing, "POST", path, named)
             if listing.streams:
-                self._streams.set_limit(listing.streams)
+                self._transfer.streams.set_limit(listing.streams)
                 self._renew_at = time.monotonic() + models.RENEW_STREAMS_S
             if self._is_sound(listing, asked):
                 return listing
@@ -133,26 +126,11 @@ class Download:
         if time.monotonic() > self._renew_at:
             self._renew_at = math.inf
             self._list(bundles.Asked())  # only to renew this download's share
-        came = bundles.unpack(self._get(bundle.urls)) if bundle.urls else {}
+        came = bundles.unpack(self._transfer.bundle(bundle.urls)) if bundle.urls else {}
         return [
             (number, came[number] if transfer.intact(came.get(number, b""), digest) else None)
             for number, digest in _parts(bundle)
         ]
-
-    def _get(self, urls: list[str]) -> bytes:
-        """Nothing if the URL is refused, as after its gateway's restart. `_alone` then signs new ones."""
-        connections = self._service.connections
-        timeout_s = self._service.timeout_s + 4 * connections.chunks.hedge_delay_s
-
-        def send(attempt: Attempt) -> bytes:
-            url = urls[attempt.slot % len(urls)]
-            status, body = transfer._exchange(connections.http, "GET", url, None, attempt, timeout_s)
-            if httpx.codes.is_server_error(status):
-                raise TryAgain(f"HTTP {status}: {body.decode(errors='replace'):.200}")
-            return body if httpx.codes.is_success(status) else b""
-
-        with self._streams.one():
-            return connections.chunks.call_blocking(2 * [*map(address, urls)], send, timeout_s=timeout_s)
 
     def _alone(self, number: int, digest: str) -> bytes:
         """A tile that its bundle did not bring. The service is told if it cannot be read."""
@@ -175,7 +153,7 @@ class Download:
         was_repairing = False
         while True:
             try:
-                return Transfer(self._service, f"/jobs/{self._job}/urls").get(number, digest)
+                return self._transfer.get(number, digest)
             except Unavailable:
                 is_repairing = self._is_being_repaired()
                 if not (is_repairing or was_repairing):

@@ -78,7 +78,7 @@ def gzipped_text(job_id: str, table: TableRecord, tiles: list[bytes]) -> bytes:
     zipped = io.BytesIO()
     with gzip.GzipFile(fileobj=zipped, mode="wb", compresslevel=1) as file:
         for part in _text(Described(without_tiles(job_id, table)), tiles):
-            file.write(part.encode())
+            file.write(part)
             if file.tell() > MOST_TEXT_BYTES:
                 raise too_long(job_id)
     return zipped.getvalue()
@@ -92,7 +92,7 @@ def too_long(job_id: str) -> Refused:
     )
 
 
-def _text(result: Described, tiles: list[bytes]) -> Iterator[str]:
+def _text(result: Described, tiles: list[bytes]) -> Iterator[bytes]:
     manifest = result.labelled
     if manifest.reducer == "kinship":
         pairs = (

@@ -1,4 +1,7 @@
-/* The two hot spots of quality reports. The twins are in hardy.py and report_lines.py. */
+/* The hot spots of reports and results as text. The twins are in hardy.py, report_lines.py and export/lines.py. */
+#include <stdio.h>
+#include <stdlib.h>
+
 #include "codes.h"
 
 static const double LOG_2 = 0.6931471805599453;
@@ -32,11 +35,13 @@ INLINE u8 *put_count(u8 *out, uint64_t count, int least_digits) {
     return out;
 }
 
-/* As printf's %g, for six `digits` whose first has this power of ten. */
-INLINE u8 *put_float(u8 *out, i64 digits, i64 power) {
-    static const i64 TENS[] = {1, 10, 100, 1000, 10000, 100000, 1000000, 10000000, 100000000, 1000000000};
+static const i64 TENS[] = {1, 10, 100, 1000, 10000, 100000, 1000000, 10000000, 100000000, 1000000000, 10000000000,
+                           100000000000, 1000000000000, 10000000000000, 100000000000000, 1000000000000000};
+
+/* As printf's %g, for a `count` of up to ten `digits` whose first has this power of ten. */
+INLINE u8 *put_float(u8 *out, i64 digits, i64 power, i64 count) {
     if (digits < 0) *out++ = '-', digits = -digits;
-    int plain = power >= -4 && power < 6, decimals = plain ? 5 - power : 5;
+    int plain = power >= -4 && power < count, decimals = count - 1 - (plain ? power : 0);
     out = put_count(out, digits / TENS[decimals], 1);
     if (digits % TENS[decimals]) {
         *out++ = '.';
@@ -62,8 +67,58 @@ int write_lines(const u8 *labels, i64 *starts, i64 texts, const i64 *digits, con
         for (i64 at = line; at < numbers * lines; at += lines) {
             if (powers[at] == COUNT) out = put_count(out, digits[at], 1);
             else if (powers[at] == NOT_A_NUMBER) out = (u8 *)memcpy(out, "nan", 3) + 3;
-            else out = put_float(out, digits[at], powers[at]);
+            else out = put_float(out, digits[at], powers[at], 6);
             *out++ = '\t';
+        }
+        out[-1] = '\n';
+    }
+    return out - begin;
+}
+
+/* As printf's %g with a `count` of digits, in any locale, and several times as fast. */
+INLINE u8 *put_rounded(u8 *out, double value, i64 count) {
+    if (value != value) return (u8 *)memcpy(out, "nan", 3) + 3;
+    if (__builtin_signbit(value)) *out++ = '-', value = -value;
+    if (value == 0) return put_count(out, 0, 1);
+    if (__builtin_isinf(value)) return (u8 *)memcpy(out, "inf", 3) + 3;
+    i64 shift = 0, digits = 0;
+    while (shift < 15 && value * TENS[shift] < TENS[count - 1]) shift++;
+    /* One product with an exact factor, below 10^10, is within 10^-6 of the truth. */
+    double scaled = value * TENS[shift];
+    if (scaled >= TENS[count - 1] && scaled < TENS[count] - 1) {
+        double rest = scaled - (i64)scaled;
+        if (rest < 0.4999 || rest > 0.5001) return put_float(out, (i64)scaled + (rest > 0.5), count - 1 - shift, count);
+    }
+    char text[64], *at = text;
+    snprintf(text, sizeof text, "%.*e", (int)count - 1, value);
+    for (; *at != 'e'; at++)
+        if (*at >= '0' && *at <= '9') digits = 10 * digits + *at - '0';
+    return put_float(out, digits, atoi(at + 1), count);
+}
+
+typedef struct {
+    i64 kind, values, width; /* NAMES, COUNTS, or the digits of a float; an address; the values in each line */
+    i64 letters, bounds;     /* the addresses of names that each end in a line break, and of where each begins */
+} Column;
+
+/* Writes tab-separated lines, and returns their bytes. */
+int write_records(const Column *columns, i64 count, i64 lines, u8 *out) {
+    enum { NAMES = -1, COUNTS = 0 };
+    u8 *begin = out;
+    for (i64 line = 0; line < lines; line++) {
+        for (const Column *column = columns; column < columns + count; column++) {
+            const i64 *numbers = (const i64 *)(intptr_t)column->values, *bounds = (const i64 *)(intptr_t)column->bounds;
+            for (i64 at = line * column->width; at < (line + 1) * column->width; at++, *out++ = '\t') {
+                if (column->kind == NAMES) {
+                    i64 start = bounds[numbers[at]], size = bounds[numbers[at] + 1] - start - 1;
+                    out = (u8 *)memcpy(out, (const u8 *)(intptr_t)column->letters + start, size) + size;
+                } else if (column->kind == COUNTS) {
+                    if (numbers[at] < 0) *out++ = '-';
+                    out = put_count(out, numbers[at] < 0 ? -(uint64_t)numbers[at] : (uint64_t)numbers[at], 1);
+                } else {
+                    out = put_rounded(out, ((const double *)(intptr_t)column->values)[at], column->kind);
+                }
+            }
         }
         out[-1] = '\n';
     }

@@ -166,3 +166,68 @@ VECTORISED int decode_lines(const u8 *text, i64 bytes, i64 samples, i64 hard_cal
     }
     return label - labels;
 }
+
+INLINE i64 unsigned_at(const u8 *at, int bytes) {
+    uint32_t value = 0;
+    memcpy(&value, at, bytes);
+    return value;
+}
+
+/* A BCF integer that follows its type, or -1 unless it is a usual one that ends by `end`. */
+INLINE i64 take_integer(const u8 **at, const u8 *end) {
+    if (*at >= end || **at < 0x11 || **at > 0x13) return -1;
+    int bytes = 1 << (**at - 0x11);
+    if (end - *at <= bytes) return -1;
+    *at += 1 + bytes;
+    return unsigned_at(*at - bytes, bytes);
+}
+
+/* The length of the BCF list that is announced here, or -1. */
+INLINE i64 take_length(const u8 **at, const u8 *end, int *type) {
+    if (*at >= end) return -1;
+    u8 announced = *(*at)++;
+    *type = announced & 15;
+    return announced >> 4 == 15 ? take_integer(at, end) : announced >> 4;
+}
+
+/* Where the record's GT begins, or NULL unless it has two alleles, plain texts, and no other field that matters. */
+INLINE const u8 *outline_record(const u8 *at, const u8 *end, i64 samples, const u8 *roles, i64 keys, u8 **labels) {
+    enum { FIXED = 32, TEXT = 7, IGNORED = 1, CALLS = 2 };
+    static const int WIDTHS[16] = {0, 1, 2, 4, -1, 4, -1, 1, -1, -1, -1, -1, -1, -1, -1, -1};
+    if (end - at < FIXED || unsigned_at(at + 26, 2) != 2 || unsigned_at(at + 28, 3) != samples) return NULL;
+    const u8 *middle = at + 8 + unsigned_at(at, 4), *calls = NULL;
+    int fields = at[31], type = 0;
+    at += FIXED;
+    for (int text = 0; text < 3; text++, *(*labels)++ = '\t') {
+        i64 length = take_length(&at, middle, &type);
+        if (length < 0 || type != TEXT || length > middle - at) return NULL;
+        if (!length) *(*labels)++ = '.';
+        for (; length; length--, at++)
+            if ((*(*labels)++ = *at) <= ' ' || *at > '~') return NULL;
+    }
+    for (at = middle; fields; fields--) {
+        i64 key = take_integer(&at, end), length = key < 0 || key >= keys ? -1 : take_length(&at, end, &type);
+        if (length < 0 || WIDTHS[type] < 0 || samples * length * WIDTHS[type] > end - at) return NULL;
+        if (roles[key] == CALLS && !calls && type == 1 && length == 2) calls = at;
+        else if (roles[key] != IGNORED) return NULL;
+        at += samples * length * WIDTHS[type];
+    }
+    return at == end ? calls : NULL;
+}
+
+/* For each BCF record between `bounds`, its contig, its position and where its GT begins, which is 0 if the record
+   is unusual. `labels` gets its ID and alleles, each with a tab. Returns their bytes. `roles` is by a field's key. */
+int outline_records(const u8 *data, const i64 *bounds, i64 rows, i64 samples, const u8 *roles, i64 keys, i64 *facts,
+                    u8 *labels) {
+    u8 *out = labels;
+    for (i64 row = 0; row < rows; row++, facts += 3) {
+        u8 *before = out;
+        const u8 *record = data + bounds[row];
+        const u8 *calls = outline_record(record, data + bounds[row + 1], samples, roles, keys, &out);
+        facts[0] = facts[1] = facts[2] = 0;
+        if (!calls) out = (u8 *)memcpy(before, "\t\t\t", 3) + 3;
+        else facts[0] = (int32_t)unsigned_at(record + 8, 4), facts[1] = (int32_t)unsigned_at(record + 12, 4);
+        if (calls && facts[1] >= -1) facts[2] = calls - data;
+    }
+    return out - labels;
+}

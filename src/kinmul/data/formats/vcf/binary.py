@@ -4,6 +4,7 @@ import io
 import re
 import struct
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,8 +16,9 @@ from kinmul.data.chunks import row_bytes
 from kinmul.data.formats.vcf import plain
 from kinmul.data.formats.vcf.records import MOST_RECORD_BYTES, BadRecord, Rules, sample_names
 from kinmul.data.labels import UNKNOWN_ALLELE, Marker
+from kinmul.data.native import library
 from kinmul.data.packing import pack
-from kinmul.data.panel import Slab, bad_file
+from kinmul.data.panel import Slab, bad_file, markers_from
 
 MAGIC = b"BCF\x02"
 _HEADER = struct.Struct("<5xI")  # the bytes of its text
@@ -34,6 +36,7 @@ _TYPES: dict[int, np.dtype[Any]] = {
 }
 _WIDTHS = {0: 0, 1: 1, 2: 2, 3: 4, 5: 4, 7: 1}  # 7 is text
 _LONG = 15  # in place of a count, which then follows
+_USUAL_KEYS, _IGNORED, _CALLS = 4096, 1, 2  # the roles of fields in vcf.c
 
 
 class _Field(NamedTuple):
@@ -60,6 +63,13 @@ class Binary:
         self._keys = {number: name for name, number in keys.items()}
         if len(self._contigs) + len(self._keys) < len(contigs) + len(keys):
             raise bad_file(path, "is damaged: its header gives two names the same number")
+        self._plain_contigs = {number: name.decode() for name, number in contigs.items() if name.isascii()}
+        self._roles = np.zeros(_USUAL_KEYS, np.uint8)
+        for name, number in keys.items():
+            if number < _USUAL_KEYS and name not in self._rules.used([b"GT", name]):
+                self._roles[number] = _IGNORED
+        if keys.get(b"GT", _USUAL_KEYS) < _USUAL_KEYS:
+            self._roles[keys[b"GT"]] = _CALLS
 
     def name(self, number: int) -> str:
         return f"record {number + 1:,}"
@@ -78,26 +88,45 @@ class Binary:
         return _bounds(data, start, stop)[-1]
 
     def decode(self, data: bytearray, start: int, end: int) -> tuple[Slab, int]:
-        starts, samples = _bounds(data, start, end)[:-1], len(self.samples)
-        slab = Slab([], np.empty((len(starts), row_bytes(samples)), np.uint8))
-        fields, pairs = [], {}
-        for row, at in enumerate(starts):
+        bounds, samples = _bounds(data, start, end), len(self.samples)
+        markers, calls_at = self._usual_outlines(data, bounds)
+        slab = Slab(markers, np.empty((len(markers), row_bytes(samples)), np.uint8))
+
+        @cache
+        def fields_of(row: int) -> dict[bytes, _Field]:
             try:
-                marker, own = self._outline(data, at)
+                markers[row], fields = self._outline(data, bounds[row])
             except _MISFITS:
                 raise BadRecord(row, "is damaged: it does not fit the header, or its own size") from None
-            slab.markers.append(marker)
-            fields.append(own)
-            if len(own) == 1 and (calls := own.get(b"GT")) and calls[:2] == (1, 2):
-                pairs[row] = calls.start
-        kinds = np.full(len(starts), UNUSUAL, np.uint8)
-        slab.calls[list(pairs)], kinds[list(pairs)] = plain.decode_bcf(data, list(pairs.values()), samples)
-        for row in plain.doubtful(slab.markers, kinds):
+            return fields
+
+        for row in np.flatnonzero(calls_at == 0).tolist():
+            if len(own := fields_of(row)) == 1 and (calls := own.get(b"GT")) and calls[:2] == (1, 2):
+                calls_at[row] = calls.start
+        kinds, paired = np.full(len(markers), UNUSUAL, np.uint8), np.flatnonzero(calls_at)
+        slab.calls[paired], kinds[paired] = plain.decode_bcf(data, calls_at[paired].tolist(), samples)
+        for row in plain.doubtful(markers, kinds):
+            own = fields_of(row)
             try:
-                self._decode_record(data, fields[row], slab, row)
+                self._decode_record(data, own, slab, row)
             except ValueError as error:
-                raise BadRecord(row, f"({slab.markers[row]}) {error}") from None
-        return slab, len(starts)
+                raise BadRecord(row, f"({markers[row]}) {error}") from None
+        return slab, len(markers)
+
+    def _usual_outlines(self, data: bytearray, bounds: list[int]) -> tuple[list[Marker], NDArray[np.int64]]:
+        """Each record's marker, and where its GT begins. That is 0 for a record that needs `_outline`."""
+        rows = len(bounds) - 1
+        if not library.usable():
+            return [Marker("", "", 0, "", "")] * rows, np.zeros(rows, np.int64)
+        facts, labels = np.empty((rows, 3), np.int64), np.empty(bounds[-1] - bounds[0], np.uint8)
+        records = np.frombuffer(data, np.uint8), np.array(bounds, np.int64), rows, len(self.samples)
+        size = library.call("outline_records", *records, self._roles, len(self._roles), facts.ravel(), labels)
+        texts = labels[:size].tobytes().decode().split("\t")[:-1]
+        contigs = list(map(self._plain_contigs.get, facts[:, 0].tolist()))
+        if None in contigs:
+            facts[[each is None for each in contigs], 2] = 0
+        markers = markers_from(texts[::3], contigs, (facts[:, 1] + 1).tolist(), texts[2::3], texts[1::3])
+        return markers, facts[:, 2]
 
     def decode_unfinished(self, record: bytes) -> tuple[Slab, int]:
         raise BadRecord(0, "has no end, so the file is truncated or damaged")
