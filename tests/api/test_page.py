@@ -15,6 +15,7 @@ import kinmul
 from kinmul.analyses.storage import compress, compress_tile
 from kinmul.data.chunks import digest
 from kinmul.ledger import connect
+from kinmul.protocol.bundles import pack
 from kinmul.store import keys
 from tests import needs
 from tests.api.caller import Caller, genotypes, in_store
@@ -222,6 +223,8 @@ def test_a_tile_with_other_entries_is_never_downloaded(page: Page, cluster: Clus
     else:
         anywhere = {"Access-Control-Allow-Origin": "*"}
         page.route(lambda url: "/tiles/0?" in url, lambda route: route.fulfill(body=forged, headers=anywhere))
+        bundle = pack({0: forged})
+        page.route(lambda url: "/bundle/" in url, lambda route: route.fulfill(body=bundle, headers=anywhere))
     sign_in(page, ann.token)
     press(page, "↓ york.npy")
     expect(page.locator("#downloads .error")).to_contain_text("it fails its hash")
@@ -240,7 +243,7 @@ def test_neither_pairs_nor_sample_ids_are_shown_on_a_coordinators_word(page: Pag
     sign_in(page, ann.token)
     assert closest["IID1"].item() == "york0" or closest["IID2"].item() == "york0"
     expect(page.locator(".pairs tbody tr").first).to_contain_text("york0")
-    page.route("**/manifest", flipping)
+    page.route("**/manifest?*", flipping)
     page.reload()
     expect(page.locator("#table .error")).to_contain_text("arrived damaged")
     expect(page.locator("#downloads")).to_have_count(0)
@@ -258,7 +261,7 @@ def test_a_square_table_is_not_transposed_on_a_coordinators_word(page: Page, ann
 
     sign_in(page, ann.token)
     expect(page.locator("#downloads")).to_have_count(1)
-    page.route("**/manifest", flipping)
+    page.route("**/manifest?*", flipping)
     page.reload()
     expect(page.locator("#table .error")).to_contain_text("arrived damaged")
 

@@ -1,6 +1,6 @@
 // A window of a table or a relationship matrix, shrunk to a picture.
 
-import { eachTile, placesOf, shapeOf } from "./tiles.js";
+import { eachTile, placesOf, shapeOf, tilesIn } from "./tiles.js";
 
 export const WINDOW = 8192; // samples each way, which is up to about 100 MB of a table
 const PIXELS = 300;
@@ -32,7 +32,7 @@ export async function shrink(manifest, top, left, signal) {
   const largest = new Float64Array(height * width).fill(-Infinity);
   const picture = { top, left, bottom, right, step, height, width, largest };
   const inside = (tile) => placesOf(manifest, tile).flatMap((place) => overlap(place, picture));
-  const tiles = Object.keys(manifest.chunks).map(Number).filter((tile) => inside(tile).length);
+  const tiles = tilesIn(manifest, [top, bottom], [left, right]);
   const use = (tile, entries) => inside(tile).forEach((place) => absorb(picture, entries, place));
   await eachTile(manifest, tiles, use, { signal });
   return picture;
