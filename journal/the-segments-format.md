@@ -63,4 +63,4 @@ timeout. They now share one failure.
 ## Not settled by this
 
 An attempt's own prefix, which a job needs in order to give all its room back, only changes how a key is made from `pack` or `digest`.
-The manifest still lists every tile that is not empty, and the client fetches it before the first block.
+How a reader does without a manifest of every tile is in [reading by bundles](reading-by-bundles.md).

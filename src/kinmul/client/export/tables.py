@@ -9,7 +9,7 @@ import numpy as np
 
 from kinmul import disks
 from kinmul.analyses.storage import compress_tile, expand_tile
-from kinmul.client.export import npy, xarray_view
+from kinmul.client.export import npy
 from kinmul.client.export.destinations import ZARR_METADATA, check_destination, sidecar, together, whole
 from kinmul.client.tiles.tiled import Bands, TiledMatrix
 from kinmul.client.transport.transfer import Progress
@@ -69,6 +69,8 @@ def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
 
 
 def _save_zarr(table: Table, path: Path, progress: Progress | None) -> None:
+    from kinmul.client.export import xarray_view  # numcodecs takes a while to import
+
     places = table.places(table.bands)
 
     def arrange(number: int, stored: bytes) -> dict[Bands, bytes]:
