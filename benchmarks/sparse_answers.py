@@ -52,13 +52,17 @@ def write_cohort(path: Path, samples: int, markers: int) -> int:
 @contextlib.contextmanager
 def counting_received() -> Iterator[list[int]]:
     sizes: list[int] = []
-    receive = socket.socket.recv
+    receive, receive_into = socket.socket.recv, socket.socket.recv_into
 
     def counted(self: socket.socket, most: int) -> bytes:
         sizes.append(len(data := receive(self, most)))
         return data
 
-    with mock.patch.object(socket.socket, "recv", counted):
+    def counted_into(self: socket.socket, buffer: bytearray) -> int:
+        sizes.append(size := receive_into(self, buffer))
+        return size
+
+    with mock.patch.multiple(socket.socket, recv=counted, recv_into=counted_into):
         yield sizes
 
 

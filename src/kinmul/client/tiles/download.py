@@ -28,9 +28,7 @@ class Download:
 
     def __init__(self, service: ServiceConnection, outline: models.Outline) -> None:
         self._service, self._outline, self._job = service, outline, outline.job
-        self._name: str | None = (
-            None  # of a long download, which keeps to the share that the service gives it
-        )
+        self._name: str | None = None  # of a long download, which keeps to its share of the store
         self._transfer, self._renew_at = Transfer(service, f"/jobs/{self._job}/urls"), math.inf
 
     def tiles(

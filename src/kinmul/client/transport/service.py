@@ -11,10 +11,12 @@ from contextlib import contextmanager
 from functools import cache
 from typing import Any, TypeVar, cast
 from urllib.parse import quote, urlsplit
+from urllib.request import getproxies
 
 import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
+from kinmul.client.transport.bulk import BulkTransport
 from kinmul.errors import Refused
 from kinmul.net.policy import Attempt, Busy, Policy, TryAgain, Unreachable
 from kinmul.net.proof import ROOT, ChallengingClient, NotACoordinator
@@ -92,19 +94,19 @@ class Connections:
         self.sending = _http(trust)
         self.uploads = Policy("gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, in_flight=64)
         self.uploaded_bytes = 0  # which shows the rate; an update that a thread loses does no harm
-        self._by_authority = {"": self.http}
+        self._by_authority = {"": _downloading(trust)}
 
     def trusting(self, authority: str) -> httpx.Client:
         """For signed URLs. A CA that the service names is trusted for these alone, never with the token."""
         if authority not in self._by_authority:
             trust = ssl.create_default_context()
             trust.load_verify_locations(cadata=authority)
-            self._by_authority[authority] = _http(trust)
+            self._by_authority[authority] = _downloading(trust)
         return self._by_authority[authority]
 
     def close(self) -> None:
         self.pid = None  # a table that outlives its client makes new ones
-        for http in self.sending, *self._by_authority.values():
+        for http in self.http, self.sending, *self._by_authority.values():
             http.close()
 
 
@@ -257,6 +259,12 @@ def _coordinators(url: str) -> list[str]:
 def _http(trust: ssl.SSLContext) -> httpx.Client:
     limits = httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=4)
     return ChallengingClient(allow_proxy=True, verify=trust, timeout=SILENCE_S, limits=limits)
+
+
+def _downloading(trust: ssl.SSLContext) -> httpx.Client:
+    if getproxies().keys() & {"http", "https", "all"}:
+        return _http(trust)
+    return httpx.Client(transport=BulkTransport(trust), timeout=SILENCE_S)
 
 
 class _Trust(ssl.SSLContext):

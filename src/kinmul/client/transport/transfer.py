@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
-import httpcore
 import httpx
 
 from kinmul.client.transport.service import ServiceConnection, address, translating
@@ -26,8 +25,6 @@ STREAMS = 16  # a stream idles for a round trip and the store's own delay before
 _RESTARTED = b"has restarted"  # which ends all URLs of a gateway, and without TLS of the single store
 PART = 1 << 18  # bytes, after each of which a transfer reports progress and asks if it is still wanted
 
-# After each read from a socket, a thread queues for the interpreter. At 64 kB that is most of the time.
-httpcore.HTTP11Connection.READ_NUM_BYTES = max(httpcore.HTTP11Connection.READ_NUM_BYTES, 1 << 20)
 # httpx logs every URL, and a signed one opens a chunk to whoever reads the log.
 logging.getLogger("httpx").addFilter(lambda record: "signature=" not in record.getMessage().lower())
 

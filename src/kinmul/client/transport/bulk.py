@@ -1,0 +1,98 @@
+"""A transport for httpx that downloads through the standard library, which is over twice as fast.
+
+httpx's own copies each byte five times while no other thread can run. journal/reading-by-bundles.md has both.
+"""
+
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from ssl import SSLContext
+
+import httpx
+
+READ_BYTES = 1 << 20
+IDLE_S = 4  # after which a connection is not used again, since something on the way may have dropped it
+
+Idle = list[tuple[HTTPConnection, float]]  # each with the time of its last use
+
+
+class BulkTransport(httpx.BaseTransport):
+    """For GET alone, and without a proxy. Any number of threads may use it."""
+
+    def __init__(self, trust: SSLContext) -> None:
+        self._trust = trust
+        self._idle: defaultdict[tuple[str, bytes], Idle] = defaultdict(list)
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        idle = self._idle[request.url.scheme, request.url.netloc]
+        if connection := _take(idle):
+            with suppress(httpx.ReadError):  # its server may have closed it meanwhile
+                return _ask(connection, request, idle)
+        return _ask(self._connect(request.url, request.extensions["timeout"]["connect"]), request, idle)
+
+    def close(self) -> None:
+        for idle in list(self._idle.values()):
+            while connection := _take(idle):
+                connection.close()
+
+    def _connect(self, url: httpx.URL, timeout_s: float) -> HTTPConnection:
+        host = url.raw_host.decode()
+        if url.scheme == "https":
+            connection: HTTPConnection = HTTPSConnection(
+                host, url.port or 443, timeout=timeout_s, context=self._trust
+            )
+        else:
+            connection = HTTPConnection(host, url.port or 80, timeout_s)
+        try:
+            connection.connect()
+        except OSError as error:
+            connection.close()
+            raise httpx.ConnectError(str(error)) from error
+        return connection
+
+
+def _take(idle: Idle) -> HTTPConnection | None:
+    with suppress(IndexError):
+        while True:
+            connection, used_at = idle.pop()
+            if time.monotonic() < used_at + IDLE_S:
+                return connection
+            connection.close()
+    return None
+
+
+def _ask(connection: HTTPConnection, request: httpx.Request, idle: Idle) -> httpx.Response:
+    try:
+        connection.sock.settimeout(request.extensions["timeout"]["read"])
+        connection.request("GET", request.url.raw_path.decode())
+        answer = connection.getresponse()
+    except (OSError, HTTPException) as error:
+        connection.close()
+        kind = httpx.ReadTimeout if isinstance(error, TimeoutError) else httpx.ReadError
+        raise kind(str(error)) from error
+    return httpx.Response(answer.status, stream=_Body(connection, answer, idle))
+
+
+class _Body(httpx.SyncByteStream):
+    def __init__(self, connection: HTTPConnection, answer: HTTPResponse, idle: Idle) -> None:
+        self._connection, self._answer, self._idle, self._is_whole = connection, answer, idle, False
+
+    def __iter__(self) -> Iterator[bytes]:
+        try:
+            yield from iter(lambda: self._answer.read1(READ_BYTES), b"")
+        except OSError as error:
+            raise httpx.ReadError(str(error)) from error
+        except HTTPException as error:
+            raise httpx.RemoteProtocolError(repr(error)) from error
+        if self._answer.length:
+            raise httpx.RemoteProtocolError("the answer is cut short")
+        self._is_whole = True
+
+    def close(self) -> None:
+        self._answer.close()
+        if self._is_whole and not self._answer.will_close:
+            self._idle.append((self._connection, time.monotonic()))
+        else:
+            self._connection.close()
