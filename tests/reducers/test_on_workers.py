@@ -43,7 +43,9 @@ def cohorts(client):
 def fetched(monkeypatch):
     """The tiles that are downloaded from the store."""
     numbers, tiles = [], Download.tiles
-    monkeypatch.setattr(Download, "tiles", lambda self, asked: numbers.extend(asked) or tiles(self, asked))
+    monkeypatch.setattr(
+        Download, "tiles", lambda self, asked, *more: numbers.extend(asked) or tiles(self, asked, *more)
+    )
     return numbers
 
 
