@@ -6,12 +6,12 @@ It uses only the public client and imports no other benchmark, so any version's 
 import argparse
 import contextlib
 import json
-import os
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
@@ -67,9 +67,9 @@ def processes(cluster: Cluster, role: str | None = None) -> list[psutil.Process]
     return [each for node in nodes for each in (node, *node.children(recursive=True))]
 
 
-def cpu_s(cluster: Cluster) -> float:
+def cpu_s(cluster: Cluster, role: str | None = None) -> float:
     total = 0.0
-    for each in processes(cluster):
+    for each in processes(cluster, role):
         with contextlib.suppress(psutil.Error):
             total += sum(each.cpu_times()[:4])
     return total
@@ -188,23 +188,33 @@ def frozen_store(cluster: Cluster) -> None:
                 each.resume()
 
 
-def _tiny_jobs(cluster: Cluster, seconds: float) -> int:
+def _tiny_jobs(cluster: Cluster, seconds: float) -> list[tuple[float, float, float]]:
+    """For each job, the seconds until it was accepted, done and read."""
     client, a = (
-        kinmul.connect(cluster["url"], token=connect(cluster).add_user(f"u{os.getpid()}")),
+        kinmul.connect(cluster["url"], token=connect(cluster).add_user(f"u{uuid.uuid4().hex}")),
         genotypes(128, 1000),
     )
-    cohort, read, count = client.upload(a), block_reader(a, a), 0
+    cohort, read, times = client.upload(a), block_reader(a, a), []
     end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        read(client.submit(cohort, reuse=False).result())
-        count += 1
-    return count
+    while (began := time.monotonic()) < end:
+        job, accepted = client.submit(cohort, reuse=False), time.monotonic()
+        table, done = job.result(), time.monotonic()
+        read(table)
+        times.append((accepted - began, done - began, time.monotonic() - began))
+    return times
 
 
 def tiny(cluster: Cluster, users: int = 12, seconds: float = 8) -> None:
+    before = {role: cpu_s(cluster, role) for role in ("coordinator", "ledger", "worker", "store")}
     with ProcessPoolExecutor(users, get_context("spawn")) as pool:
-        count = sum(pool.map(_tiny_jobs, [cluster] * users, [seconds] * users))
-    print(f"tiny jobs: {count / seconds:.0f} a second")
+        times = np.concatenate(list(pool.map(_tiny_jobs, [cluster] * users, [seconds] * users)))
+    cpu = (f"{role} {1000 * (cpu_s(cluster, role) - s) / len(times):.1f}" for role, s in before.items())
+    accepted, done, read = 1000 * np.median(times, axis=0)
+    print(
+        f"tiny jobs: {len(times) / seconds:.0f} a second by {users} users; ms: accepted {accepted:.0f}, "
+        f"done {done:.0f}, read {read:.0f} (p99 {1000 * np.quantile(times[:, 2], 0.99):.0f}); "
+        f"CPU {', '.join(cpu)}"
+    )
 
 
 CASES: dict[str, Callable[[Cluster], None]] = {
@@ -214,6 +224,8 @@ CASES: dict[str, Callable[[Cluster], None]] = {
     "kinship": kinship,
     "above": above,
     "tiny": tiny,
+    "tiny-alone": partial(tiny, users=1, seconds=4),
+    "tiny-many": partial(tiny, users=32),
     "passing": passing,
     "frozen-store": frozen_store,
 }

@@ -67,19 +67,32 @@ def not_found(kind: str, reference: str) -> Refused:
     return Refused("not-found", f"you have no {kind} {reference!r}")
 
 
-# These are async only so that FastAPI does not send each of them to a thread.
-async def _service(request: Request) -> Service:
+# The two routes that every job takes call these themselves, since a dependency costs FastAPI much more.
+def service_of(request: Request) -> Service:
     return cast(Service, request.app.state.service)
 
 
-async def _caller(request: Request) -> User:
+def caller_of(request: Request) -> User:
     return cast(User, request.state.user)
 
 
-async def _whose(request: Request, everyone: bool = False) -> str | None:
+def whose_jobs(request: Request, everyone: bool) -> str | None:
     if everyone:
-        require_admin(request.state.user)
-    return None if everyone else request.state.user.name
+        require_admin(caller_of(request))
+    return None if everyone else caller_of(request).name
+
+
+# These are async only so that FastAPI does not send each of them to a thread.
+async def _service(request: Request) -> Service:
+    return service_of(request)
+
+
+async def _caller(request: Request) -> User:
+    return caller_of(request)
+
+
+async def _whose(request: Request, everyone: bool = False) -> str | None:
+    return whose_jobs(request, everyone)
 
 
 Served = Annotated[Service, Depends(_service)]

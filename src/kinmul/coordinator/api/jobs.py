@@ -10,7 +10,17 @@ from fastapi import APIRouter, Header, Query, Request, Response
 from kinmul.coordinator import admission
 from kinmul.coordinator.api.tables import first_reading, prepare_for_manifest
 from kinmul.coordinator.reports import report, reports
-from kinmul.coordinator.service import Caller, Reference, Served, Service, Whose, not_found
+from kinmul.coordinator.service import (
+    Caller,
+    Reference,
+    Served,
+    Service,
+    Whose,
+    caller_of,
+    not_found,
+    service_of,
+    whose_jobs,
+)
 from kinmul.ledger.records.jobs import JobRecord
 from kinmul.protocol import models
 from kinmul.protocol.outcomes import Outcome
@@ -34,8 +44,7 @@ async def dry_run(asked: models.Submission, user: Caller, service: Served) -> mo
 @router.post("/jobs")
 async def submit(
     asked: models.Submission,
-    user: Caller,
-    service: Served,
+    request: Request,
     attempt: Annotated[models.Key | None, Header(alias=models.ATTEMPT_HEADER)] = None,
     withdraw: bool = False,
 ) -> models.JobInfo:
@@ -45,6 +54,7 @@ async def submit(
     unanswered, send it once more with `withdraw`. That returns the job if a copy has made it, and otherwise
     none will.
     """
+    service, user = service_of(request), caller_of(request)
     async with service.turns.of(user.name):
         if attempt and withdraw:
             await service.ledger.jobs.withdraw(user.name, attempt)
@@ -87,9 +97,8 @@ async def list_queue(whose: Whose, service: Served, limit: Limit = 100) -> list[
 @router.get("/jobs/{job_id}", response_model=Outcome)
 async def get_job(
     job_id: Reference,
-    whose: Whose,
-    service: Served,
     request: Request,
+    everyone: bool = False,
     wait: Annotated[float, Query(ge=0)] = 0,
     archived: bool = False,
     result: bool = False,
@@ -99,6 +108,7 @@ async def get_job(
     With `archived`, a job that is done is also waited for until its whole table is in the store. With
     `result`, its report also has what it takes to read a small table.
     """
+    service, whose = service_of(request), whose_jobs(request, everyone)
     job, more = await _awaited(service, whose, job_id, min(wait, models.MAX_WAIT_S), archived), b""
     if result and whose and job.state == "done" and not job.repairing:
         more = await first_reading(service, whose, job, request.url.hostname)

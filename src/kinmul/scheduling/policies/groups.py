@@ -48,6 +48,8 @@ class Groups:
 
     def _regions(self, listing: Listing, count: int, together: int = 1) -> list[regions.Numbers]:
         """As places in the listing. A stripe's work is its tiles, and at the table's edge it has fewer."""
+        if count == 1 and len(listing) < 2:  # a tiny job would spend longer on this than on its tasks
+            return [np.arange(len(listing))]
         (height, width), (tops, lefts) = (
             self._plan.tile_shape,
             geometry.first_bands(self._plan, listing[:, 0]),
