@@ -18,6 +18,15 @@ CPU times are milliseconds for each job, from the processes' own counters, on a 
 
 The last two columns also have other changes of the same day: calls straight to the workers, the new claim and commit, and reading by bundles.
 
+**The figure is missed.** On 32 idle EPYC cores, `until_read.py tiny small --workers 6`, in three alternating runs:
+
+| | 9484253 | a65c965 |
+| --- | --- | --- |
+| tiny jobs a second | 9 (its host was starved), 30, 23 | 83, 92, 90 |
+| warm 2,000² x 60,000 until read, median seconds | 1.19, 0.58, 0.63 | 0.41, 0.41, 0.33 |
+
+Of such a 2,000² job, accepting now takes 0.03 s and reading 0.02. The rest is the products, on six one-core workers.
+
 ## PostgreSQL was planning, not working
 
 [Every call is one message of plain text](one-message-transactions.md), so every statement was parsed and planned afresh. A commit was 20 kB of SQL and took 19 ms. A job's record took 9 ms, three times for each job.
@@ -50,6 +59,7 @@ After that no function had 4% of it. What helped was to do whole things less oft
 | httptools for h11 | 13% of the coordinator to 3.3%, at four requests |
 | A wait for a job that runs here does not ask the ledger first, and is woken by the owner. | 1 of 17 calls; also no 50 ms poll behind a pooler |
 | A small job's plan is kept for 2 s. | 2.3%, and a thread's round trip |
+| The two busy routes take no FastAPI dependencies. | 497 µs to 431 for both, in a loop with a stub behind them |
 | A log record is formatted once, and its file is not looked at. | 3.7% before; not measured after |
 
 **What one task gives up.** Such a job has no spare. If its worker stalls, it waits until the task is late and is repeated, where a code would not wait. It is still checked and synced by a second machine. `split_both`, or any named code, rules it out.
@@ -60,7 +70,8 @@ httptools does not bound headers or pipelined requests, which is why h11 had bee
 
 - **A plan kept for as long as the pool's census** was never found again: a new census is made four times a second.
 - **Signed URLs with every small table's report.** A read just after a deletion or a withdrawal would then succeed or fail by the clock. That is within a signed URL's 15 minutes, but it would surprise, and gains a lone job only 3 ms. Now only a job of one task has them, only for its own user, and for 0.1 s.
-- **Fewer rounds of marks.** A round and a note take about 1.5 ms of the 9. Both are shared by the jobs that wait together, so they cost less as the rate grows. A pause between rounds would lengthen the one window that [the witnesses](witnesses.md) leave open, so there is none.
+- **Fewer rounds of marks.** Rounds and notes take 5% of the event loop, and some time on threads. Both are shared by the jobs that wait together, so they cost less as the rate grows. A pause between rounds would lengthen the one window that [the witnesses](witnesses.md) leave open, so there is none.
+- **That a function costs what a loop measures.** In a loop, FastAPI and the gate take 0.5 ms for a job's two requests. Among the coordinator's other work they take about 1.7, presumably because a job runs through too much code for the caches.
 
 ## What is left
 
