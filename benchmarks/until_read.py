@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from multiprocessing import get_context
@@ -45,10 +45,11 @@ def genotypes(samples: int, markers: int = MARKERS, missing: float = 0) -> np.nd
 
 
 @contextlib.contextmanager
-def started(workers: int) -> Iterator[Cluster]:
+def started(workers: int, settings: Sequence[str] = ()) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder).chmod(0o755)
         argv = [sys.executable, "-m", "kinmul", "up", "--dir", folder, "--workers", str(workers)]
+        argv += [f"--set={each}" for each in settings]
         up = subprocess.Popen(
             [*argv, "--worker-nodes", str(workers)], stdout=subprocess.DEVNULL, stderr=subprocess.STDOUT
         )
@@ -234,7 +235,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
     parser.add_argument("--workers", type=int, default=6)
+    parser.add_argument("--set", action="append", default=[], help="as for `kinmul up`")
     asked = parser.parse_args()
-    with started(asked.workers) as running:
+    with started(asked.workers, asked.set) as running:
         for case in asked.cases:
             CASES[case](running)

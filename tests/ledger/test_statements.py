@@ -31,7 +31,7 @@ def database(desk: Desk):
         "SELECT %(x)s AS x, '100%%; ' AS text",
         "SELECT pg_typeof(x)::text AS type FROM (SELECT %(x)s AS x) AS given",
         "SELECT 1; -- it's; one\nSELECT (%(x)s IS NULL) AS absent, true AND %(x)s IS NOT NULL AS there",
-        "SELECT json_build_array(%(x)s)::text AS any_type",  # no type follows from where a string stands
+        "SELECT 1; SELECT json_build_array(%(x)s)::text AS any_type",  # a string there has no type
     ],
 )
 async def test_every_kind_of_value_gives_what_its_literal_does(desk: Desk, database: Database, sql: str):

@@ -170,8 +170,7 @@ class AsyncConnection(psycopg.AsyncConnection[Row]):
                 self._messages.clear()
                 await exchange(self, b"DEALLOCATE ALL")
             kinds = {name: statements.kind_of(literal) for name, literal in literals.items()}
-            parts = [await self._prepare(each) for each in statements.split(sql, kinds)]
-            message = self._messages[shape] = b";".join(parts)
+            message = self._messages[shape] = await self._prepare(*statements.split(sql, kinds))
         self._calls += 1
         if self._calls % REPLAN_EVERY == 0:
             await exchange(self, b"DISCARD PLANS")
@@ -186,17 +185,21 @@ class AsyncConnection(psycopg.AsyncConnection[Row]):
         self._values.set_pgresult(None)
         return rows
 
-    async def _prepare(self, statement: statements.Statement) -> bytes:
-        """What to send for it from now on."""
-        if statement.definition is None:
-            return statement.text
-        self._named += 1
-        name = b"s%d" % self._named
+    async def _prepare(self, *parts: statements.Statement) -> bytes:
+        """Prepares them in one round trip, and returns what to send for them from now on."""
+        definitions, message = [], []
+        for part in parts:
+            if part.definition is None:
+                message.append(part.text)
+            else:
+                self._named += 1
+                definitions.append(b"PREPARE s%d%s" % (self._named, part.definition))
+                message.append(b"EXECUTE s%d%s" % (self._named, part.arguments))
         try:
-            await exchange(self, b"PREPARE " + name + statement.definition)
+            await exchange(self, b";".join(definitions))
         except psycopg.ProgrammingError:  # a parameter's type is open, or the plain text will fail too
-            return statement.text
-        return b"EXECUTE " + name + statement.arguments
+            message = [parts[0].text] if len(parts) == 1 else [await self._prepare(each) for each in parts]
+        return b";".join(message)
 
 
 async def exchange(connection: psycopg.AsyncConnection[Any], message: bytes) -> list[PGresult]:
