@@ -16,16 +16,27 @@ CPU times are milliseconds for each job, from the processes' own counters, on a 
 | client | 19.5 | 21 | 13.2 | 7.7 |
 | **jobs a second** | 30 to 35 | 44 | 82 | 115 to 121 |
 
-The last two columns also have other changes of the same day: calls straight to the workers, the new claim and commit, and reading by bundles.
+The last two columns have `one_task_in_a_crowd`, and also other changes of the same day: calls straight to the workers, the new claim and commit, and reading by bundles.
 
 **The figure is missed.** On 32 idle EPYC cores, `until_read.py tiny small --workers 6`, in three alternating runs:
 
-| | 9484253 | a65c965 |
+| | 9484253 | a65c965, where a crowd got one task for each job |
 | --- | --- | --- |
 | tiny jobs a second | 9 (its host was starved), 30, 23 | 83, 92, 90 |
 | warm 2,000² x 60,000 until read, median seconds | 1.19, 0.58, 0.63 | 0.41, 0.41, 0.33 |
 
-Of such a 2,000² job, accepting now takes 0.03 s and reading 0.02. The rest is the products, on six one-core workers.
+That broke a promise, and is now `policy.one_task_in_a_crowd`, which is off. On the shared Xeon at a load of 30 to 55, two runs each, one kind after another:
+
+| | 9484253 | the default | the default, two workers | one task in a crowd |
+| --- | --- | --- | --- | --- |
+| tiny jobs a second | 25, 20 | **44, 49** | 54, 58 | 82, 82 |
+| p99 until read, ms | 697, 896 | 451, 330 | 452, 331 | 399, 247 |
+| CPU of the coordinator and its gateway | 41, 44 | 27, 24 | 21, 19 | 15, 15 |
+| CPU of the workers | 124, 130 | 95, 91 | 30, 29 | 23, 22 |
+
+So the default is bound by its twelve tasks, in the coordinator and in the workers alike.
+
+Of a 2,000² job, accepting now takes 0.03 s and reading 0.02. The rest is the products, on six one-core workers.
 
 ## PostgreSQL was planning, not working
 
@@ -38,7 +49,7 @@ Of such a 2,000² job, accepting now takes 0.03 s and reading 0.02. The rest is 
 | **`PREPARE` once, then one message of `EXECUTE`s** | Chosen. No query had to be rewritten for it. 60 ms became 22.7. |
 
 `ledger/statements.py` cuts a call into statements. Each placeholder becomes a parameter of the type that its literal had, so the meaning stays. NULL, booleans and 0 stay literal, and get plans of their own,
-since queries use them to switch whole parts off. A statement that cannot be prepared is sent as text.
+since queries use them to switch whole parts off. A statement that cannot be prepared is sent as text. At first each took a round trip to prepare; now a call takes one.
 
 Plans are always generic. PostgreSQL's default changes from custom plans to a generic one at the sixth call, by a guess, so that no test would see the plan that production uses.
 `test_long_history.py` now meters both kinds, and found three that read too much: the two listings, which now plan afresh, and a look-up of names, which got an `OFFSET 0`.
@@ -54,7 +65,7 @@ After that no function had 4% of it. What helped was to do whole things less oft
 
 | change | its own gain |
 | --- | --- |
-| **One task for a job in a crowd.** The default code makes it 6 products, 6 checks, 3 segments and 12 calls. Once a coordinator accepts 16 jobs in a second, a job whose product is shorter than two tasks' overhead gets 1, 1 and 1. | Tried first as the code 1 x 1 of 2: workers 105 to 36 ms, coordinator 21 to 15, 49 to 69 jobs a second. |
+| **One task for a job in a crowd.** The default code makes it 6 products, 6 checks, 3 segments and 12 calls. With the setting, once a coordinator accepts 16 jobs in a second, a job whose product is shorter than two tasks' overhead gets 1, 1 and 1. | Tried first as the code 1 x 1 of 2: workers 105 to 36 ms, coordinator 21 to 15, 49 to 69 jobs a second. |
 | **Two requests for four.** The wait for a job brings a small table's outline, and for one of a crowd its signed bundle. | With reading by bundles, 12.9 to 9.0 ms. |
 | httptools for h11 | 13% of the coordinator to 3.3%, at four requests |
 | A wait for a job that runs here does not ask the ledger first, and is woken by the owner. | 1 of 17 calls; also no 50 ms poll behind a pooler |
@@ -62,7 +73,7 @@ After that no function had 4% of it. What helped was to do whole things less oft
 | The two busy routes take no FastAPI dependencies. | 497 µs to 431 for both, in a loop with a stub behind them |
 | A log record is formatted once, and its file is not looked at. | 3.7% before; not measured after |
 
-**What one task gives up.** Such a job has no spare. If its worker stalls, it waits until the task is late and is repeated, where a code would not wait. It is still checked and synced by a second machine. `split_both`, or any named code, rules it out.
+**What one task gives up.** Such a job has no spare. If its worker stalls, it waits until the task is late and is repeated, where a code would not wait. It is still checked and synced by a second machine. It was on by default for 50 minutes, until the history tests objected: a planned code must have spares. Hence the setting.
 
 httptools does not bound headers or pipelined requests, which is why h11 had been chosen. `api/parsing.py` adds both bounds.
 
@@ -75,7 +86,7 @@ httptools does not bound headers or pipelined requests, which is why h11 had bee
 
 ## What is left
 
-Of the 9 ms: 13 calls to the ledger 26%, FastAPI and the gate 19%, setting up the scheduler 10%, running it 9%, the report and the outline 8%, calls to workers 5%, marks 5%. A bare call to the ledger takes the loop 0.1 ms, and a bare request 0.8.
+Of the 9 ms with one task: 13 calls to the ledger 26%, FastAPI and the gate 19%, setting up the scheduler 10%, running it 9%, the report and the outline 8%, calls to workers 5%, marks 5%. A bare call to the ledger takes the loop 0.1 ms, and a bare request 0.8.
 So two requests, four calls and one scheduler would be about 4 ms. That takes a claim in the accepting transaction, the token's look-up in each request's first call, one call for report, outline and bundle, and a scheduler that is cheap to make. None is built.
 
 A second process for the owners would nearly double the rate, since the API and the runner each have half. But it doubles the sessions on every worker, and a second coordinator does the same today.
