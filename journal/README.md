@@ -53,6 +53,10 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 
 ## Nodes
 
+- [Coordinators call the workers themselves](calling-the-workers-directly.md)
+- [Workers outlive their head](outliving-the-head.md)
+- [The pool's list goes out as changes](the-pools-list-as-changes.md)
+- [Upgrading one node at a time](upgrades-without-downtime.md)
 - [Stock Ray, with the driver beside the head](stock-ray.md), which replaces the next three
 - [The weight of a node](the-weight-of-a-node.md)
 - [A head that holds nothing](a-head-that-holds-nothing.md)
