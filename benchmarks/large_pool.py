@@ -13,7 +13,7 @@ import statistics
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from pathlib import Path
 
 import aiohttp
@@ -34,6 +34,8 @@ from kinmul.protocol import tasks
 from kinmul.protocol.members import Member
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.protocol.vouchers import voucher
+from kinmul.store.client import Store
+from kinmul.store.keys import cohort_chunk
 from kinmul.worker.resources.turns import Gate
 
 RATE = 1e12  # multiply-adds a second
@@ -145,6 +147,10 @@ class StandInDriver:
             for each in self._members
         }
 
+    @cached_property
+    def _store(self) -> Store:
+        return Store(self._config)
+
     async def start(self) -> web.AppRunner:
         application = web.Application()
         application.add_routes(
@@ -167,6 +173,9 @@ class StandInDriver:
 
     async def _answer(self, worker: StandIn, method: str, payload: bytes) -> bytes:
         self.counts.update({"calls": 1, method: 1, "bytes": len(payload)})
+        if method == "confirm":  # the coordinator looks for the chunk in the store
+            chunk = decode(payload, type=tasks.Confirm)
+            await self._store.put(cohort_chunk(chunk.cohort, chunk.digest), b"0")
         return encode(await worker.handle(method, payload))
 
 

@@ -71,3 +71,8 @@ A worker's limit on unanswered calls moved from the driver to the worker itself.
 The whole head used 0.053 of a core with 3 nodes and 6 workers, and 0.086 with 24 nodes and 48 workers. That is 0.0016 for each node, nearly all in Ray's control store and the driver.
 If it goes on so, the 598 workers on about 205 nodes would take 0.4 of a core, and 600 on as many nodes 1.0. Those two are estimates. Ray's periods for reporting resources are what to try next.
 An idle worker takes 0.013 of a core, and its node 0.012.
+
+## With a real coordinator
+
+`python -m benchmarks.large_pool --stand-ins 600 --seconds 4`, once, on the same busy machine: the idle pool took 0.05 of the coordinator's core. But 20 jobs of 2,000² a second were too many for it.
+Each took 86 calls and 84 ms of its CPU, and the median one waited 3.8 s. At 0.1 ms each the calls' transport is a tenth of that, so the next gain is in fewer tasks. The run was ended at 100 s, in its largest job.
