@@ -80,6 +80,8 @@ The row of plain HTTP showed the worst gap: eight threads of `urllib` beat the c
 | 500 | 0.09 / 0.002 | 0.34 / 0.001 | 0.15 / 0.09 | 0.52 / 0.07 | 0.03 / 0.004 | 0.02 / 0.005 |
 | 16,000 | 0.20 / 0.035 | 0.62 / 0.03 | 1.06 / 3.2 | 1.56 / 2.2 | 0.20 / 0.14 | 0.06 / 0.13 |
 
+The README's example took 0.92 to 1.01 s at a load of about 15, and 1.2 to 1.7 s at 30. A race with plink2 at 30,000 samples was cut off on the busy machine, and gave no figure.
+
 ## What is left
 
 - **A gateway is one process,** and served 0.7 GB/s of stored tiles. On the busy machine its loop spent 41% in Python, 28% in the kernel and 21% copying.
