@@ -61,16 +61,17 @@ class Leaders:
         self._rests_until: dict[str, float] = {}
         self._errors: Counter[str] = Counter()  # by domain
         self._accusers: defaultdict[str, list[WorkerView]] = defaultdict(list)
-        self._impatient_at, self._waited_s, self._extra = float("inf"), 0.0, 0
+        self._impatient_at, self._waited_s = float("inf"), 0.0
+        self._to_second = 1  # how many should be at work once one has ended
 
     def lacking(self, live: Callable[[str], bool], now: float) -> int:
         """How many more to call. One that is called late starts from the first step, so two are enough."""
+        working = sum(each.verdict is None and live(name) for name, each in self.called.items())
         if now > self._impatient_at:
-            self._impatient_at, self._extra = now + 2 * self._waited_s, self._extra + 1
-        verdicts = [each.verdict for each in self.called.values() if each.verdict is not None]
-        working = [each for name, each in self.called.items() if each.verdict is None and live(name)]
-        wanted = LEADERS if not (self.called or self._troubles) else (1 if verdicts else 2) + self._extra
-        return max(0, wanted - len(working))
+            self._impatient_at, self._to_second = now + 2 * self._waited_s, working + 1
+        if any(each.verdict is not None for each in self.called.values()):
+            return max(0, self._to_second - working)
+        return max(0, (2 if self.called or self._troubles else LEADERS) - working)
 
     def call(
         self, candidates: Sequence[WorkerView], count: int, live: Callable[[str], bool], now: float

@@ -1,7 +1,8 @@
-"""A leader's dealings with one coding group: it asks every point, and takes the first replies that decode.
+"""A leader's dealings with one coding group: it asks its points, and takes the first replies that decode.
 
-A holder that is silent costs nothing while the spares cover for it. Only if too few answer, or if an idle
-worker can take its place, is another asked for its point.
+A spare's product costs about twice a block's, so spares rest while all blocks keep pace. Once one falls
+behind the others they are asked too, and from the start of each step for as long as it does. Another worker
+takes over a point only if too few answer, or if it is idle and the point's holder is down.
 """
 
 import asyncio
@@ -20,7 +21,10 @@ from kinmul.protocol.tasks import Address
 from kinmul.worker.steps.links import Reply
 
 REST_S = 1.0  # for a worker whose request has failed
-# A step that lacks replies waits so many times as long as the others took, and so many seconds at least.
+BEHIND = 1.4  # times as long as the other blocks took, after which the spares are asked
+KEEP_READY_S = 10.0  # well within the time after which a holder drops its shares
+# A step that still lacks replies waits so many times as long as the others took, and so many seconds at
+# least.
 LATE, LEAST_PATIENCE_S = 3, 0.5
 SILENCE_S = 30.0  # if none has come at all. Before that, the job's owner will have said who is down
 FAN_OUT = 3  # holders that fetch a thin matrix from the leader, and from each holder after that
@@ -83,34 +87,52 @@ class Group:
         self._current: Ask | None = None
         self._replies: dict[int, tuple[str, Reply]] = {}
         self._took_s: list[float] = []
+        self._due_at = {"markers": 0.0, "samples": 0.0}
 
     def drop(self) -> None:
         for task in self._asking.values():
             task.cancel()
 
-    async def first_replies(
-        self, ask: Ask, relays: dict[str, Address], *, lazily: bool = False
-    ) -> dict[int, tuple[str, Reply]]:
-        """By point, with their senders. `lazily` asks the spares only once a raw block is missed."""
+    async def first_replies(self, ask: Ask, relays: dict[str, Address]) -> dict[int, tuple[str, Reply]]:
+        """By point, with their senders."""
         self._current, self._replies, self._took_s = ask, {}, []
-        began, delays = time.monotonic(), 0
+        began, delays, spares = time.monotonic(), 0, self._are_spares_due(ask)
         while len(self._replies) < self._blocks:
             typical_s = statistics.median(self._took_s) if self._took_s else SILENCE_S / LATE
-            left_s = began + max(LEAST_PATIENCE_S, LATE * typical_s) * 2**delays - time.monotonic()
-            if left_s <= 0 and not (lazily and len(self._holders) > self._blocks):
+            waited_s, patience_s = (
+                time.monotonic() - began,
+                max(LEAST_PATIENCE_S, LATE * typical_s) * 2**delays,
+            )
+            if waited_s >= patience_s and (spares or len(self._holders) == self._blocks):
                 self._replace_late()
-            delays += left_s <= 0
+            delays += waited_s >= patience_s
             self._replace_lost()
-            lazily = lazily and left_s > 0 and all(map(self._is_prompt, range(self._blocks)))
-            for point in range(self._blocks if lazily else len(self._holders)):
+            spares = (
+                spares or waited_s >= BEHIND * typical_s or not all(map(self._is_prompt, range(self._blocks)))
+            )
+            for point in range(len(self._holders) if spares else self._blocks):
                 self._ask(point, ask, relays, began)
             self._news.clear()
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(min(LOOK_S, max(left_s, 0))):
+                async with asyncio.timeout(
+                    min(LOOK_S, (patience_s if spares else BEHIND * typical_s) - waited_s)
+                ):
                     await self._news.wait()
         replies, self._current, self._replies = self._replies, None, {}
         self._workers.late |= {name for _, name in self._asking}
         return dict(sorted(replies.items())[: self._blocks])
+
+    def _are_spares_due(self, ask: Ask) -> bool:
+        """They are asked now and then although nobody is late, so that they have their shares ready.
+
+        A third plane would need a share of its own, which is not worth making for one step.
+        """
+        if self._blocks > 1 and (
+            len(ask.share.planes) > 2 or time.monotonic() < self._due_at[ask.share.over]
+        ):
+            return False
+        self._due_at[ask.share.over] = time.monotonic() + KEEP_READY_S
+        return True
 
     def _usable(self, point: int) -> list[str]:
         return [name for name in self._holders[point] if self._workers.is_usable(name)]

@@ -135,7 +135,8 @@ class Leader:
 
         thins = await self._aside("lead", cut)
         self._holder.publish({name: thin.data.cast("B") for thin, name in thins})
-        shared = self._workers.relays(range(plan.slots)) if over_markers else None
+        raw = [slot for group in self._groups for slot in group.slots[: plan.p]]
+        shared = self._workers.relays(raw) if over_markers else None
         tasks = [
             asyncio.create_task(self._multiply_band(step, group, band, *thin, sketch, shared))
             for group, band, thin, sketch in zip(self._groups, self._bands, thins, sketches, strict=True)
@@ -165,14 +166,8 @@ class Leader:
         share = ShareName(plan.a, (band.start, band.stop), plan.p, 0, step.over, step.planes)
         inline = thin.tobytes() if thin.nbytes <= INLINE_BYTES else None
         ask = Ask(self._job, rank, self._workers.own, self._steps, share, thin.shape[1], name, thin=inline)
-        # A spare needs a share of its own for a third plane, which is not worth making for one step.
-        asking = asyncio.ensure_future(
-            group.first_replies(
-                ask,
-                self._workers.relays(group.slots) if relays is None else relays,
-                lazily=len(step.planes) > 2,
-            )
-        )
+        tree = self._workers.relays(group.slots[: plan.p]) if relays is None else relays
+        asking = asyncio.ensure_future(group.first_replies(ask, tree))
         try:
             sketch, first = await asyncio.gather(asyncio.shield(sketching), asking)
         finally:

@@ -1,0 +1,177 @@
+"""A leader's choice of whom to ask, and an owner's of whom to believe, without any cluster."""
+
+import asyncio
+
+import pytest
+
+from kinmul.analyses.steps.pca import Pca
+from kinmul.errors import Refused, Unavailable
+from kinmul.planning.census import Census
+from kinmul.planning.plan import CohortFacts, Request
+from kinmul.planning.pool import WorkerView
+from kinmul.planning.steps import bands, plan_steps
+from kinmul.protocol.steps import Ask, Crew, Led, ShareName
+from kinmul.protocol.tasks import Address
+from kinmul.protocol.tiles import VerifiedTile
+from kinmul.scheduling.steps import FATAL_ERRORS, Leaders, crew_order
+from kinmul.worker.steps import asking
+from kinmul.worker.steps.links import Reply
+
+
+def facts(samples=1000, markers=1000):
+    return CohortFacts(id="c", digest="d", samples=samples, markers=markers, max_square_norm=1)
+
+
+def pool(count, per_machine=1, memory=2 << 30):
+    return [
+        WorkerView(name=f"w{n}", machine=f"m{n // per_machine}", rate=3e11, memory_bytes=memory)
+        for n in range(count)
+    ]
+
+
+def plan(cohort, workers):
+    return plan_steps(Request(a=cohort, b=cohort, reducer=Pca()), Census(workers))[0]
+
+
+class Rig:
+    """A group of four blocks and two spares."""
+
+    def __init__(self, reserve=0):
+        crew = [Address(f"w{n}", "", 0) for n in range(6 + reserve)]
+        self.workers = asking.Workers(Address("leader", "", 0), Crew(tuple(crew[:6]), tuple(crew[6:])))
+        self.group = asking.Group(self.workers, range(6), 4, self.send)
+        self.frozen, self.dead, self.asked = set(), set(), []
+
+    async def send(self, holder, ask):
+        self.asked.append(holder.name)
+        if holder.name in self.dead:
+            raise Unavailable("it is dead")
+        if holder.name in self.frozen:
+            await asyncio.Event().wait()
+        return Reply(f"{ask.step} {ask.share.point}".encode(), "", 0)
+
+    async def step(self, number):
+        """Who sent each point's reply."""
+        share = ShareName(facts(), (0, 1000), 4, 0, "markers", ("dosage",))
+        found = await self.group.first_replies(Ask("j", 0, self.workers.own, number, share, 1, ""), {})
+        assert all(reply.sums == f"{number} {point}".encode() for point, (_, reply) in found.items())
+        return {point: name for point, (name, _) in found.items()}
+
+
+async def test_spares_make_their_shares_at_first_and_then_rest():
+    rig = Rig()
+    assert list(await rig.step(0)) == list(await rig.step(1)) == [0, 1, 2, 3]
+    assert rig.asked == [f"w{n}" for n in (0, 1, 2, 3, 4, 5, 0, 1, 2, 3)]
+
+
+async def test_as_many_frozen_holders_as_spares_are_passed_without_a_timeout(monkeypatch):
+    monkeypatch.setattr(asking, "LEAST_PATIENCE_S", 1e6)
+    await (rig := Rig()).step(0)
+    rig.frozen = {"w0", "w2"}
+    for number in range(1, 5):
+        assert list(await rig.step(number)) == [1, 3, 4, 5]
+    assert rig.asked.count("w0") == 2 and not rig.workers.repeated  # nothing piles up for it
+    rig.group.drop()
+
+
+@pytest.mark.parametrize("fault", ["frozen", "dead"])
+@pytest.mark.parametrize("lost", [3, 5, 6])
+async def test_beyond_the_spares_others_stand_in_and_at_last_the_leader(monkeypatch, fault, lost):
+    monkeypatch.setattr(asking, "LEAST_PATIENCE_S", 0.001)
+    monkeypatch.setattr(asking, "SILENCE_S", 0.001)
+    setattr(rig := Rig(), fault, out := {f"w{n}" for n in range(lost)})
+    for number in range(3):
+        assert len(senders := await rig.step(number)) == 4 and not out & {*senders.values()}
+    rig.group.drop()
+
+
+async def test_an_idle_worker_takes_the_point_of_one_that_is_down_or_accused():
+    rig = Rig(reserve=2)
+    rig.workers.absent, rig.workers.accused = frozenset({"w0"}), {"w1"}
+    senders = await rig.step(0)
+    assert {senders[0], senders[1]} == {"w6", "w7"} and not {"w0", "w1"} & {*rig.asked}
+
+
+def test_no_thin_matrix_is_relayed_by_a_doubtful_holder():
+    holders = tuple(Address(f"w{n}", "", 0) for n in range(40))
+    workers = asking.Workers(holders[9], Crew(holders), frozenset({"w0"}), late={"w1"})
+    relays = [each.name for each in workers.relays(range(40)).values()]
+    assert len(relays) == 39 - asking.FAN_OUT and max(map(relays.count, relays)) == asking.FAN_OUT
+    assert not {"w0", "w1", "w9"} & {*relays}
+
+
+def answer(digest, **more):
+    return Led(segments=(VerifiedTile(0, digest, 1, digest, ()),), **more)
+
+
+def called(workers):
+    leaders = Leaders(plan(facts(), workers), lambda worker: worker.machine)
+    return leaders, leaders.call(workers, leaders.lacking(bool, 0), bool, 0)
+
+
+def test_an_answer_counts_once_two_machines_give_it_and_a_third_that_differs_is_quarantined():
+    leaders, names = called(pool(8, per_machine=2))
+    assert names == ["w0", "w2", "w4"]
+    leaders.heard("w0", answer("wrong"), 1)
+    leaders.heard("w2", answer("right"), 1)
+    assert leaders.segments is None and not leaders.quarantined
+    leaders.heard("w4", answer("right"), 1)
+    assert [(each.digest, each.holders) for each in leaders.segments] == [("right", ("w2", "w4"))]
+    assert list(leaders.quarantined) == ["w0"]
+
+
+def test_two_leaders_on_one_machine_are_one_witness():
+    leaders, _ = called(workers := pool(4, per_machine=2))
+    assert leaders.call(workers, 1, lambda name: name != "w0", 0) == ["w1"]
+    for name in ("w0", "w1"):
+        leaders.heard(name, answer("same", accused=("w3",)), 1)
+    assert leaders.segments is None and not leaders.quarantined
+    leaders.heard("w2", Led(accused=("w3",)), 1)
+    assert list(leaders.quarantined) == ["w3"]
+
+
+def test_one_machine_cannot_fail_a_job():
+    leaders, _ = called(workers := pool(3))
+    leaders.heard("w1", Led(no_answer="no"), 0)
+    for now in range(100, 1000, 100):
+        leaders.heard("w0", Led(trouble="a bug", is_error=True), now)
+        assert leaders.call(workers, 1, bool, now + 50) == ["w0"] and not leaders.failure
+    leaders.heard("w2", Led(no_answer="no"), 1000)
+    assert leaders.failure == "no"
+
+
+@pytest.mark.parametrize("is_error", [True, False])
+def test_errors_on_two_machines_fail_a_job_and_outages_never_do(is_error):
+    leaders, _ = called(workers := pool(2))
+    for now in range(100, 100 + 100 * FATAL_ERRORS, 100):
+        for name in ("w0", "w1"):
+            leaders.heard(name, Led(trouble="trouble", is_error=is_error), now)
+        leaders.call(workers, 2, bool, now + 50)
+    assert leaders.failure == ("trouble" if is_error else None)
+
+
+def test_another_leader_is_called_if_none_seconds_the_first_answer():
+    leaders, _ = called(pool(6))
+    leaders.heard("w0", answer("a"), 10)
+    assert leaders.lacking(bool, 11) == 0 and leaders.lacking(lambda name: name == "w0", 11) == 1
+    assert leaders.lacking(bool, 30) == 1
+
+
+def test_a_machine_has_at_most_one_point_of_a_group_on_the_target_pool():
+    made = plan(facts(200_000, 60_000), workers := pool(600, per_machine=8))
+    assert (made.p, made.workers) == (10, 12) and made.groups > 1
+    assert len({each.machine for each in crew_order(workers)[: made.slots]}) == min(75, made.slots)
+    assert [row for band in bands(made) for row in band] == list(range(200_000))
+
+
+@pytest.mark.parametrize(
+    ("cohort", "workers", "message"),
+    [
+        (facts(markers=2**22 + 1), pool(4), "takes 4,194,304 of either"),
+        (facts(1_000_000), pool(4), "raise worker.memory_bytes"),
+        (facts(), pool(1), "needs 2 workers"),
+    ],
+)
+def test_what_the_pool_cannot_do_is_refused(cohort, workers, message):
+    with pytest.raises(Refused, match=message):
+        plan(cohort, workers)
