@@ -47,6 +47,20 @@ SAFEGUARDS = {
         "worker/test_drills.py::test_the_culprit_is_quarantined_and_the_table_is_exact[miscompute]",
         r"array\(.* == array\(",
     ),
+    "the check of a step": Sabotage(
+        "check/thin.py",
+        'return bool((found == (expected.sum(axis=0) if over == "markers" else expected)).all())',
+        "return True",
+        "steps/test_thin.py -k nothing_else",
+        "assert not True",
+    ),
+    "leaders on two machines agree": Sabotage(
+        "scheduling/steps.py",
+        "if len({self._domain(each.worker) for each in agreed}) > 1:",
+        "if len(agreed) > 1:",
+        "steps/test_asking.py -k one_witness",
+        "assert ",
+    ),
     "the check's own codings": Sabotage(
         "worker/tasks/sketching.py",
         "pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)",

@@ -83,9 +83,14 @@ def origin() -> Iterator[Origin]:
 
 def test_a_fresh_cluster_carries_on_where_the_backup_left_off(origin: Origin, tmp_path: Path) -> None:
     assert origin.cluster.connect(origin.token).job(origin.waiting).state == "queued"
-    written = run(origin.cluster, "backup", tmp_path)
+    cy = origin.cluster.connect(cys_token := origin.cluster.connect().add_user("cy"))
+    components = kinmul.pca(studied := cy.upload(B), 2, cy)
+    scores, written = components.scores, run(origin.cluster, "backup", tmp_path)
+    (pca := cy.job(components.outline.job)).delete()
+    studied.delete()
     with running(workers=4, replicated=True) as fresh:
         assert run(fresh, "restore", tmp_path, "--keep-access") == written
+        assert np.array_equal(fresh.connect(cys_token).job(pca.id).result().scores, scores)
         client, ben = fresh.connect(origin.token), fresh.connect(origin.colleague)
         logged = origin.cluster.connect(origin.token).audit_log()
         assert client.audit_log() == logged

@@ -8,8 +8,10 @@ import pytest
 
 import kinmul
 from kinmul.analyses.steps.pca import Pca, Projection
-from kinmul.protocol import models
+from kinmul.protocol import models, numbers
+from tests.client.support import object_of, overwrite
 from tests.cluster import running
+from tests.gateway.test_reading import tile_files
 from tests.steps.local import populations, run
 from tests.waiting import wait_until
 from tests.worker.test_drills import restart
@@ -20,7 +22,7 @@ MIDWAY = 9  # a step that every job here reaches and passes
 
 @pytest.fixture(scope="module")
 def cluster():
-    with running(workers=6, coordinators=2) as started:
+    with running(workers=6, coordinators=2, settings={"worker.cores": 2}) as started:
         yield started
 
 
@@ -86,6 +88,31 @@ def test_an_answer_of_several_tiles_is_archived_reused_private_and_deleted(clust
         assert_same_bits(stranger.job(job.id).result(), answer)
     job.delete()
     assert_same_bits(again.result(), answer)
+
+
+def test_several_coding_groups_give_the_same_bits(client):
+    job = submit(
+        client, calls := np.tile(populations(7001, 1000, groups=13, missing=0.01), (15, 1)), workers=2
+    )
+    assert_same_bits(job.result(), run(Pca(), calls))
+    assert job.report()["plan"]["teams"] > 1
+
+
+def test_a_tile_that_rots_in_the_store_is_computed_again(cluster, client):
+    job = submit(client, calls := cohort(), pcs=4)
+    job.wait(archived=True)
+    wait_until(lambda: not tile_files(*cluster.workers, job=job), "all three leaders' copies to go")
+    overwrite(cluster, object_of(cluster, job.id, 0), b"rotten")
+    with pytest.raises(kinmul.Corrupt, match="tile 0 of job"):
+        client.job(job.id).result().tile(0)
+    assert_same_bits(job.result(), run(Pca(components=4), calls))
+
+
+def test_a_plan_that_differs_from_the_request_is_not_believed(client):
+    job = submit(client, cohort(), pcs=2)
+    job._asked = job._asked.model_copy(update={"train": numbers.to_text(np.arange(1499))})
+    with pytest.raises(kinmul.Corrupt, match="other components or training samples"):
+        job.result()
 
 
 def test_a_job_that_has_not_converged_fails_and_says_so(client):

@@ -4,6 +4,7 @@ import subprocess
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
 from kinmul.analyses.steps.interface import Answer, NoAnswer, as_codes, from_packed_codes
 from kinmul.analyses.steps.pca import Pca, Projection
@@ -44,6 +45,16 @@ def test_one_sample_with_thousands_of_singletons_does_not_drown_the_others():
     calls[0, :1000] = 2
     answer = run(Pca(components=6), calls)
     assert sine(answer.by_sample[:, 1:], exact_components(calls, 6)[1]) < 2e-5
+
+
+@pytest.mark.parametrize(("samples", "markers"), [(14, 4692), (121, 131), (900, 2900)])
+def test_inbred_lines_have_their_weak_components_right(samples, markers):
+    """Their first eigenvalue is a thousand times the tenth, and many frequencies are nearly 1."""
+    rng, stray = np.random.default_rng(0), populations(samples, markers)
+    lines = rng.choice(np.array([0, 2], np.uint8), (3, markers))[rng.integers(3, size=samples)]
+    calls = np.where(rng.random(stray.shape) < 0.002, stray, lines)
+    answer, (values, vectors) = run(Pca(), calls), exact_components(calls, 10)
+    assert sine(answer.by_sample[:, 1:], vectors) < 5e-5 and np.allclose(answer.summary[0, 1:], values, 2e-5)
 
 
 def test_the_declared_residual_is_the_true_one():
@@ -114,6 +125,13 @@ def test_every_path_gives_the_same_bits(monkeypatch):
     assert len(found) == 1
 
 
+def test_the_bits_are_those_of_earlier_versions():
+    """A lost tile is computed again, and must then have the same entries."""
+    drawn = np.frombuffer(blake3(b"calls").digest(400 * 900), np.uint8).reshape(400, 900)
+    calls = np.where(drawn > 252, 3, drawn % 3).astype(np.uint8)
+    assert blake3(run(Pca(), calls).tile(0, 400).tobytes()).hexdigest(8) == "16d0d5976410c129"
+
+
 def test_it_fails_if_it_has_not_converged():
     with pytest.raises(NoAnswer, match=r"not converged in 4 passes.*residual of \d.*allow more passes"):
         run(Pca(most_passes=4), populations(600, 1500))
@@ -126,7 +144,7 @@ def test_it_fails_if_the_genotypes_have_fewer_components(people, markers, direct
         run(Pca(components=5), calls)
 
 
-@pytest.mark.parametrize("wrong", [np.nan, np.inf, 1.5, -0.1])
+@pytest.mark.parametrize("wrong", [np.nan, np.inf, 0.6, -0.6])
 def test_a_projection_fails_on_numbers_that_are_no_frequencies(wrong):
     numbers = np.full((2, 9), 0.5, np.float32)
     numbers[0, 3] = wrong

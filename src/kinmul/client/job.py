@@ -177,6 +177,8 @@ class Job(Generic[ResultT]):
             )
         result = _READERS[manifest.reducer](self._service, manifest)
         result._listing, result._listed_at = outcome.listing, time.monotonic()
+        if asked and isinstance(result, Components):
+            result._require_as_asked(asked)
         return cast(ResultT, result)
 
     def _poll(self, wait_s: float, deadline: float, flags: dict[str, bool]) -> Outcome:

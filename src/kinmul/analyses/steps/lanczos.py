@@ -19,6 +19,9 @@ from kinmul.arithmetic.thin.dense import Matrix, Vectors
 TOLERANCE, RESOLVED = 3e-5, 4
 NOISE = 1e-7  # of an eigenvalue: a residual that float32 cannot show
 LOOK_EVERY, ALWAYS_LOOK = 3, 128  # passes between looks at the residuals, once the basis has so many vectors
+# An image is rounded in proportion to its length. So if the wanted eigenvalues have a wider range than this,
+# the search begins anew after some passes, from vectors among which the strong ones are sorted out.
+WIDE_RANGE, SORTING_PASSES = 10, 3
 _BLOCK = 4  # the kernel's columns come in so many
 
 
@@ -48,6 +51,7 @@ def largest(
     basis, projected = np.empty((capacity, size), np.float32), np.zeros((capacity, capacity))
     block = _orthonormal(_arbitrary(width, size, 0), basis[:0], width, 0)
     passes = count = near = 0  # a block's image lies along the basis from `near` on, but for rounding
+    mixed = True  # the first block has some of every eigenvector
     while True:
         first, count, passes = count, count + len(block), passes + 1
         basis[first:count] = block
@@ -61,6 +65,12 @@ def largest(
         if full or count <= ALWAYS_LOOK or count == size or passes % LOOK_EVERY == 0 or passes >= most_passes:
             values, mixtures = dense.eigen(projected[:count, :count])
             converged = count == size or _has_converged(values, mixtures[:wanted, first:], rest)
+            if mixed and (converged or passes >= SORTING_PASSES) and passes < most_passes:
+                mixed = False
+                if values[0] > WIDE_RANGE * values[wanted - 1]:
+                    block = _orthonormal(dense.combine(mixtures[:width], basis[:count]), basis[:0], width, 0)
+                    count = near = 0
+                    continue
             if converged or passes >= most_passes:
                 vectors = dense.combine(mixtures[:wanted], basis[:count])
                 return Eigenpairs(values[:wanted], vectors, passes, converged)

@@ -22,7 +22,9 @@ from kinmul.errors import Refused
 
 COMPONENTS, MOST_COMPONENTS = 10, 200
 PASSES = 500  # at most. A million people without structure would take about 200
-MOST_RESIDUAL = 1e-4  # ‖K·u − λ·u‖ / λ, as a pass of its own measures it
+# ‖K·u − λ·u‖, as a pass of its own measures it, may be so much of λ, and of the first eigenvalue for
+# rounding.
+MOST_RESIDUAL, ROUNDING = 1e-4, 1e-6
 SMALLEST = 1e-5  # an eigenvalue beside the first. Any less is rounding, in a direction without variance
 
 _NO_CALLS = np.array(0x7FC00000, np.uint32).view(np.float32)  # one NaN, where CPUs would make several
@@ -39,7 +41,7 @@ def require_components(components: int, training: int, markers: int) -> None:
 
 
 class Projection(Analysis, frozen=True, tag="projection"):
-    """Its numbers are the markers' frequencies, and then their loadings on each component.
+    """Its numbers are the markers' folded frequencies, and then their loadings on each component.
 
     Its answer has a row for each sample: the call rate, and the projection onto each component.
     """
@@ -58,7 +60,7 @@ class Projection(Analysis, frozen=True, tag="projection"):
 
     def steps(self, genotypes: Genotypes, numbers: Vectors | None) -> Steps[Answer]:
         assert numbers is not None
-        if not (np.abs(numbers) < 1e15).all() or numbers[0].min() < 0 or numbers[0].max() > 1:
+        if not (np.abs(numbers) < 1e15).all() or np.abs(numbers[0]).max() > 0.5:
             raise NoAnswer("its second cohort does not hold frequencies and loadings; use `kinmul project`")
         rates = yield from standardised.call_rates(genotypes)
         scores = yield from _projected(Standardised(genotypes, numbers[0]), numbers[1:], rates)
@@ -82,7 +84,8 @@ class Pca(Analysis, frozen=True, tag="pca"):
     """Its answer has one more column than components, and that comes first.
 
     The summary is the number of training samples with the eigenvalues, and the passes with the residuals.
-    A sample has 1 if it trained and else 0, with its components. A marker has its frequency and its loadings.
+    A sample has 1 if it trained and else 0, with its components. A marker has its folded frequency and its
+    loadings.
     """
 
     components: int = COMPONENTS
@@ -132,7 +135,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
         scores = yield from _projected(z, loadings, rates)
         errors = np.asarray(scores[:, trains] + (matrix.diagonal / values - 1) * vectors, np.float32)
         residuals = np.sqrt(dense.inner(errors, errors).diagonal())
-        if not (found.converged and residuals.max() <= MOST_RESIDUAL):
+        if not (found.converged and (residuals <= MOST_RESIDUAL + ROUNDING * values[0] / values[:, 0]).all()):
             remedy = "allow more passes, or " * (not found.converged) + "ask for fewer components"
             raise NoAnswer(
                 f"the components have not converged in {found.passes} passes, and component "
@@ -159,7 +162,8 @@ class Pca(Analysis, frozen=True, tag="pca"):
         others = " Samples outside the training set were projected onto them." * (self.training is not None)
         return (
             "The components are eigenvectors of the relationship matrix of standardised genotypes, found by "
-            f"the block Lanczos method to a relative residual of at most {MOST_RESIDUAL:g}.{others}"
+            f"the block Lanczos method to a residual of at most {MOST_RESIDUAL:g} of each eigenvalue plus "
+            f"{ROUNDING:g} of the first.{others}"
         )
 
 

@@ -27,11 +27,20 @@ def planes_of(has_missing: bool) -> tuple[Plane, ...]:
     return ("dosage", "missing") if has_missing else ("dosage",)
 
 
+def folded(frequencies: Matrix) -> Vectors:
+    """A frequency p over a half becomes −(1 − p), or float32 would lose a rare other allele's digits."""
+    return np.where(frequencies > 0.5, -(1 - frequencies), frequencies + 0.0).astype(np.float32)
+
+
+def unfolded(frequencies: Vectors) -> Matrix:
+    return frequencies.astype(np.float64) + np.signbit(frequencies)
+
+
 def frequencies(genotypes: Genotypes, chosen: NDArray[np.bool_]) -> Steps[Vectors]:
-    """Of the counted allele among the calls of these samples, and 0 where they have none."""
+    """Of the counted allele among the calls of these samples, and 0 where they have none. They are folded."""
     sums = yield Step("samples", planes_of(genotypes.has_missing), chosen.astype(np.int32)[None, None])
     calls = chosen.sum() - sums[1:, 0].sum(axis=0)
-    return np.asarray(sums[0, 0] / np.maximum(2 * calls, 1), np.float32)
+    return folded(sums[0, 0] / np.maximum(2 * calls, 1))
 
 
 def call_rates(genotypes: Genotypes) -> Steps[Matrix]:
@@ -46,8 +55,10 @@ def call_rates(genotypes: Genotypes) -> Steps[Matrix]:
 
 class Standardised:
     def __init__(self, genotypes: Genotypes, frequencies: Vectors) -> None:
+        """The frequencies are `folded`."""
         self._genotypes, self._planes = genotypes, planes_of(genotypes.has_missing)
-        self._means = 2 * frequencies.astype(np.float64)
+        self._means = 2 * unfolded(frequencies)
+        self._parts_of_means = 2 * np.stack([frequencies, np.signbit(frequencies)], dtype=np.float32)
         variances = self._means * (1 - self._means / 2)
         self._weights = np.divide(1, np.sqrt(variances), np.zeros_like(variances), where=variances > 0)
         self._spread = math.sqrt(dense.total(variances))
@@ -65,7 +76,7 @@ class Standardised:
                 if len(place) > 1:
                     place[1] = np.rint(np.multiply(rounded, self._means, rounded), rounded)
         thin = limbs.thin
-        centres = dense.inner(thin[0].astype(np.float32), self._means[None].astype(np.float32))[:, 0]
+        centres = dense.total(dense.inner(thin[0].astype(np.float32), self._parts_of_means).T)
         [sums] = yield Step("markers", self._planes, thin)
         products = np.zeros((len(by_marker), self._genotypes.samples))
         for (column, scale), own, centre in zip(limbs.scales, sums, centres, strict=True):

@@ -1,6 +1,6 @@
 """The files of principal components: PREFIX.eigenvec, .eigenval and .loadings, with a provenance record.
 
-All are tab-separated text. A number has nine digits, so that it reads back as the same float32.
+All are tab-separated text. Each number has the digits that it needs to read back as it was.
 """
 
 import json
@@ -12,7 +12,8 @@ import numpy as np
 
 from kinmul.analyses.steps.interface import as_codes, from_packed_codes
 from kinmul.analyses.steps.pca import MOST_COMPONENTS
-from kinmul.arithmetic.thin.dense import Vectors
+from kinmul.analyses.steps.standardised import folded, unfolded
+from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.client.export.destinations import check_file, open_text, sidecar, together
 from kinmul.data.cohorts.alignment import match
 from kinmul.data.cohorts.reading import Reading
@@ -29,7 +30,7 @@ _LINES = 4096  # that are formatted at a time
 @dataclass(frozen=True)
 class Loadings:
     name: str
-    numbers: Vectors  # for each marker: the frequency of its counted allele, and its loadings
+    numbers: Vectors  # for each marker: the folded frequency of its counted allele, and its loadings
     markers: list[Marker] | None
     steps: tuple[Step, ...] = ()  # that made the cohort which they come from
 
@@ -49,9 +50,10 @@ class Loadings:
         return match(held, cohort, align=reading.align, allow_marker_loss=reading.allow_marker_loss)
 
 
-def numbers_in(held: Source) -> Vectors:
-    """Of what `Loadings.match` has returned."""
-    return from_packed_codes(held.packed(0, held.samples), held.markers).T
+def numbers_in(held: Source) -> tuple[Matrix, Matrix]:
+    """The frequencies and the loadings in what `Loadings.match` has returned."""
+    numbers = from_packed_codes(held.packed(0, held.samples), held.markers)
+    return unfolded(numbers[0]), numbers[1:].T.astype(np.float64)
 
 
 def files(prefix: Path, *, with_loadings: bool) -> list[Path]:
@@ -87,9 +89,9 @@ def save(
             )
             labels = [chromosomes, list(map(str, positions)), names, *alleles] if loadings.markers else []
             refuse_control_characters(*labels)
-            _write(
-                drafts[2], [*_MARKER_HEADINGS[: len(labels)], "FREQ", *components], labels, loadings.numbers
-            )
+            headings = [*_MARKER_HEADINGS[: len(labels)], "FREQ", *components]
+            labels.append([f"{each:.16g}" for each in unfolded(loadings.numbers[:, 0]).tolist()])
+            _write(drafts[2], headings, labels, loadings.numbers[:, 1:])
         drafts[-1].write_text(json.dumps(notes, indent=1))
 
 
@@ -108,12 +110,13 @@ def read_loadings(prefix: Path) -> Loadings:
         ) from None
     if not (np.abs(numbers) < 1e15).all() or not ((numbers[:, 0] >= 0) & (numbers[:, 0] <= 1)).all():
         raise Refused("bad-input", f"{path} has a frequency outside 0 to 1, or a loading that is no number")
-    return Loadings(path.name, numbers, markers if headings else None, _steps(prefix, len(numbers)))
+    narrowed = np.column_stack([folded(numbers[:, 0]), numbers[:, 1:].astype(np.float32)])
+    return Loadings(path.name, narrowed, markers if headings else None, _steps(prefix, len(numbers)))
 
 
 def read_table(
     path: Path, known: Sequence[str], before: Sequence[str] = ()
-) -> tuple[list[str], list[list[str]], Vectors]:
+) -> tuple[list[str], list[list[str]], Matrix]:
     """The headings of its columns of text, which are among the `known`, their lines, and its numbers."""
     lines = ((number, text.rstrip("\r\n").split("\t")) for number, text in read_text(path))
     first, *headings = next(lines, (0, [""]))[1]
@@ -138,8 +141,7 @@ def read_table(
         labels.append(fields[: len(texts)])
     if not rows:
         raise Refused("bad-input", f"{path} has only its headings")
-    with np.errstate(over="ignore"):
-        return texts, labels, np.array(rows, np.float32)
+    return texts, labels, np.array(rows)
 
 
 def _steps(prefix: Path, markers: int) -> tuple[Step, ...]:

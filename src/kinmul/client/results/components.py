@@ -6,11 +6,13 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.steps.interface import Answer
-from kinmul.analyses.steps.pca import Pca
+from kinmul.analyses.steps.pca import COMPONENTS, PASSES, Pca
+from kinmul.analyses.steps.standardised import unfolded
 from kinmul.analyses.storage import expand
 from kinmul.client import facts
 from kinmul.client.cohorts.deriving import open_stored
@@ -18,8 +20,8 @@ from kinmul.client.export import eigenvec
 from kinmul.client.export.eigenvec import Loadings
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.data.cohorts.source import Source
-from kinmul.errors import Refused
-from kinmul.protocol import models
+from kinmul.errors import Corrupt, Refused
+from kinmul.protocol import models, numbers
 
 if TYPE_CHECKING:
     import pandas
@@ -34,16 +36,16 @@ class Scores(StoredResult):
 
     def __repr__(self) -> str:
         size = f"{self.shape[0]:,} samples x {self.shape[1]} components"
-        return f"<kinmul.{type(self).__name__} of job {self.manifest.job}: {size}>"
+        return f"<kinmul.{type(self).__name__} of job {self.outline.job}: {size}>"
 
     def _repr_html_(self) -> str:
         size = f"{self.shape[0]:,} samples on {self.shape[1]} components"
-        return facts.html({self.manifest.reducer: size, "job": self.manifest.job})
+        return facts.html({self.outline.reducer: size, "job": self.outline.job})
 
     @property
     def shape(self) -> tuple[int, int]:
         """The numbers of samples and of components."""
-        return self.manifest.shape[0], cast(dict[str, int], self.provenance["plan"]["reducer"])["components"]
+        return self.outline.shape[0], cast(dict[str, int], self.provenance["plan"]["reducer"])["components"]
 
     @property
     def scores(self) -> Floats:
@@ -72,8 +74,8 @@ class Scores(StoredResult):
         def rows(_: int, data: bytes) -> Floats:
             return np.frombuffer(expand(data), "<f4").reshape(-1, 1 + self.shape[1])
 
-        tiles = list(self.each_tile(range(self.manifest.grid[0]), rows))
-        return Answer.of_tiles(tiles, self._summary_rows, self.shape[0], self.manifest.chunk_shape[0])
+        tiles = list(self.each_tile(range(self.outline.grid[0]), rows))
+        return Answer.of_tiles(tiles, self._summary_rows, self.shape[0], self.outline.chunk_shape[0])
 
 
 class Projections(Scores):
@@ -111,9 +113,9 @@ class Components(Scores):
         return self._answer.by_sample[:, 0] > 0
 
     @property
-    def frequencies(self) -> Floats:
+    def frequencies(self) -> NDArray[np.float64]:
         """Of each marker's counted allele, among the training samples."""
-        return self._answer.by_marker[:, 0]
+        return unfolded(self._answer.by_marker[:, 0])
 
     @property
     def loadings(self) -> Floats:
@@ -132,16 +134,27 @@ class Components(Scores):
         eigenvec.save(paths, self._ids(), self.scores, notes, (self.eigenvalues, self._labelled_loadings()))
         return paths
 
+    def _require_as_asked(self, asked: models.Submission) -> None:
+        """One coordinator has turned the request into the plan."""
+        trains = np.full(self.shape[0], asked.train is None)
+        trains[numbers.from_text(asked.train, len(trains)) if asked.train else []] = True
+        wanted = Pca.of(asked.pcs or COMPONENTS, trains, asked.max_passes or PASSES)
+        if msgspec.convert(self.provenance["plan"]["reducer"], Pca) != wanted:
+            raise Corrupt(
+                f"job {self.outline.job} has other components or training samples than were asked for; "
+                "submit it again, and tell the operator"
+            )
+
     def _labelled_loadings(self) -> Loadings:
-        name, numbers = f"the loadings of job {self.manifest.job}", self._answer.by_marker
+        name, rows = f"the loadings of job {self.outline.job}", self._answer.by_marker
         if cohort := self._cohort():
-            return Loadings(name, numbers, cohort.labels.markers, cohort.steps)
+            return Loadings(name, rows, cohort.labels.markers, cohort.steps)
         warnings.warn(
-            f"The cohort of job {self.manifest.job} was deleted or is not shared with you, so the loadings "
+            f"The cohort of job {self.outline.job} was deleted or is not shared with you, so the loadings "
             "do not name their markers, and a projection can pair them only by position.",
             stacklevel=3,
         )
-        return Loadings(name, numbers, None)
+        return Loadings(name, rows, None)
 
     def _cohort(self) -> Source | None:
         try:

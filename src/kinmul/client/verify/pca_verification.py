@@ -22,6 +22,7 @@ from kinmul.errors import Corrupt, Refused
 T = TypeVar("T")
 
 TOLERANCE = 1e-4  # of a column's length, or of an eigenvalue
+_ROUNDING = 1e-6  # of a unit vector, or of the first eigenvalue
 _SWEEPS = 5 + 2 * recheck_pca.SEARCH_PASSES
 
 
@@ -45,7 +46,7 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
     if not (onto or eigenvec.named(path, "loadings").exists()):
         raise Refused("bad-input", f"{path} has no loadings beside it; for a projection, give --onto PREFIX")
     held, source = eigenvec.read_loadings(onto or path).match(source, reading)
-    numbers, trains, recorded = eigenvec.numbers_in(held).astype(np.float64), np.ones(len(scores), bool), {}
+    (frequencies, loadings), trains, recorded = eigenvec.numbers_in(held), np.ones(len(scores), bool), {}
     try:
         values = None if onto else np.loadtxt(eigenvec.named(path, "eigenval"), ndmin=1)
         if sidecar(path).exists():
@@ -56,13 +57,11 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
                 trains = np.unpackbits(packed, count=len(scores), bitorder="little") > 0
     except (ValueError, LookupError, TypeError, AttributeError, OSError) as error:
         raise Corrupt(f"the eigenvalues or the provenance of {path} are damaged ({error!r})") from None
-    if numbers.shape[1] - 1 != scores.shape[1] or (values is not None and values.shape != scores.shape[1:]):
+    if loadings.shape[1] != scores.shape[1] or (values is not None and values.shape != scores.shape[1:]):
         raise Corrupt(f"{path} has other components than its eigenvalues or its loadings; fetch it again")
     families = [each[0] for each in ids] if "FID" in headings else None
-    samples, loadings = [each[-1] for each in ids], numbers[:, 1:]
-    saved = Saved(
-        samples, families, scores.astype(np.float64), numbers[:, 0], loadings, values, trains, recorded
-    )
+    samples = [each[-1] for each in ids]
+    saved = Saved(samples, families, scores, frequencies, loadings, values, trains, recorded)
     return saved, source
 
 
@@ -103,17 +102,18 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
     require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
     require(_near(saved.loadings, by_marker(vectors) / values), "a loading or an eigenvalue is wrong")
-    require(_near(projected[trains] + diagonal * vectors / values, vectors), "a component is no eigenvector")
+    images, rounding = projected[trains] + diagonal * vectors / values, _ROUNDING * values[0] / values
+    require(_near(images, vectors, rounding), "a component is no eigenvector")
     beside = recheck_pca.largest_beside(vectors, related)
     require(
         beside <= values[-1] * (1 + TOLERANCE), f"a component with an eigenvalue of {beside:.4g} is left out"
     )
 
 
-def _near(found: Floats, expected: Floats) -> bool:
+def _near(found: Floats, expected: Floats, rounding: Floats | float = _ROUNDING) -> bool:
     """Each column. That of a few samples may be near zero, so it is allowed the rounding of a unit vector."""
     errors, lengths = (np.linalg.norm(each, axis=0) for each in (found - expected, expected))
-    return bool((errors <= TOLERANCE * lengths + 1e-6).all())
+    return bool((errors <= TOLERANCE * lengths + rounding).all())
 
 
 class _Cohort:
