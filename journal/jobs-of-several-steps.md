@@ -65,6 +65,16 @@ On `biobank.py`'s 21,000 x 60,000 with 1% missing, the eigenvalues are 1,024, 54
 The block is as wide as the components, so that equal eigenvalues cannot hide one, and the basis has 192 vectors. These rows suggested a looser tolerance. But with one well-separated component the estimate is nearly tight,
 and 10⁻⁴ left an error of 6 · 10⁻⁵, so it stays at 3 · 10⁻⁵.
 
+## Two losses of precision
+
+The first tests had no component more than 200 times another. Then some 700 random cohorts were held against a dense reference, and those of inbred lines erred by up to 1.5 · 10⁻³.
+
+- A frequency near 1, as a float32, had lost its rare allele's digits. At 200,000 samples a singleton's weight would have been 1% off. Frequencies are now stored folded. That alone brought the worst error to 2.7 · 10⁻⁴.
+- The first block has some of every eigenvector, so its image is rounded in proportion to the *first* eigenvalue. If the wanted ones span more than a factor of ten, the search now begins anew after three passes.
+
+What remains is the thin matrices' rounding, we think. Two of 522 cohorts still erred by over 10⁻⁴ (1.5 and 2.2 · 10⁻⁴), both with a first eigenvalue over 2,500 times the last. Their residuals
+could not reach 10⁻⁴ of the small eigenvalue either, so the limit has a second term, 10⁻⁶ of the first.
+
 ## Missing calls
 
 plink2's exact `--pca` divides each pair by its own number of markers, and `approx` imputes the mean, which draws a sample with 15% missing 15% of the way to the centre. The first is an entrywise quotient and no product.
