@@ -80,3 +80,24 @@ could not reach 10⁻⁴ of the small eigenvalue either, so the limit has a seco
 plink2's exact `--pca` divides each pair by its own number of markers, and `approx` imputes the mean, which draws a sample with 15% missing 15% of the way to the centre. The first is an entrywise quotient and no product.
 Dividing by both call rates is a product, and one more step sets the diagonal right. What is left is the chance overlap of two samples' missing calls. For the 379 Europeans with 1% blanked,
 the sine against plink2 is 1.1 · 10⁻⁴, so **the aim of 10⁻⁴ is missed there**. It is met with none or 0.1% missing.
+
+## Speed
+
+On one rented machine of 32 cores with AVX2, by `benchmarks/file_to_file.py --cases pca` and `benchmarks/pca_stragglers.py`: three populations at 60,000 markers with 1% missing, and ten components.
+Eight of those lie in a tight cluster of families, which is the slow case. plink2 2.00a3.5 had OpenBLAS. With Debian's default BLAS it is far slower, which would be no fair race.
+
+| | seconds | |
+| --- | --- | --- |
+| 20,000, file to file, six workers | 19.0, 15.9, 16.0 | `plink2 --pca approx`: 58.0, 49.2, 49.6. So 3.1 times, and **the aim of 5 is missed** |
+| the same, stored, one run each: coded; with a holder frozen | 16.7; 16.0 | uncoded: 14.0; 15.2, which includes its timeout of half a second |
+| 200,000, stored, 30 one-core workers, one run | 125 | 275 steps of 0.41 s, after 11.6 s for sketches and shares. **It has not been run on 600** |
+
+plink2 stops after 11 passes, converged or not, and we took 167 steps. The products took 106 s of CPU, so their floor on 32 cores is 3.3 s, and the job took 13. Two of six workers are spares, and all wait while the leaders round, decode and check.
+At 200,000 a leader spends 0.14 s of CPU on a step (its sketch included), beside moving its bytes. So more workers cannot bring that case much under a minute. The next step is to divide a leader's work among the workers of its machine.
+
+Each change by itself:
+
+- **AMX** takes the shares' layout as it is. One Sapphire Rapids core does 500 to 670 G byte multiply-adds a second on a raw share, against 245 with VNNI. A spare's bytes come from memory: 280 against 150.
+- **Sorting the missing calls by slab** halved their product's time for spares (17 to 9 ms for 2.4 million). Vectorising it before that had gained a tenth, since it waited for the cache.
+- **Checking on all cores** gained nothing that showed: from acceptance to done, 17.3, 16.5 and 14.3 s before, and 17.2, 15.9 and 15.4 after.
+- **Spares that rest** until a block takes 1.4 times as long as the others: 15.2, 12.9 and 13.0 s, on another rented machine and together with the fixes for precision, so the gain is not shown by itself.
