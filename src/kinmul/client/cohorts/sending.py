@@ -16,7 +16,9 @@ from kinmul.net.proof import GatewayGuard
 from kinmul.protocol import models
 
 BATCH = 128  # chunks signed at once
-PART = 1 << 19  # bytes, after each of which a transfer reports progress and asks if it is still wanted
+# Bytes after each of which a transfer reports progress and asks if it is still wanted, until the link has
+# shown that it takes whole chunks promptly.
+PART = 1 << 18
 # Every byte saved counts on a link or a store that is slower than this. Shorter waits may be a cold start.
 SLOW_BYTES_S, SLOW_S = 150e6, 0.4
 
@@ -29,7 +31,7 @@ class Sender:
     def __init__(self, service: ServiceConnection, upload: models.Upload) -> None:
         self._service, self._upload = service, upload
         self.is_slow = False  # whether little got through while the latest chunk was under way
-        self._is_closed = False
+        self._is_closed, self._part = False, PART
         self._signing = threading.Lock()
         self._signed: dict[int, list[list[str]]] = {}  # by batch
         self._unsigned_because: Unavailable | None = None  # the latest failure to sign
@@ -52,9 +54,10 @@ class Sender:
             urls = self._urls(chunk)
             url = next((each for each in urls if address(each) == attempt.endpoint), urls[0])
             try:
-                status, text = _exchange(
-                    connections.sending, url, data, digest, attempt, timeout_s, lambda: self._is_closed
-                )
+                with connections.sending() as http:
+                    status, text = _exchange(
+                        http, url, data, digest, attempt, timeout_s, self._part, lambda: self._is_closed
+                    )
                 if status in (httpx.codes.FORBIDDEN, httpx.codes.NOT_FOUND):
                     raise _Stale(text or "it does not take this URL")
                 if status == httpx.codes.INSUFFICIENT_STORAGE:
@@ -85,6 +88,7 @@ class Sender:
         connections.uploaded_bytes += len(data)
         seconds = time.monotonic() - began
         self.is_slow = seconds > max(SLOW_S, (connections.uploaded_bytes - sent_before) / SLOW_BYTES_S)
+        self._part = PART if self.is_slow else chunks.CHUNK_BYTES
 
     def _urls(self, chunk: int) -> list[str]:
         batch, earlier = chunk // BATCH, self._unsigned_because
@@ -119,13 +123,14 @@ def _exchange(
     digest: str,
     attempt: Attempt,
     timeout_s: float,
+    part: int,
     is_closed: Callable[[], bool],
 ) -> tuple[int, str]:
     def parts() -> Iterator[Any]:
-        for at in range(0, len(data), PART):
+        for at in range(0, len(data), part):
             if attempt.abandoned or is_closed():
                 raise Unreachable("it is no longer wanted")
-            yield memoryview(data)[at : at + PART]
+            yield memoryview(data)[at : at + part]
             attempt.progress()
 
     url, _, proof = url.partition("#")

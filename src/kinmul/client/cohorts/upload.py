@@ -24,6 +24,7 @@ from kinmul.protocol import label_digests, label_limits, models
 FIRST_STREAMS, STREAMS = 16, 48  # a stream idles for a round trip and the store's own delay after each chunk
 HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
 SAVING_ON_SLOW_LINKS = 0.03
+SAMPLED_EVERY = 16  # chunks, to see whether they have become worth compressing
 WORTH_RESUMING = 8  # chunks
 CONFIRMED_BYTES_S = 50e6  # a cautious guess, which only decides when another coordinator is asked as well
 LOOK_AGAIN_S = 10.0
@@ -105,6 +106,7 @@ class _Upload:
             key=key, samples=source.samples, markers=source.markers, first_chunk=first
         )
         self._digests = [""] * len(self._spans)
+        self._compresses = True  # until a chunk turns out not to be worth it
 
     def run(self, completion: models.Completion, progress: Progress | None) -> models.CohortInfo:
         """Starts afresh if an earlier, interrupted run has completed this upload with other genotypes."""
@@ -162,8 +164,12 @@ class _Upload:
             self._for_each(send, numbers)
 
     def _put(self, sender: Sender, number: int, packed: memoryview) -> None:
-        least_saving = SAVING_ON_SLOW_LINKS if sender.is_slow else chunks.WORTHWHILE_SAVING
-        sender.put(number, chunks.compress(packed, self._source.markers, least_saving), self._digests[number])
+        data: chunks.Bytes = packed
+        if sender.is_slow or self._compresses or number % SAMPLED_EVERY == 0:
+            least_saving = SAVING_ON_SLOW_LINKS if sender.is_slow else chunks.WORTHWHILE_SAVING
+            data = chunks.compress(packed, self._source.markers, least_saving)
+            self._compresses = data is not packed
+        sender.put(number, data, self._digests[number])
 
     def _for_each(
         self, send: Callable[[int], None], numbers: Sequence[int], progress: Progress | None = None

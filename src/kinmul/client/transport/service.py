@@ -6,6 +6,7 @@ import random
 import ssl
 import threading
 import time
+from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache
@@ -90,11 +91,25 @@ class Connections:
         self.chunks = Policy(
             "gateway or endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30
         )
-        # Uploads have connections of their own, since each is challenged before it carries genotypes.
-        self.sending = _http(trust)
+        self._trust, self._senders = trust, deque[httpx.Client]()
         self.uploads = Policy("gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, in_flight=64)
         self.uploaded_bytes = 0  # which shows the rate; an update that a thread loses does no harm
         self._by_authority = {"": _downloading(trust)}
+
+    @contextmanager
+    def sending(self) -> Iterator[httpx.Client]:
+        """Connections for one chunk of an upload. They are apart, since each is challenged before its use.
+
+        A pool that all streams shared would poll each of its idle connections for every request.
+        """
+        try:
+            http = self._senders.pop()
+        except IndexError:
+            http = _http(self._trust)
+        try:
+            yield http
+        finally:
+            self._senders.append(http)
 
     def trusting(self, authority: str) -> httpx.Client:
         """For signed URLs. A CA that the service names is trusted for these alone, never with the token."""
@@ -106,7 +121,7 @@ class Connections:
 
     def close(self) -> None:
         self.pid = None  # a table that outlives its client makes new ones
-        for http in self.http, self.sending, *self._by_authority.values():
+        for http in self.http, *self._senders, *self._by_authority.values():
             http.close()
 
 
