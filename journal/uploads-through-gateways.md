@@ -37,7 +37,31 @@ Our first rule for a slow link was a PUT of over 0.5 s. With 64 PUTs at once tha
 
 ## What it gained
 
-MEASURED
+`benchmarks/upload_rate.py` on 32 idle cores with AVX2: the whole command, six workers, 60,000 common markers, the two versions in turn. "Before" is cee1dd8, and "after" lacks the last three rows of the next table.
+
+| samples | before: seconds | CPU of all processes | after: seconds | CPU |
+| --- | --- | --- | --- | --- |
+| 16,000, new | 2.80, 2.61, 2.57 | 10.2, 9.6, 9.1 | 2.06, 2.17 (one not kept) | 6.9, 7.6 |
+| 40,000, new | 6.17, 5.45, 4.99 | 24.0, 23.4, 21.4 | 4.36, 4.35, 4.19 | 16.7, 16.9, 16.6 |
+| 40,000, again | 2.93, 2.99, 2.92 | 18.6, 17.6, 18.2 | 2.71, 2.59, 3.03 | 16.9, 15.7, 17.6 |
+| 200,000, new | | | 19.0 | 83 |
+
+That is 180 MB/s, far from the floor, with five cores busy. The old path took 2.6 s here for what had taken 6 on a crowded host, so part of the 11 to 13 s was probably the host's.
+We suspected the disk and the gateway. But timers showed a chunk leaving the gateway 60 ms after it had come, while the client waited over 400: the client's threads were queueing for the interpreter's lock. They held it for only 1 ms a chunk,
+but gave it up dozens of times, in httpcore's poll of every idle connection and in the small numpy steps of the compression's sample. The rate then fell under 150 MB/s, and the client began to compress as well.
+
+Each change by itself, on a busy machine of 32 cores:
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| the gateway, and no compressing | CPU of the service for 240 MB | 6.2, 6.7 s | 5.0, 5.3 |
+| four processes, kept memory, TLS to the worker, no search of a .bed for a VCF's header | two cohorts of 16,000, until accepted | 4.1, 4.3 s (3.1, 3.7 before the gateway) | 2.7, 3.0 |
+| one process for labels, started with the coordinator | the first completion | 0.96 s | not timed again; later ones took 0.16 |
+| sampling every 16th chunk | 240 MB to a sink, median of four | 0.91 s | 0.83 |
+| connections for each stream | the same | 0.91 | 0.81 |
+| both, and a chunk in one piece | the same | 0.91 | 0.56 |
+
+So the gateway as one process lost to the old path, which had six workers to share the work. Two cohorts of 2,000 to a .npy took 1.6 s there, of which importing is 0.5, reading labels 0.35, sending 0.2 and the job 0.25: the aim of 1 s is missed.
 
 ## Racing a late write
 
