@@ -61,7 +61,10 @@ Each change by itself, on a busy machine of 32 cores:
 | connections for each stream | the same | 0.91 | 0.81 |
 | both, and a chunk in one piece | the same | 0.91 | 0.56 |
 
-So the gateway as one process lost to the old path, which had six workers to share the work. Two cohorts of 2,000 to a .npy took 1.6 s there, of which importing is 0.5, reading labels 0.35, sending 0.2 and the job 0.25: the aim of 1 s is missed.
+With those three, on a more crowded host and not in turn with the old version, 16,000 took 1.75, 2.14 and 1.45 s, and 40,000 took 3.46, 4.11 and 4.57. So the larger file, which is read in bands during its upload, gained little,
+and the aim of 350 MB/s is missed. We suspect the reader's threads at the same lock, and have not shown it. Sending 200,000 samples to a sink, the client peaked at 520 MB.
+
+The gateway as one process lost to the old path, which had six workers to share the work. Two cohorts of 2,000 to a .npy took 1.6 s there, of which importing is 0.5, reading labels 0.35, sending 0.2 and the job 0.25: the aim of 1 s is missed.
 
 ## Racing a late write
 
