@@ -62,6 +62,7 @@ Seconds: median (worst). A command's seconds include its start. The 16,000² tab
 | two bed files to a .npy, with all other changes of that day | 12.4 (14.4) | 8.5 (9.1) | | 1.75 |
 
 The row of plain HTTP showed the worst gap: eight threads of `urllib` beat the client, so the limit was httpx and not the gateway.
+After that change, in one run: .npy 1.34, A·Aᵀ 1.33, .zarr 1.37, `table[:]` 1.07, plain HTTP 0.44, .kin0 1.69, and files to a .npy 9.5. The .grm.bin took 4.40, so its limit lies elsewhere, and it is now the worst gap.
 
 `benchmarks/huge_tables.py`, on the busy machine just after bundles were built, medians of five. The tiles are archived, in a ledger that was filled directly. 76497ef was not run, and refuses so many tiles.
 
@@ -80,7 +81,9 @@ The row of plain HTTP showed the worst gap: eight threads of `urllib` beat the c
 | 500 | 0.09 / 0.002 | 0.34 / 0.001 | 0.15 / 0.09 | 0.52 / 0.07 | 0.03 / 0.004 | 0.02 / 0.005 |
 | 16,000 | 0.20 / 0.035 | 0.62 / 0.03 | 1.06 / 3.2 | 1.56 / 2.2 | 0.20 / 0.14 | 0.06 / 0.13 |
 
-The README's example took 0.92 to 1.01 s at a load of about 15, and 1.2 to 1.7 s at 30. A race with plink2 at 30,000 samples was cut off on the busy machine, and gave no figure.
+The README's example took 0.92 to 1.01 s at a load of about 15, and 1.2 to 1.7 s at 30.
+On the quiet machine, in one run, a bed of 30,000 x 60,000 with 1% missing gave its related pairs in 9.3 s, and plink2 the same in 65.1: seven times, where ten is the aim.
+The job was accepted at 3.3 s and done at 9.1. The race from a vcf.gz was not run to its end.
 
 ## What is left
 
