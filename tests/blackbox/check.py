@@ -729,6 +729,29 @@ def owners(h):
             )
 
 
+@promise(58, "jobs run on while no head is there")
+def without_a_head(h):
+    return h.owed("no head")
+
+
+@promise(59, "a crowd of tiny jobs is exact, also those of one task")
+def crowds(h):
+    yield from filter(None, h.owed("crowd"))
+    yield from h.verdicts(lambda read: h.jobs[read["target"]]["got"]["plan"]["workers"] == 1)
+
+
+@promise(60, "an upload passes a gateway, and is whole once it is confirmed")
+def through_gateways(h):
+    yield from filter(None, h.owed("uploaded"))
+    yield from h.verdicts(lambda read: read["due"] == "uploaded")
+
+
+@promise(61, "sparse answers end exactly, though they wait for room, start again or are split")
+def growing_answers(h):
+    yield from filter(None, h.owed("grown"))
+    yield from h.verdicts(lambda read: read["due"] == "grown")
+
+
 @promise(47, "the audit log has everything")
 def audit_log(h):
     entries = {tuple(entry) for stock in h.answered("stock") for entry in stock["got"]["audit"]}
@@ -855,6 +878,8 @@ for number, title in {
     49: "every port wants a credential",
     56: "an erasure fails colleagues' unfinished jobs",
     57: "a restore ends all access",
+    62: "quality reports and filters of a stored cohort are exact",
+    63: "principal components are right, and always the same bits",
 }.items():
     promise(number, title)(lambda h: [])  # only trials observe these
 

@@ -22,6 +22,7 @@ import obstore
 import psutil
 
 FIRST_GID = 61000
+TRUSTING = ("KINMUL_CA", "SSL_CERT_FILE")  # for kinmul's client and for httpx, and never for a node
 CLIENTS = 0  # the mark of a connection that no node opened
 
 
@@ -90,7 +91,7 @@ class Node:
                 self.argv,
                 stdout=log,
                 stderr=log,
-                env=os.environ | environment,
+                env={name: os.environ[name] for name in os.environ.keys() - TRUSTING} | environment,
                 group=self.gid,
                 start_new_session=True,
             )
@@ -192,6 +193,8 @@ class Cluster:
             argv = [sys.executable, "-m", "kinmul", "up", "--dir", described.parent, *self.flags]
             self.up = subprocess.Popen(argv, stdout=log, stderr=log)
         until(lambda: described.exists() or self.up.poll() is not None, 400, "the start of the cluster")
+        if "--tls" in self.flags:
+            os.environ |= dict.fromkeys(TRUSTING, shutil.copy(described.with_name("ca.pem"), self.folder))
         info = json.loads(described.read_text())
         self.url, self.token = info["url"], info["token"]
         self.nodes = [Node(each, FIRST_GID + number) for number, each in enumerate(info["nodes"])]
@@ -225,12 +228,15 @@ class Cluster:
         config = tomllib.loads(self.config.read_text())
         return obstore.store.S3Store(
             config.get("bucket", "kinmul"),
-            endpoint=f"http://127.0.0.1:{self.role('store')[0].ports[0]}",
+            endpoint=self.url_of(self.role("store")[0]),
             access_key_id=config["secrets"]["store_access_key"],
             secret_access_key=config["secrets"]["store_secret_key"],
-            client_options={"allow_http": True},
+            client_options={"allow_http": True, "allow_invalid_certificates": True},
             **options,
         )
+
+    def url_of(self, node):
+        return f"{self.url.partition(':')[0]}://127.0.0.1:{node.ports[0]}"
 
     def role(self, *roles):
         return [node for node in self.nodes if node.role in roles]

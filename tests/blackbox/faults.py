@@ -11,7 +11,7 @@ from functools import partial
 import psutil
 from cluster import send, until
 from load import USERS, Caller
-from scenes import access, old_disks, segments
+from scenes import access, analyses, old_disks, pool, room, segments, uploads
 
 import kinmul
 
@@ -29,14 +29,16 @@ SCENES = {
     each.__name__: each
     for each in (
         segments.store_away, segments.lost_segments, old_disks.unmarked_job, old_disks.store_writes,
-        access.erasure,
+        access.erasure, uploads.transfers, room.cramped, room.overflowing, pool.headless, pool.crowd,
+        analyses.analyses,
     )
 }  # fmt: skip
 EPISODES = (
     "storm", "storm", "one_node_away", "one_node_away", "one_node_away", "blackout", "power_cut", "sick_disk",
     "sick_disk", "flapping", "single_processes", "store_again", "holders", "takeover", "spares", "drill",
     "no_workers", "only_disk_emptied", "failovers", "one_of_each", "bad_network", "standstill", "half_alive",
-    *SCENES, "unmarked_job/beside", "unmarked_job/process",
+    *SCENES, "unmarked_job/beside", "unmarked_job/process", "analyses/miscompute",
+    "one_node_away/coordinator/cut:worker", "one_node_away/worker/cut:coordinator",
 )  # fmt: skip
 
 
@@ -601,7 +603,7 @@ class Faults:
         read.
         """
         how = how or self.random.choice(
-            ["processes", "processes", "cut", "cut:worker", "cut:store", "cut:head"]
+            ["processes", "processes", "cut", "cut:worker", "cut:store", "cut:coordinator"]
         )
         for basis in ("grid", "monomial"):
             p, q, workers = self.largest_code() if how == "processes" else (2, 2, min(8, self.world.pool))
@@ -624,18 +626,21 @@ class Faults:
             self.settle()
         return how
 
-    def drill(self):
-        """One machine's workers spoil their replies. Afterwards they are made sound, and released."""
-        node, drill, began = (
-            self.random.choice(self.cluster.role("worker")),
-            self.random.choice(DRILLS),
-            self.record.now(),
-        )
+    @contextmanager
+    def drilled(self, drill):
+        """One machine's workers spoil their work. Afterwards they are made sound, and released."""
+        node, began = self.random.choice(self.cluster.role("worker")), self.record.now()
         with self.fault(node, "kill", KINMUL_DRILL=drill):
             pass
-        time.sleep(18)
-        with self.fault(node, "kill"):
-            self.record.note("drill", t0=began, drill=drill, workers=node.workers)
+        try:
+            yield node
+        finally:
+            with self.fault(node, "kill"):
+                self.record.note("drill", t0=began, drill=drill, workers=node.workers)
+
+    def drill(self):
+        with self.drilled(drill := self.random.choice(DRILLS)) as node:
+            time.sleep(18)
         return f"{drill} on {node.name}"
 
     def no_workers(self):

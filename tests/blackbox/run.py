@@ -30,6 +30,7 @@ def arguments():
         "--seconds", type=float, default=480, help="of faults; 0 plays each episode once, in order"
     )
     parser.add_argument("--replicated", action="store_true")
+    parser.add_argument("--tls", action="store_true")
     parser.add_argument("--workers", type=int, default=12, help="at least 6")
     parser.add_argument(
         "--worker-nodes", type=int, help="the machines that they are on; by default one for every two"
@@ -39,6 +40,7 @@ def arguments():
         "--no-disks", action="store_true", help="no loop devices, and so no sick disks or power cuts"
     )
     parser.add_argument("--no-trials", action="store_true", help="leave out the scripted trials at the end")
+    parser.add_argument("--no-check", action="store_true", help="only record; run check.py afterwards")
     parser.add_argument("--trials", help="only these, with commas between")
     parser.add_argument(
         "--restore", choices=["kept", "ended", "none"], help="only the restore that leaves access so, or none"
@@ -72,7 +74,7 @@ def run_in_namespaces(folder):
 
 
 def run_trials(record, shell, trials, only):
-    from scenes import access, gateways, segments
+    from scenes import access, gateways, segments, uploads
 
     def attempt(script, *arguments):
         if not only or script.__name__ in only.split(","):
@@ -80,7 +82,7 @@ def run_trials(record, shell, trials, only):
 
     with ThreadPoolExecutor(4) as beside:
         beside.submit(lambda: list(map(attempt, shell.trials())))
-        for script in (segments.lost_packs, gateways.gateway_urls, access.later_member):
+        for script in (segments.lost_packs, gateways.gateway_urls, uploads.upload_urls, access.later_member):
             beside.submit(attempt, script, trials)
         beside.map(attempt, trials.trials())
     for role in ("store", "ledger"):
@@ -103,6 +105,7 @@ def record_history(options, folder):
         flags += ["--set", setting]
     machines = ["--worker-nodes", str(options.worker_nodes or options.workers // 2)]
     layout = ["--replicated", "--set", "store.capacity_bytes=4e9"] * options.replicated
+    layout += ["--tls"] * options.tls
     layout += ["--coordinators", options.coordinators] * bool(options.coordinators)
     with Cluster(folder, flags + machines + layout, own_disks=not options.no_disks) as cluster:
         record = Record(folder)
@@ -148,10 +151,10 @@ def main():
         folder = (options.out or Path(tempfile.mkdtemp(prefix="h"))).resolve()
         folder.mkdir(exist_ok=True)
         folder.chmod(0o755)
-        code = run_in_namespaces(folder)
-        sys.exit(
-            2 if code else subprocess.call([sys.executable, Path(__file__).with_name("check.py"), folder])
-        )
+        if run_in_namespaces(folder):
+            sys.exit(2)
+        check = [sys.executable, Path(__file__).with_name("check.py"), folder]
+        sys.exit(0 if options.no_check else subprocess.call(check))
     folder = Path(os.environ["HISTORY_FOLDER"])
     os.environ |= {
         "TMPDIR": str(folder),
