@@ -13,7 +13,7 @@ from scenes.gateways import signed_tiles
 from scenes.uploads import strike_node
 
 ROW_BYTES = 1000
-STEPS = 40  # in which the room returns, each of half an answer
+STEPS = 40  # in which the room returns, each of a third of an answer
 
 
 def keeping(world, a, b, share):
@@ -55,11 +55,11 @@ def reserved(faults, step_bytes):
 def cramped(faults):
     """Six growing answers meet a full store whose room returns bit by bit, while their holders fail."""
     owed, probe, token = faults.caller("grown"), faults.caller(None), faults.world.tokens["probe"]
-    request = keeping(faults.world, *faults.large_cohorts(), 0.08)
+    request = keeping(faults.world, *faults.large_cohorts(), 0.45)
     owed.finish(first := owed.submit(**request))
     size = owed.client.job(first).info.table_bytes
     owed.delete(first)
-    with reserved(faults, size // 2) as free:
+    with reserved(faults, size // 3) as free:
         jobs, waited = [owed.submit(**request) for _ in range(6)], set()
         with repeating(partial(strike_node, faults, "worker", ["empty", "pause"], 8)):
             for _ in range(STEPS):
