@@ -80,7 +80,11 @@ def overflowing(faults):
     """A third of all pairs are kept, and holders fail. Tasks overflow if `worker.tile_bytes` is 16e6."""
     owed, jobs = faults.caller("grown"), []
     a, b = (owed.upload((owed.random.getrandbits(40) | 1, size, 67, False, None)) for size in (6000, 5000))
-    request, split = {"a": a, "b": b, "reducer": "kinship", "minimum": 0.0031357, "reuse": False}, 0
+    _, *counts = truth.pair_counts(
+        *(truth.genotypes(faults.world.cohorts[id]["recipe"])[:300] for id in (a, b))
+    )
+    minimum = float(np.nanquantile(truth.kinship(*counts), 0.67))
+    request, split = {"a": a, "b": b, "reducer": "kinship", "minimum": minimum, "reuse": False}, 0
     with repeating(partial(strike_node, faults, "worker", ["empty", "pause"], 3)):
         for code in {}, {"p": 1, "q": 2, "workers": 3}, {"p": 1, "q": 1, "workers": 2}:
             owed.finish(job := owed.submit(**request, **code))
