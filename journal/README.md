@@ -135,6 +135,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [The promises on 330 workers, with a stall check that can fire](the-promises-on-330-workers.md)
 - [Checking the 49 promises](checking-the-49-promises.md)
 - [Verdicts on the promises](verdicts-on-the-promises.md)
+- [Checking uploads, room and the transport](checking-uploads-room-and-transport.md)
 - [Sound use and the new bounds](sound-use-and-the-bounds.md)
 - [Stock Ray and the replicated store on 48 machines](stock-ray-and-s3-on-separate-machines.md)
 - [Running the whole suite in minutes, and without luck](the-whole-suite.md)

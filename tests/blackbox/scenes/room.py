@@ -77,7 +77,7 @@ def cramped(faults):
 
 
 def overflowing(faults):
-    """A third of all pairs are kept, and holders fail. Tasks overflow if `worker.tile_bytes` is 16e6."""
+    """A third of all pairs are kept, and holders fail. Tasks overflow if `worker.tile_bytes` is 4e6."""
     owed, jobs = faults.caller("grown"), []
     a, b = (owed.upload((owed.random.getrandbits(40) | 1, size, 67, False, None)) for size in (6000, 5000))
     _, *counts = truth.pair_counts(

@@ -38,9 +38,11 @@ def strike_gateway(faults):
 
 
 def strike_node(faults, role, hows, gap_s):
+    """`hows` is taken in turn, since a scene is too short for chance to reach each."""
+    hows.append(how := hows.pop(0))
     time.sleep(faults.random.uniform(0.5, 1) * gap_s)
     if faults.all_ready(role):
-        with faults.fault(faults.random.choice(faults.cluster.role(role)), faults.random.choice(hows)):
+        with faults.fault(faults.random.choice(faults.cluster.role(role)), how):
             time.sleep(faults.random.uniform(0.2, 3))
 
 
