@@ -30,6 +30,7 @@ The AMX and thin kernels, the readers of files and the web page were not read.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 8201 | 598db35 | single | `transfers`, `cramped`, `crowd`, `analyses/miscompute`, `overflowing`, `headless` | 3,039 | 35 | 4,064 | none |
 | 8202 | bd48e4b | replicated, TLS | `transfers` (34 raced chunks), `cramped`, both cuts between coordinator and worker, `headless`, `analyses`, `crowd`, `lost_segments` | 2,878 | 61 | 3,806 | none |
+| 8203 | 00ad5bf | single, two coordinators | `overflowing`, `cramped`, `power_cut`, `crowd`, `analyses/misreduce`, `takeover`, `spares`, `headless`, `drill` | 3,677 | 38 | 4,974 | none |
 
 ## What the first scenes missed
 
