@@ -57,3 +57,7 @@ The layout was the same, but the machines were others, and their kernel took 30%
 - **A pool that grows after an upload reads the cohort from the store again,** since the chunks' homes move. That, and not the placement, made the first cold jobs of both runs take 18 and 19 s.
 - **Two questions went unanswered, by our own mistakes.** For over 262,144 tiles we chose 1,100,000² x 256, without reckoning that its replies are 840 GB. It had not ended after 200 s. Nobody cancelled it, so all later timings
   shared the pool with it, and we have dropped them. And the plan of faults was refused for a bad argument, which we saw only afterwards, so no machine was ever frozen.
+
+## The third run's questions
+
+What does one frozen machine of 19 cost, with the code and without? And how long does a PCA take where each step crosses a network? All workers are there from the start, so that no chunk's homes move.
