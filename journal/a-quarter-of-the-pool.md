@@ -61,3 +61,17 @@ The layout was the same, but the machines were others, and their kernel took 30%
 ## The third run's questions
 
 What does one frozen machine of 19 cost, with the code and without? And how long does a PCA take where each step crosses a network? All workers are there from the start, so that no chunk's homes move.
+
+## The third run, at c9cc4c3
+
+For the impaired half, one of the 19 machines was frozen for 4 s, then another, with about a second between. Jobs ran one at a time, the two schemes in turn. Seconds until read: median (worst), of so many jobs.
+
+| | healthy | healthy, uncoded | impaired | impaired, uncoded |
+| --- | --- | --- | --- | --- |
+| 2,000² | 0.28 (1.36), 10 | 0.22 (0.60), 10 | 0.23 (1.07), 20 | 0.20 (0.36), 20 |
+| 15,000² | 1.05 (3.31), 8 | 1.03 (3.08), 7 | 0.96 (2.34), 10 | 1.13 (1.59), 10 |
+
+The healthy series include their cold first job. Each coded series includes its process's first read, which took up to a second in the other runs, and we did not record which job was the worst.
+So these are too few and too mixed for a tail. The medians say that a machine which is already known to be frozen costs nothing, and that **the code shows no gain over not coding at these sizes**.
+
+A cohort of 2,000 still took 0.9 to 1.9 s to upload, and one of 50,000 went in at 124 and 151 MB/s. The PCA was not timed: our script called it wrongly, and the machines had gone back by the time we saw that.

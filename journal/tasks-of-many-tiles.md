@@ -60,7 +60,8 @@ And two spares had to fetch every tile that the other four made. Simulated, 100,
 
 ## A tiny job in a crowd
 
-A job of 128² x 1,000 was 12 tasks and three segments. While a coordinator accepts many jobs a second, such a job is one product and one check. We did not make that the rule: on a quiet pool the code costs nobody anything, and passes a straggler without a timeout.
+A job of 128² x 1,000 was 12 tasks and three segments. We made it one product and one check whenever a coordinator accepts many jobs a second, and overlooked that a default plan promises spares and encodes both inputs.
+The history tests caught that. It is now `policy.one_task_in_a_crowd`, which is off. It doubles the rate of such jobs, so the default needs another way: parity and second checks only when a core is free.
 
 ## Not built
 

@@ -28,3 +28,17 @@ c588650 lacks the new kernel. 2dfe227 was rebased, and is in the history as "Ran
 - The code still costs 15 to 22% over not coding when nobody is slow. The new kernel sped up raw tiles twofold and the spares' products hardly at all, so a parity now costs about four tiles.
   The simulator still assumes two. At four, four of its tests would fail, among them the limit of 1.25 times for a stalled worker.
 - Nothing here was run on more than one machine.
+
+## With uploads through gateways, bundles and direct calls
+
+The same method, at c9cc4c3, on a quieter host. `benchmarks/file_to_file.py` made the first three lines, and `until_read.py` the others.
+
+| | 9484253 | c9cc4c3 | aim on AVX2 |
+| --- | --- | --- | --- |
+| 16,000², two bed files to a .npy, seconds | 24.3, 23.9, 24.0 | 7.6, 7.6, 7.2 | |
+| of that, until accepted | 13.4, 12.0, 12.8 | 2.7, 2.7, 2.4 | |
+| numpy beside those | 23.9, 23.6, 23.5 | 21.8, 22.1, 21.9 | 3 times numpy: **just missed** (2.87, 2.91, 3.04) |
+| 60,000² x 512 above a threshold, warm, until read | 12.4, 13.4, 12.1 | 4.3, 5.0, 4.7 | 8 times, at 200,000²: **missed** (2.7, at this smaller size) |
+| tiny jobs a second, default settings | 28, 26, 27 | 44, 41, 42 | 200: **missed** |
+
+The cold job is now half of the command's time. The two fixes for [narrow jobs](tasks-of-many-tiles.md#narrow-jobs) were never raced by themselves on real workers, and the ratio here is no better than the 2.8 that 200,000² showed without them. So their gain is shown only in the simulator.
