@@ -72,12 +72,13 @@ def transfers(faults, seconds=25):
         for node in faults.cluster.role("worker"):
             down.enter_context(faults.fault(node, "empty"))
     owed = faults.caller("uploaded")
-    raced = sum(key.count("/") == 3 for key in faults.trials.keys(*uploaded))  # tells what the run has met
     few = owed.upload(owed.recipe(33, MARKERS))
     for id in uploaded:
         if few and (job := owed.submit(id, few, reuse=False)):
             owed.read(job, whole=True)
             owed.delete(job)
+    raced = sum(key.count("/") == 3 for key in faults.trials.keys(*uploaded))  # tells what the run has met
+    for id in uploaded:
         owed.delete(id)
     return f"{len(uploaded)} cohorts, with {raced} chunks under a second key"
 
