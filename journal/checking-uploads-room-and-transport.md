@@ -49,7 +49,7 @@ A scene can pass without meeting its mechanism, so each prints what it met. That
 - **No store lost its power under uploads.** Six draws of six gave a pause. The faults are now taken in turn.
 
 That uncovered a fault of the scene's own, in 8206: it counted raced chunks by listing the bucket while the store was still starting, and gave up. The final audit read its cohorts all the same.
-For 8207 the count was moved behind the scene's reads. Until that change is merged, `transfers` can end as "could not try".
+For 8207 the count was moved behind the scene's reads.
 
 ## Not covered
 
