@@ -10,10 +10,10 @@ In a textbook code, each tile is p x q blocks and is decoded by itself. Every po
 
 import itertools
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -24,11 +24,18 @@ from kinmul.analyses.table import TableReducer
 from kinmul.analyses.terms import Rounding
 from kinmul.arithmetic.coding.code import Basis, Code
 from kinmul.arithmetic.kernel import GenotypeCoding
-from kinmul.data.chunks import digest
+from kinmul.data.chunks import chunk_rows, digest
 
 Scheme = Literal["polynomial", "uncoded", "replicated"]  # the last two are baselines
 TABLE_ROWS = 512  # the kernel is fastest on multiples of this, from twice it up
 SCREEN = -1  # as a product's `limb`: each marker has its weight from `analyses/grm_screen.py`
+
+
+class Version(NamedTuple):
+    """What a cohort was before a batch was appended to it."""
+
+    id: str
+    samples: int
 
 
 class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,6 +47,13 @@ class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
     markers: int
     max_square_norm: int  # the largest Σ genotype² of any sample
     missing: int = 0  # calls
+    earlier: tuple[Version, ...] | msgspec.UnsetType = msgspec.UNSET  # oldest first, if it has grown
+
+    def stored_under(self, chunk: int) -> str:
+        """The cohort under whose prefix the store has this chunk: the first version in which it was full."""
+        earlier, end = self.earlier or (), (chunk + 1) * chunk_rows(self.markers)
+        at = bisect_left(earlier, end, key=lambda version: version.samples)
+        return earlier[at].id if at < len(earlier) else self.id
 
 
 class Product(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -110,7 +110,7 @@ def _input(cohort_id: str, digest: str | None, cohort: CohortFacts, labels: mode
         "alignment": labels.alignment,
         "steps": [step.model_dump() for step in labels.steps],
     }
-    return msgspec.structs.asdict(cohort) | described
+    return dict(msgspec.to_builtins(cohort)) | described
 
 
 def _arithmetic(plan: Plan) -> str:

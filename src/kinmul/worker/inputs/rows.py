@@ -92,24 +92,25 @@ class Inputs:
 
     async def prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
         """Brings chunks to this machine. Those of a more urgent task go first, and then of an earlier one."""
-        absent = [digest for index in indices if not self._has(digest := source.digests[index])]
+        absent = [index for index in indices if not self._has(source.digests[index])]
         random.shuffle(absent)  # or everybody would be at the same few homes at once
 
         latest = time.monotonic() + GIVE_WAY_S
 
-        async def bring(digest: str) -> None:
+        async def bring(index: int) -> None:
+            cohort, digest = source.cohort.stored_under(index), source.digests[index]
             while not (digest in self._arriving or self._has(digest)):
                 await self._demand.give_way(effort.rank, latest - time.monotonic())
                 async with self._transfers.turn(effort.rank, size=1 / 2):  # so an urgent job need not wait
                     if digest in self._arriving or self._has(digest):
                         break
                     if time.monotonic() >= latest or not self._demand.holds_back(effort.rank):
-                        await self._get(source.cohort.id, digest, source.routes)
+                        await self._get(cohort, digest, source.routes)
                         break
             if digest in self._arriving:  # for another task, so waiting for it takes no turn
-                await self._get(source.cohort.id, digest, source.routes)
+                await self._get(cohort, digest, source.routes)
 
-        tasks = [asyncio.create_task(bring(digest)) for digest in absent]
+        tasks = [asyncio.create_task(bring(index)) for index in absent]
         try:
             await asyncio.gather(*tasks)
         finally:
@@ -124,7 +125,7 @@ class Inputs:
         width = chunks.row_bytes(source.cohort.markers)
         loaded = {}
         for index, digest, data in zip(indices, digests, found, strict=True):
-            data = data or await self._get(source.cohort.id, digest, source.routes)
+            data = data or await self._get(source.cohort.stored_under(index), digest, source.routes)
             loaded[index] = self._drill.read(np.frombuffer(data, np.uint8).reshape(-1, width))
         return loaded
 
