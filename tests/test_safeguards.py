@@ -150,7 +150,7 @@ SCHEDULING = {
         UNCHECKED,
     ),
     "workers of one machine count once": (
-        "state.py",
+        "../planning/topology.py",
         "return len(self.machines) == 1",
         "return True",
         UNCHECKED,

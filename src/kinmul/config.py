@@ -73,6 +73,7 @@ class Node(Section, frozen=True, kw_only=True):
     port: Annotated[int, Range(1, 65535)]
     workers: Annotated[int, Range(1, _MOST_WORKERS)] = 1  # that a node of the role "worker" hosts
     drivers: Annotated[int, Range(1, 100)] = 1  # that a head runs; each keeps its own share of the workers
+    rack: str = ""  # of a worker node, in place of `worker.rack`
 
     @property
     def ports(self) -> range:
@@ -138,6 +139,7 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
     share_cache: bool = False
     # Between two workers. Over slower links, a job gets fewer workers.
     link_bytes_s: Annotated[float, Range(100_000, 10**13)] = 500e6
+    rack: str = ""  # machines with the same one may be lost together
 
 
 class StoreSettings(Section, frozen=True, kw_only=True):

@@ -11,6 +11,7 @@ from kinmul.coordinator.results.selecting import Selector
 from kinmul.engine.client import CALL_S
 from kinmul.errors import Unavailable
 from kinmul.planning.plan import CohortFacts
+from kinmul.planning.topology import Topology
 from kinmul.protocol import numbers
 from kinmul.protocol.tasks import PROTOCOL, CountCalls, Derive
 
@@ -23,7 +24,7 @@ class Workers:
 
     def __init__(self, **answers):
         self.answers, self.quarantined, self.staged, self.live_count = answers, set(), None, len(answers)
-        self.machines = {name[0] for name in answers}
+        self.topology = Topology({name[0] for name in answers})
         self.sessions = {
             name: SimpleNamespace(
                 member=SimpleNamespace(name=name, actor=name, machine=name[0], protocol=PROTOCOL),
@@ -90,7 +91,7 @@ async def test_one_machines_word_is_not_enough_once_the_other_has_left(monkeypat
     monkeypatch.setattr(deriving, "SLOWEST_BYTES_S", 1000)
     monkeypatch.setattr(deriving, "LATE_S", 0.01)
     workers = Workers(a1=b"bad", a2=b"bad")
-    workers.machines.add("b")
+    workers.topology.machines.add("b")
     with pytest.raises(Unavailable, match="only 1 answered"):
         await workers.derive()
     assert Selector(workers, workers)._two_sides(()) == (["a1"], [])

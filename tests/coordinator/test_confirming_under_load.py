@@ -15,6 +15,7 @@ import pytest
 from kinmul.coordinator.cohorts import confirming
 from kinmul.data.chunks import Chunk, chunk_rows, digest
 from kinmul.errors import Refused, Unavailable
+from kinmul.planning.topology import Topology
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address, Confirm
 from kinmul.store.client import Missing
@@ -32,10 +33,11 @@ class Service:
         self.frozen = set()
         self.probes = 0
         self.live_count = workers
-        self.machines = {"one"}
+        self.topology = Topology({"one"})
         names = [f"worker-{n}" for n in range(workers)]
         self.sessions = {
-            n: SimpleNamespace(member=SimpleNamespace(actor=n), live=True, slow_until=0) for n in names
+            n: SimpleNamespace(member=SimpleNamespace(name=n, actor=n), live=True, slow_until=0)
+            for n in names
         }
         self.homes = Homes([Address(name, "", 0) for name in names])
         equipment = SimpleNamespace(store=self, inputs=SimpleNamespace(adopt=self.put, peek=self.peek))

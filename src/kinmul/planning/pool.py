@@ -9,7 +9,8 @@ VNNI = "avx512vnni"
 
 class WorkerView(msgspec.Struct, frozen=True, kw_only=True):
     name: str
-    machine: str  # workers of one machine fail together
+    machine: str
+    rack: str = ""  # see `topology`
     rate: float  # byte multiply-adds a second, over all its cores
     memory_bytes: int
     cores: float = 1  # a fraction if it shares one

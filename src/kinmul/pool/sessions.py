@@ -26,6 +26,7 @@ from kinmul.errors import Unavailable
 from kinmul.net.calls import HANDSHAKE_S
 from kinmul.planning.census import Census
 from kinmul.planning.pool import WorkerView
+from kinmul.planning.topology import Topology
 from kinmul.pool import ring
 from kinmul.pool.membership import Membership
 from kinmul.pool.spreading import Homes
@@ -99,8 +100,7 @@ class WorkerSession:
 class Pool:
     def __init__(self, name: str, engine: Engine, link_bytes_s: float) -> None:
         self.sessions: dict[str, WorkerSession] = {}
-        # All that the pool has had and that were not forgotten. Only if there is one may it check itself.
-        self.machines: frozenset[str] = frozenset()
+        self.topology = Topology()
         self.misheard: dict[str, list[str]] = {}  # which the jobs' schedulers keep between them
         self.homes = Homes(())
         self.lag_s = 0.0  # how far behind this coordinator's event loop has lately been
@@ -134,7 +134,7 @@ class Pool:
     @property
     def lacks_second_machine(self) -> bool:
         """Whether the live workers may not check each other's tiles, since the pool has other machines."""
-        return len(self._live_machines) < min(2, len(self.machines))
+        return len(self._live_machines) < min(2, len(self.topology.machines))
 
     @property
     def round_trip_s(self) -> float:
@@ -186,6 +186,7 @@ class Pool:
             WorkerView(
                 name=session.member.name,
                 machine=session.member.machine,
+                rack=session.member.rack,
                 rate=session.member.rate,
                 memory_bytes=session.member.memory_bytes,
                 cores=session.member.cores,
@@ -204,7 +205,7 @@ class Pool:
     def set_members(self, members: Iterable[Member], remembered: Iterable[str] = ()) -> None:
         """`remembered` are machines that count though none of these workers may be on them."""
         listed = {member.name: member for member in members}
-        self.machines = frozenset({*remembered, *(member.machine for member in listed.values())})
+        self.topology = Topology(frozenset({*remembered, *(member.machine for member in listed.values())}))
         now, recorded = time.monotonic(), {name for name in listed if listed[name].quarantined is not None}
         self._banned = {name: at for name, at in self._banned.items() if at > now and name not in recorded}
         self._engine.route_to(listed.values())
@@ -225,9 +226,9 @@ class Pool:
         self._protocols = sorted({each.protocol for each in listed.values() if each.compatible})
         self._protocols = [each for each in self._protocols if each >= self._protocols[-1] - 1]
         current = [each for _, each in sorted(listed.items()) if each.protocol in self._protocols]
-        sizes = Counter(each.machine for each in current if each.quarantined is None and not each.draining)
-        alike = max(sizes.values(), default=0) if len(self.machines) > 1 else 1
-        self.bearable_losses = max(0, sizes.total() - alike - 1)
+        usable = (each for each in current if each.quarantined is None and not each.draining)
+        sizes = Counter(map(self.topology.domain, usable))
+        self.bearable_losses = max(0, sizes.total() - max(sizes.values(), default=0) - 1)
         self._machines_apart = list({each.machine: each.name for each in current}.values())[:2]
         if self._membership.update(addresses := list(map(_address, current))):
             self.homes, self._sides_changed = Homes(addresses), True

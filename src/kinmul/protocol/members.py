@@ -19,6 +19,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     rate: float  # byte multiply-adds a second, over all its cores
     memory_bytes: int
     kernel: str
+    rack: str = ""  # see `planning.topology`
     # Only the ledger's record counts for these two, never the worker's own.
     quarantined: str | None = None  # the reason
     draining: bool = False

@@ -625,6 +625,7 @@ class StoredItem(ResponseBody):
 class WorkerInfo(ResponseBody):
     name: str
     machine: str
+    rack: str = ""  # the machine, if it names none
     pid: int  # on that machine
     state: WorkerState
     quarantined: str | None  # why

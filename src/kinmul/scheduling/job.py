@@ -16,6 +16,7 @@ from kinmul.planning.layout import has_room
 from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, replies_held, tiles_that_fit
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
+from kinmul.planning.topology import Topology
 from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome, Probe, Task
 from kinmul.scheduling.batching import Sizes
 from kinmul.scheduling.events import (
@@ -207,8 +208,10 @@ class JobScheduler:
         # A slot keeps its place for ever, but its machine stops counting when an administrator forgets it.
         slots = (slot for slot in state.slots if slot.answers or not remembered)
         machines = {*remembered, *(worker.machine for worker in pool), *(slot.machine for slot in slots)}
-        was_one, state.machines = state.on_one_machine, machines
-        if was_one != state.on_one_machine:  # who counts as independent has changed
+        was_one, state.topology = state.topology.on_one_machine, Topology(frozenset(machines))
+        racks = {each.rack for each in pool if each.live} | {slot.rack for slot in state.slots if slot.up}
+        state.several_racks = len(racks) > 1
+        if was_one != state.topology.on_one_machine:  # who counts as independent has changed
             for tile in (tile for stripe in state.stripes for tile in stripe.tiles.values()):
                 for candidate in list(tile.candidates):
                     self._tiles.discard(tile, candidate)
@@ -409,7 +412,8 @@ class JobScheduler:
         spared = min(plan.workers - plan.needed, len(state.slots) - 1)
         several = len(erring) >= min(3, plan.workers - 1) and len(erring) > spared
         usable = len(state.reserve) + sum(slot.state is not SlotState.QUARANTINED for slot in state.slots)
-        only_checker = state.on_one_machine and usable <= 2  # then no second worker can meet a check's error
+        # Then no second worker can meet a check's error.
+        only_checker = state.topology.on_one_machine and usable <= 2
         if not several or (len(set(map(state.domain, erring))) < 2 and not only_checker):
             return False
         others = [s for s in state.slots if s.up and s not in erring and s not in self._lateness.hung]

@@ -17,6 +17,7 @@ WITHIN_MACHINE = 1e-6  # the weight of a worker's own hash, which only chooses a
 SLOW = 3.0  # it was short of CPU a moment ago
 BUSY, BUSY_S = 2.0, 2.0  # at most, for a backlog of much more than so many seconds
 NEIGHBOUR = 5.0  # for each member of the group on its machine: they fail together and cannot check each other
+SAME_RACK = 2.1  # for each member in its rack, if that has a name
 
 
 def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[WorkerView | None]]:
@@ -35,6 +36,7 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
         _keys(panel, (each.machine for each in pool)),
     )
     machines, together = np.unique(machine_keys, return_inverse=True)[1], neighbourhood(pool)
+    racks = np.unique(["", *(each.rack for each in pool)], return_inverse=True)[1][1:]  # 0 has no name
 
     def role(place: tuple[int, int]) -> tuple[int, int]:
         """Places with the same one share a machine. Machines take turns as spares, who get all replies."""
@@ -56,6 +58,7 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
     for cost in waiting.copy(), waiting + impaired:
         chosen = {place: at for place, at in chosen.items() if not impaired[at]}
         neighbours = np.zeros((groups, machines.max() + 1))
+        in_rack = np.zeros((groups, racks.max() + 1))
         # Spares choose first. Sharing a machine with each other costs less than sharing one with the grid.
         for group, point in dict.fromkeys([*chosen, *sorted(places, key=role, reverse=True)]):
             if (group, point) not in chosen:
@@ -64,10 +67,12 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
                     + WITHIN_MACHINE * _hashes(keys, f"{groups}/{group}/{point}")
                     - cost
                     - NEIGHBOUR * neighbours[group, machines]
+                    - SAME_RACK * in_rack[group, racks]
                 )
                 chosen[group, point] = int(np.argmax(score))
             cost[at := chosen[group, point]] = np.inf
             neighbours[group, machines[at]] += 1.5 if point >= plan.needed else 1
+            in_rack[group, racks[at]] += bool(racks[at]) * (1.5 if point >= plan.needed else 1)
     workers = {place: pool[at] for place, at in chosen.items()}
     return [[workers.get((group, point)) for point in range(plan.workers)] for group in range(groups)]
 

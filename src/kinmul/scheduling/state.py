@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
+from kinmul.planning.topology import Topology, rack_of
 from kinmul.protocol.tasks import DECODED, Multiply, Probe, Source, Task
 from kinmul.scheduling.events import Instructions
 from kinmul.scheduling.fairness import NOTICEABLE_S
@@ -73,6 +74,7 @@ class Slot:
     machine: str
     threads: int
     state: SlotState
+    rack: str = ""
     group: "Group | None" = None
     point: int | None = None
     side: str = ""  # of a network partition
@@ -260,7 +262,8 @@ class JobState:
         self.stripes_left = self.tiles_left = 0  # of the plan's
         self.spare_slowness = 1.0  # how many times as long a grid's spare takes for a product
         self.all_check = False  # the spares could not check all that the grid makes
-        self.machines: set[str] = set()  # of the whole pool, answering or not, and those that have left
+        self.topology = Topology()
+        self.several_racks = False  # that have live workers, and some of which were named
         self.reserve: list[WorkerView] = []  # the pool's live workers that have no slot
         self.unsettled: dict[Stripe, None] = {}  # those that may lack a task, in order
         self.underfilled: dict[Slot, None] = {}  # those that may have room for a product
@@ -269,10 +272,6 @@ class JobState:
         self.dropped: list[Run] = []  # since the last instructions
         self.timeline: list[tuple[str, str, int, float, float, str]] = []  # its owner takes the rows away
         self._ids = itertools.count(first_task)
-
-    @property
-    def on_one_machine(self) -> bool:
-        return len(self.machines) == 1
 
     def open(self, stripes: Iterable[Stripe]) -> None:
         for stripe in stripes:
@@ -287,8 +286,11 @@ class JobState:
         self.stripes.update((stripe, None) for stripe in new if stripe.tiles)
 
     def domain(self, worker: Slot | WorkerView) -> str:
-        """Workers with the same one fail together."""
-        return worker.name if self.on_one_machine else worker.machine
+        return self.topology.domain(worker)
+
+    def outlasts(self, worker: Slot | WorkerView, maker: Slot) -> bool:
+        """Whether its copy of a segment would survive the loss of the maker's rack, if any copy could."""
+        return not self.several_racks or rack_of(worker) != rack_of(maker)
 
     def strike(self, run: Run) -> None:
         """This run has failed, or has hung, or its result was of no use to the worker that came for it."""
@@ -368,7 +370,7 @@ class JobState:
 
     def enlist(self, worker: WorkerView) -> Slot:
         state = SlotState.LAGGING if worker.slow else SlotState.PROMPT
-        slot = Slot(len(self.slots), worker.name, worker.machine, worker.threads, state)
+        slot = Slot(len(self.slots), worker.name, worker.machine, worker.threads, state, worker.rack)
         slot.ahead_s, slot.side = worker.backlog_s, worker.side
         self.slots.append(slot)
         self.by_name[slot.name] = slot

@@ -13,27 +13,17 @@ On a pool of one machine, each worker process stands for a machine.
 """
 
 from collections.abc import Hashable, Iterable
-from typing import Protocol
 
-
-class Located(Protocol):
-    @property
-    def name(self) -> str: ...
-    @property
-    def machine(self) -> str: ...
+from kinmul.planning.topology import Located, Topology
 
 
 class Verdicts:
     """Those of the checks, or of the audits, of one attempt at a tile."""
 
-    def __init__(self, suspects: Iterable[Located], *, on_one_machine: bool) -> None:
-        self._on_one_machine = on_one_machine
+    def __init__(self, suspects: Iterable[Located], topology: Topology) -> None:
+        self.domain = topology.domain
         self._suspects = set(map(self.domain, suspects))
         self._given: dict[str, tuple[str, Hashable]] = {}  # by worker: its failure domain, and what it found
-
-    def domain(self, worker: Located) -> str:
-        """Workers with the same one may be wrong in the same way."""
-        return worker.name if self._on_one_machine else worker.machine
 
     @property
     def begun(self) -> bool:

@@ -100,6 +100,7 @@ class Site:
     cores: float
     temporary: bool = False  # nobody else would remove its folder when it leaves
     former: tuple[Path, ...] = ()  # the folders of former workers, whose tiles it looks after
+    rack: str = ""
 
 
 class Worker:
@@ -141,6 +142,7 @@ class Worker:
         self.member = Member(
             name=site.name,
             machine=site.machine,
+            rack=site.rack or self._config.worker.rack,
             host=site.host,
             port=port,
             pid=os.getpid(),

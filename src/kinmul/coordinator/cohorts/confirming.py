@@ -258,9 +258,8 @@ class Confirmer:
                 self._pool.ban(name)
 
     def _domain(self, name: str) -> str:
-        """Its machine, unless the pool has only one."""
         session = self._pool.sessions.get(name)
-        return session.member.machine if session and len(self._pool.machines) > 1 else name
+        return self._pool.topology.domain(session.member) if session else name
 
     def _workers_for(self, digest: str, heard: Collection[str] = ()) -> list[str]:
         """The live workers to ask, best first, and alike at every coordinator."""

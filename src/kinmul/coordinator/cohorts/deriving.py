@@ -12,7 +12,6 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from itertools import product
-from operator import attrgetter
 from typing import TypeVar
 
 import msgspec
@@ -160,7 +159,7 @@ class Deriver:
             payload = msgspec.msgpack.encode(request(answers))
             member, answer = await self._ask(method, payload, answers, read_bytes)
             answers.setdefault(answer, []).append(member)
-            if len(set(map(self._places(), answers[answer]))) > 1:
+            if self._pool.topology.spans_two(answers[answer]):
                 del answers[answer]
                 await self._quarantine(each for outvoted in answers.values() for each in outvoted)
                 return answer
@@ -199,7 +198,7 @@ class Deriver:
 
         Of a machine that has answered, another worker is asked only in a dispute, and last.
         """
-        place = self._places()
+        place = self._pool.topology.domain
         asked = [member for members in answers.values() for member in members]
         names, places = {each.name for each in asked}, {place(each) for each in asked}
         sessions, now = self._pool.sessions.values(), time.monotonic()
@@ -209,13 +208,6 @@ class Deriver:
         random.shuffle(fresh)
         fresh.sort(key=lambda each: (place(each.member) in places, each.slow_until > now))
         return {each.member.name: each.member for each in fresh}
-
-    def _places(self) -> Callable[[Member], str]:
-        """Gives a worker's failure domain. Two answers count as two only if their domains differ.
-
-        The domain is the machine, unless the pool has only one, counting those that are down or have left.
-        """
-        return attrgetter("name" if len(self._pool.machines) == 1 else "machine")
 
     async def _quarantine(self, outvoted: Iterable[Member]) -> None:
         for member in outvoted:

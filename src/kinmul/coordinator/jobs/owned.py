@@ -138,7 +138,7 @@ class OwnedJob:
                 claim.done,
                 workers,
                 now,
-                machines=self._pool.machines,
+                machines=self._pool.topology.machines,
                 misheard=self._pool.misheard,
                 # A ledger that has lost a claim gives its epoch again, and tiles are released by task.
                 first_task=secrets.randbits(30) << 32,
@@ -243,7 +243,7 @@ class OwnedJob:
         return self._job
 
     def _survey(self) -> PoolSeen:
-        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank), self._pool.machines)
+        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank), self._pool.topology.machines)
 
     def _outranked(self, job: JobScheduler) -> Outranked:
         sessions = (self._pool.sessions.get(slot.name) for slot in job.state.slots)

@@ -15,7 +15,6 @@ from kinmul.engine.client import Engine
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
-from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import LEADERS
 from kinmul.pool.sessions import Pool, WorkerSession
 from kinmul.protocol.steps import Crew, Dismiss, Lead, Led
@@ -43,7 +42,7 @@ class SteppedJob:
         self.claim = claim
         self._pool, self._ledger, self._engine = pool, ledger, engine
         self._confirm_failure = confirm_failure  # it raises, unless the reason holds
-        self._leaders = Leaders(claim.plan, self._domain)
+        self._leaders = Leaders(claim.plan, lambda worker: pool.topology.domain(worker))
         self._crew: Crew | None = None  # until there is a worker for it
         self._polls: dict[str, asyncio.Task[None]] = {}
         self._recorded: set[str] = set()  # quarantines
@@ -72,9 +71,6 @@ class SteppedJob:
 
     async def release_archived(self) -> None:
         """Nothing is archived before the job's end."""
-
-    def _domain(self, worker: WorkerView) -> str:
-        return worker.machine if len(self._pool.machines) > 1 else worker.name
 
     def _is_live(self, name: str) -> bool:
         return bool((session := self._pool.sessions.get(name)) and session.live)

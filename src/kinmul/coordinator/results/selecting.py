@@ -82,19 +82,15 @@ class Selector:
         return agreed
 
     def _two_sides(self, holders: Sequence[str]) -> tuple[list[str], list[str]]:
-        """Two lists of workers with no machine in common. The holders come first, then others in rotation.
-
-        On a pool of one machine, each worker stands for a machine.
-        """
+        """Two lists of workers with no machine in common. The holders come first, then others in rotation."""
         sessions = self._pool.sessions
-        one_machine = len(self._pool.machines) == 1
         live = [name for name, session in sessions.items() if session.live]
         turn = 2 * next(self._turns) % max(1, len(live))
         # Nobody else has a tile that is not archived, so a holder is asked even if it has just been silent.
         holders = [name for name in holders if name in sessions and sessions[name].member.quarantined is None]
         by_machine: dict[str, str] = {}
         for name in [*holders, *live[turn:], *live[:turn]]:
-            by_machine.setdefault(name if one_machine else sessions[name].member.machine, name)
+            by_machine.setdefault(self._pool.topology.domain(sessions[name].member), name)
         chosen = list(by_machine.values())[: 2 * CANDIDATES]
         return chosen[::2], chosen[1::2]
 

@@ -100,7 +100,7 @@ LOCK_JOB = "SELECT FROM jobs WHERE id = %(id)s FOR NO KEY UPDATE;"  # always bef
 def finish(jobs: str) -> str:
     """A statement that makes those jobs done whose tiles are all in the store.
 
-    While the store takes tiles, it is enough that they are on two machines.
+    While the store takes tiles, it is enough that they are in two racks.
     """
     return f"""
         UPDATE jobs SET state = 'done', repairing = false, computed = false,
@@ -113,6 +113,9 @@ def finish(jobs: str) -> str:
 
 
 _SAME_TILE = "job_id = %(id)s AND tile = given.tile OFFSET 0"  # looked up, so that no other tile is read
+_IN_TWO_RACKS = """(
+    SELECT count(DISTINCT machine) > 1 AND count(DISTINCT coalesce(nullif(rack, ''), machine)) > 1
+    FROM members WHERE name = ANY (holders))"""
 
 # `new` has the segments that are not good yet. One that was computed before must have the same entries again.
 # One whose tiles are all empty has no bytes, and so nothing to archive or to scrub. Only an answer of unknown
@@ -149,8 +152,7 @@ WITH new AS (
 ), held AS (
     INSERT INTO unarchived_segments
     SELECT %(id)s, tile, %(epoch)s, digest, size, holders,
-        %(wait_for_archive)s OR (SELECT count(DISTINCT machine) FROM members WHERE name = ANY (holders)) < 2,
-        again, tiles
+        %(wait_for_archive)s OR NOT {_IN_TWO_RACKS}, again, tiles
     FROM sound WHERE size > 0
     ON CONFLICT (job_id, tile) DO UPDATE SET epoch = excluded.epoch, digest = excluded.digest,
         size_bytes = excluded.size_bytes, holders = excluded.holders, awaited = excluded.awaited, again = true

@@ -94,7 +94,9 @@ def _on_own_node(placement: Placement) -> tuple[Config, "Site"]:
     port, directory = node.port + node.worker_names.index(name), Path(setup.directory, name)
     cores = setup.config.worker.cores or len(os.sched_getaffinity(0)) / node.workers
     former = former_workers(node, directory.parent) if name == node.worker_names[0] else ()
-    return setup.config, Site(name, machine, setup.node_start, ip, port, directory, cores, former=former)
+    return setup.config, Site(
+        name, machine, setup.node_start, ip, port, directory, cores, former=former, rack=node.rack
+    )
 
 
 def _on_foreign_node(placement: Placement, config: Config) -> tuple[Config, "Site"]:

@@ -84,7 +84,7 @@ class Tiles:
 
     def verdicts_on(self, maker: Run, *others: Slot) -> Verdicts:
         suspects = [maker.slot, *(run.slot for run in maker.needs), *others]
-        return Verdicts(suspects, on_one_machine=self._state.on_one_machine)
+        return Verdicts(suspects, self._state.topology)
 
     def _answers(self, stripe: Stripe) -> list[Run]:
         """A finished reply for each point that has one, if those are enough to decode."""
@@ -248,14 +248,21 @@ class Tiles:
         return self._independent(members, tile, candidate)
 
     def _second(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
-        """Where a textbook code's spares have replied, it is the others that are independent."""
-        if self._plan.systematic or not stripe.group:
+        """Where a textbook code's spares have replied, it is the others that are independent.
+
+        They also stand in for a spare that is in the maker's rack.
+        """
+        state, maker = self._state, candidate.maker.slot
+        spares_do = self._plan.systematic and all(
+            state.outlasts(s, maker) for s in state.spares(stripe.group)
+        )
+        if spares_do or not stripe.group:
             return None
         return self._independent(stripe.group.present(), tile, candidate)
 
     def _independent(self, slots: list[Slot], tile: Tile, candidate: Candidate) -> Slot | None:
         asked = {run.slot for run in candidate.reviews}
-        eligible = (slot for slot in slots if slot not in asked and _suits(tile, candidate, slot))
+        eligible = (slot for slot in slots if slot not in asked and self._suits(tile, candidate, slot))
         prompt = [slot for slot in eligible if slot.is_prompt(self._state.now)]
         in_turn = filter(self._reviewers_in_turn(candidate), prompt) if prompt else ()
         return self._least_busy(tile, in_turn, prompt=True)
@@ -278,12 +285,16 @@ class Tiles:
 
         rules: list[tuple[Callable[[Slot | WorkerView], bool], bool]]
         rules = [
-            (partial(_suits, tile, candidate), True),
-            (partial(_suits, tile, candidate), False),
+            (partial(self._suits, tile, candidate), True),
+            (partial(self._suits, tile, candidate), False),
+            (partial(_may_check, tile, candidate), True),
             (verdicts.is_independent, False),
             (unheard, True),
             (unheard, False),
         ]
+        raw = (each.maker for each in tile.candidates if not each.maker.needs)
+        if state.several_racks and candidate.maker.needs and any(run.dependable for run in raw):
+            del rules[2:]  # the raw tile is on time, and need not wait for the archive
         for eligible, prompt in rules:
             for tier in neighbours[:2] if self._plan.systematic else [], neighbours, outsiders, state.slots:
                 if slot := self._least_busy(
@@ -293,6 +304,10 @@ class Tiles:
             if prompt and (worker := next(filter(eligible, filter(in_turn, state.reserve)), None)):
                 return state.recruit(worker)
         return None
+
+    def _suits(self, tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:
+        """A checker holds the second copy. If that is in the maker's rack, the job waits for the archive."""
+        return _may_check(tile, candidate, worker) and self._state.outlasts(worker, candidate.maker.slot)
 
     def _shares_block(self, slot: Slot, tile: Tile) -> bool:
         """Whether this grid worker has one of the tile's two blocks, and did not make it."""
@@ -362,7 +377,7 @@ def _is_covered(candidate: Candidate, wanted: int) -> bool:
     return wanted <= 0
 
 
-def _suits(tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:
+def _may_check(tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:
     """Independent, and able to reach the maker. Sides are only hints, so they count until a task fails."""
     reaches = worker.side == candidate.maker.slot.side or tile.setbacks > 0
     return reaches and candidate.verdicts.is_independent(worker)
