@@ -21,7 +21,9 @@ from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, label_limits, models
 
-FIRST_STREAMS, STREAMS = 16, 48  # a stream idles for a round trip and the store's own delay after each chunk
+# A stream idles for a round trip and the store's own delay after each chunk. If that is 0.3 s, 350 MB/s need
+# 75 of them. On a slow link or store, so many would only lengthen the queue.
+FIRST_STREAMS, STREAMS, FAST_STREAMS = 16, 48, 96
 HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
 SAVING_ON_SLOW_LINKS = 0.03
 SAMPLED_EVERY = 16  # chunks, to see whether they have become worth compressing
@@ -151,7 +153,7 @@ class _Upload:
                     arrivals.add(number, digest)
 
             with closing(sender):
-                self._for_each(send, range(upload.chunks), progress)
+                self._for_each(sender, send, range(upload.chunks), progress)
 
     def _send_again(self, upload: models.Upload, numbers: Sequence[int]) -> None:
         sender = Sender(self._service, upload)
@@ -161,7 +163,7 @@ class _Upload:
             self._put(sender, number, packed)
 
         with closing(sender):
-            self._for_each(send, numbers)
+            self._for_each(sender, send, numbers)
 
     def _put(self, sender: Sender, number: int, packed: memoryview) -> None:
         data: chunks.Bytes = packed
@@ -172,16 +174,26 @@ class _Upload:
         sender.put(number, data, self._digests[number])
 
     def _for_each(
-        self, send: Callable[[int], None], numbers: Sequence[int], progress: Progress | None = None
+        self,
+        sender: Sender,
+        send: Callable[[int], None],
+        numbers: Sequence[int],
+        progress: Progress | None = None,
     ) -> None:
         """A late chunk holds up only its own stream. Streams are added as chunks arrive, so that little goes
         over a slow link uncompressed.
         """
         size = chunks.chunk_bytes(self._source.samples, self._source.markers, 0)
-        most = max(2, min(STREAMS, HELD_BYTES // size))
+        most = max(2, min(FAST_STREAMS, HELD_BYTES // size))
         pool, window = ThreadPoolExecutor(most, "kinmul-chunk"), threading.Semaphore(min(most, FIRST_STREAMS))
         sending: deque[Future[None]] = deque()
-        done = 0
+        done, streams = 0, FIRST_STREAMS
+
+        def release(_: object) -> None:
+            nonlocal streams
+            grows = streams < min(most, STREAMS if sender.is_slow else FAST_STREAMS)
+            streams += grows
+            window.release(1 + grows)
 
         def report(wait: bool) -> None:
             nonlocal done
@@ -192,13 +204,11 @@ class _Upload:
                     progress(done, len(numbers))
 
         try:
-            for count, number in enumerate(numbers):
+            for number in numbers:
                 window.acquire()
                 report(wait=False)
                 sending.append(pool.submit(send, number))
-                sending[-1].add_done_callback(
-                    partial(lambda n, _: window.release(n), 1 + (count < most - FIRST_STREAMS))
-                )
+                sending[-1].add_done_callback(release)
             report(wait=True)
         finally:
             pool.shutdown(wait=False, cancel_futures=True)

@@ -6,7 +6,6 @@ import random
 import ssl
 import threading
 import time
-from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache
@@ -91,37 +90,24 @@ class Connections:
         self.chunks = Policy(
             "gateway or endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30
         )
-        self._trust, self._senders = trust, deque[httpx.Client]()
-        self.uploads = Policy("gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, in_flight=64)
+        self.sending = _bulk(
+            trust
+        )  # apart from downloads, since each connection is challenged before its use
+        self.uploads = Policy("gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, in_flight=128)
         self.uploaded_bytes = 0  # which shows the rate; an update that a thread loses does no harm
-        self._by_authority = {"": _downloading(trust)}
-
-    @contextmanager
-    def sending(self) -> Iterator[httpx.Client]:
-        """Connections for one chunk of an upload. They are apart, since each is challenged before its use.
-
-        A pool that all streams shared would poll each of its idle connections for every request.
-        """
-        try:
-            http = self._senders.pop()
-        except IndexError:
-            http = _http(self._trust)
-        try:
-            yield http
-        finally:
-            self._senders.append(http)
+        self._by_authority = {"": _bulk(trust)}
 
     def trusting(self, authority: str) -> httpx.Client:
         """For signed URLs. A CA that the service names is trusted for these alone, never with the token."""
         if authority not in self._by_authority:
             trust = ssl.create_default_context()
             trust.load_verify_locations(cadata=authority)
-            self._by_authority[authority] = _downloading(trust)
+            self._by_authority[authority] = _bulk(trust)
         return self._by_authority[authority]
 
     def close(self) -> None:
         self.pid = None  # a table that outlives its client makes new ones
-        for http in self.http, *self._senders, *self._by_authority.values():
+        for http in self.http, self.sending, *self._by_authority.values():
             http.close()
 
 
@@ -276,10 +262,10 @@ def _http(trust: ssl.SSLContext) -> httpx.Client:
     return ChallengingClient(allow_proxy=True, verify=trust, timeout=SILENCE_S, limits=limits)
 
 
-def _downloading(trust: ssl.SSLContext) -> httpx.Client:
+def _bulk(trust: ssl.SSLContext) -> httpx.Client:
     if getproxies().keys() & {"http", "https", "all"}:
         return _http(trust)
-    return httpx.Client(transport=BulkTransport(trust), timeout=SILENCE_S)
+    return ChallengingClient(allow_proxy=False, transport=BulkTransport(trust), timeout=SILENCE_S)
 
 
 class _Trust(ssl.SSLContext):
