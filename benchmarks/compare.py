@@ -45,8 +45,12 @@ def _stages(job: Outcome) -> tuple[float, ...]:
 
 
 def remarks(run: Run) -> Iterator[str]:
-    if uploads := sorted((job.upload_bytes, job.upload_s) for job in run.jobs if job.upload_bytes):
-        yield "uploads, MB:s " + " ".join(f"{size / 1e6:.0f}:{seconds:.2f}" for size, seconds in uploads)
+    if uploads := sorted(
+        (job.upload_bytes, *job.chunks_s, job.upload_s) for job in run.jobs if job.upload_bytes
+    ):
+        yield "uploads, until the first chunk, the last and the end: " + "; ".join(
+            f"{size / 1e6:.0f} MB " + " ".join(f"{each:.2f}" for each in times) for size, *times in uploads
+        )
     if slowest := sorted(groups(run).get("small, stored", []), key=after_upload, reverse=True)[:_SLOWEST]:
         yield "slowest small: " + "; ".join(
             f"{job.rows}x{job.columns} due at {job.at}, {job.seconds:.2f} s" for job in slowest

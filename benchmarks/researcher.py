@@ -19,6 +19,7 @@ from benchmarks.cohorts import Cohort, Population
 from benchmarks.results import Outcome
 from kinmul.client.connection import Client
 from kinmul.client.job import Job
+from kinmul.client.transport.transfer import Progress
 from kinmul.data.chunks import row_bytes
 from kinmul.data.cohorts.source import Source
 from kinmul.data.packing import pack
@@ -72,7 +73,7 @@ def start(founders: PackedFounders) -> None:
     _founders[:] = founders
 
 
-def upload(client: Client, side: Side, *, shared: bool = False) -> int:
+def upload(client: Client, side: Side, *, shared: bool = False, progress: Progress | None = None) -> int:
     """Returns the packed bytes. Making them is a copy, which takes about as long as reading a cached file."""
     samples, markers = side.cohort.shape
 
@@ -82,7 +83,12 @@ def upload(client: Client, side: Side, *, shared: bool = False) -> int:
             rows[:, place] |= founders.take(parents, axis=0)
         return rows
 
-    client.upload(Source(name=side.name, samples=samples, markers=markers, read=read), side.name, shared)
+    client.upload(
+        Source(name=side.name, samples=samples, markers=markers, read=read),
+        side.name,
+        shared,
+        progress=progress,
+    )
     return samples * row_bytes(markers)
 
 
@@ -139,9 +145,12 @@ def _since(order: Order) -> float:
 
 
 def _submit(client: Client, order: Order, outcome: Outcome) -> Job:
+    def note_chunk(*_: int) -> None:
+        outcome.chunks_s = (*outcome.chunks_s[:1], _since(order))
+
     for side in {order.a, order.b}:
         if side.is_new:
-            outcome.upload_bytes += upload(client, side)
+            outcome.upload_bytes += upload(client, side, progress=note_chunk)
             outcome.upload_s = _since(order)
     sparse = {} if order.minimum is None else {"reducer": "above", "minimum": order.minimum}
     request = Submission(a=order.a.name, b=order.b.name, reuse=False, **sparse, **order.options)

@@ -41,6 +41,7 @@ class Outcome(msgspec.Struct, array_like=True):
     upload_bytes: int = 0  # packed
     sparse: bool = False
     id: str = ""
+    chunks_s: tuple[float, ...] = ()  # until the store had the first chunk of its upload, and the last
 
     @property
     def seconds(self) -> float:
