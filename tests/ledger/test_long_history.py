@@ -143,6 +143,11 @@ async def browse(ledger: Ledger, user: str | None) -> None:
 async def work(desk: Desk, ledger: Ledger) -> None:
     cohort = await desk.cohort(BUSIEST, "cohort-0", shared=True)
     await ledger.cohorts.beginning_with(BUSIEST, "0" * 64)
+    base = (await ledger.cohorts.newest_version(BUSIEST, (await desk.cohort(BUSIEST)).id)).facts
+    batch = await ledger.cohorts.begin(BUSIEST, "batch", 1, 1, 1, base=base.id)
+    grown = msgspec.structs.replace(base, id=batch.id, samples=9, earlier=((base.id, base.samples),))
+    await ledger.cohorts.append(BUSIEST, base.id, grown, cohorts.PackedLabels({}, b"", b""), "")
+    await ledger.cohorts.delete(BUSIEST, grown.id, all_versions=True)
     upload = await ledger.cohorts.begin(BUSIEST, "key", 1, 1, 1)
     await ledger.cohorts.touch(BUSIEST, upload.id)
     await ledger.upload_chunks.reserve(sent := Upload(BUSIEST, upload.id, 1, 1), {0: "0" * 64}, anew=True)

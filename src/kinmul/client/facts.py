@@ -109,7 +109,8 @@ def of_cohort(cohort: models.CohortInfo) -> dict[str, str]:
         "size": size(cohort.size_bytes),
         "owner": cohort.user,
         "shared": _sharing(cohort),
-        "derived from": cohort.parent or "-",
+        "derived from": cohort.parent or cohort.previous_version or "-",
+        "version": str(cohort.version),
         "uploaded": moment(cohort.created_at),
     }
 

@@ -10,7 +10,7 @@ import logging
 from kinmul.config import MIB
 from kinmul.coordinator.results.backlog import BATCH_BYTES
 from kinmul.coordinator.service import Service
-from kinmul.data.chunks import read_index
+from kinmul.data.chunks import chunk_rows, read_index
 from kinmul.errors import Corrupt, KinmulError, Unavailable
 from kinmul.integrity import bucket, witness
 from kinmul.ledger import Ledger
@@ -162,13 +162,16 @@ async def scrub(service: Service) -> float:
 async def scrub_cohorts(service: Service) -> float:
     """Nothing can mend a cohort. But damage should be known while a file or a backup still has it."""
     ledger, store, every_s = service.ledger, service.store, service.config.policy.scrub_every_s
-    if not (cohort := await ledger.cohorts.next_to_scrub(every_s) if every_s else None):
+    if not (due := await ledger.cohorts.next_to_scrub(every_s) if every_s else None):
         return SCRUB_IDLE_S
-    damage = None
+    (cohort, sound_samples), damage = due, None
     try:
         index = await store.get_chunk(cohort_chunk(cohort.id, cohort.digest), cohort.digest)
-        for digest in dict.fromkeys(read_index(index.packed)):
-            chunk = await store.get_chunk(cohort_chunk(cohort.id, digest), digest)
+        unread = enumerate(
+            read_index(index.packed, sound_samples), sound_samples // chunk_rows(cohort.markers)
+        )
+        for version, digest in dict.fromkeys((cohort.stored_under(number), each) for number, each in unread):
+            chunk = await store.get_chunk(cohort_chunk(version, digest), digest)
             await asyncio.sleep(len(chunk.packed) / SCRUB_BYTES_PER_S)
     except GivenUp as error:
         log.warning("the cohort %s could not be checked: %s", cohort.id, error)

@@ -45,9 +45,10 @@ SELECT attname FROM pg_attribute
 WHERE attrelid = quote_ident(%s)::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 """
 
+# The chunks that a version shares are listed with the earlier versions, which are all among these.
 _COHORTS = """
-SELECT id, facts->>'digest' FROM cohorts
-WHERE state = 'ready' OR (state = 'deleted' AND id IN (SELECT id FROM pinned_cohorts))
+SELECT id, facts->>'digest', shared_samples FROM cohorts
+WHERE state IN ('ready', 'inherited') OR (state = 'deleted' AND id IN (SELECT id FROM pinned_cohorts))
 """
 
 # A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
@@ -82,7 +83,7 @@ UPDATE cohorts SET damage = NULL WHERE damage IS NOT NULL AND id IN (SELECT unne
 """
 _DAMAGED_COHORTS = """
 UPDATE cohorts SET damage = 'a part of it was missing from the backup'
-WHERE state = 'ready' AND id IN (SELECT unnest(%s::text[]))
+WHERE state = 'ready' AND ARRAY(SELECT json_array_elements(facts -> 'earlier') ->> 0) || id && %s::text[]
 """
 _GIVEN_UP = """
 SELECT job_id, tile, job_id || segments.attempt || '/' || coalesce(pack, digest)
@@ -109,7 +110,7 @@ class Dump:
     migrations: list[str]
     files: list[Path]  # in the order in which to load them
     digests: dict[str, str]  # by file name, of the rows as they came from the server
-    cohorts: list[tuple[str, str]]  # ID, and the digest of its index
+    cohorts: list[tuple[str, str, int]]  # ID, the digest of its index, and the samples that it shares
     tiles: list[tuple[str, str]]  # table's name and digest, for every one that can be read or is under way
     counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
     history: list[str]  # the snapshots that this ledger wrote or descends from, oldest first
@@ -165,7 +166,7 @@ def write(config: Config, folder: Path) -> Dump:
         )
 
 
-def stored(config: Config) -> tuple[list[tuple[str, str]], list[tuple[str, str]]]:
+def stored(config: Config) -> tuple[list[tuple[str, str, int]], list[tuple[str, str]]]:
     """The cohorts and the tiles that were confirmed as stored and are still wanted, as `Dump` lists them."""
     with current_connection(config, _STORED_DEADLINE_S) as connection:
         return connection.execute(_COHORTS).fetchall(), connection.execute(_TILES).fetchall()

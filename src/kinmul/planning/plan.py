@@ -49,6 +49,10 @@ class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
     missing: int = 0  # calls
     earlier: tuple[Version, ...] | msgspec.UnsetType = msgspec.UNSET  # oldest first, if it has grown
 
+    @property
+    def first_version(self) -> str:
+        return self.earlier[0].id if self.earlier else self.id
+
     def stored_under(self, chunk: int) -> str:
         """The cohort under whose prefix the store has this chunk: the first version in which it was full."""
         earlier, end = self.earlier or (), (chunk + 1) * chunk_rows(self.markers)

@@ -20,6 +20,11 @@ def of_samples(labels: models.Labels) -> dict[str, str]:
     return {"samples": of_ids(labels.samples, labels.families)} | pedigree
 
 
+def of_batch(chunks: list[str], labels: dict[str, str]) -> str:
+    """Of an appended upload, from the digests of its chunks and labels. Its sender can compute it too."""
+    return digest(" ".join([*chunks, labels["samples"], labels.get("pedigree", "")]).encode())
+
+
 def of_markers(markers: models.Markers, as_json: bytes | None = None) -> dict[str, str]:
     if markers == models.Markers():
         return {}

@@ -5,17 +5,18 @@ repeated safely, except that a repeated delete answers not-found and a repeated 
 An error is a `Problem`, with the status that `STATUS` gives for its reason.
 
     POST   /v1/uploads                    NewUpload    -> Upload       the same key resumes it
+    GET    /v1/uploads/{id}/seam                       -> Seam         with which an appended batch begins
     POST   /v1/uploads/{id}/urls          UploadChunks -> Urls         where to PUT each chunk
     POST   /v1/uploads/{id}/arrived       Arrived      -> 204          optional; confirms those chunks now
     POST   /v1/uploads/{id}/derive?receipts= Derivation -> DerivedChunks made by workers from its parent
     POST   /v1/uploads/{id}/complete      Completion   -> CohortInfo   the cohort has the upload's ID
     GET    /v1/cohorts                                 -> [CohortInfo] yours and the shared ones
     GET    /v1/cohorts/{id or name}                    -> CohortInfo
-    GET    /v1/cohorts/{id or name}/labels             -> Labels
+    GET    /v1/cohorts/{id or name}/labels?omit_ids=   -> Labels
     POST   /v1/cohorts/{id or name}/counts CountRequest -> Counts      of each marker's calls
     POST   /v1/cohorts/{id or name}/tallies TallyRequest -> Tallies    of each sample's calls
     PATCH  /v1/cohorts/{id or name}       CohortChange -> CohortInfo
-    DELETE /v1/cohorts/{id}                            -> 204
+    DELETE /v1/cohorts/{id}?all_versions=              -> 204
     POST   /v1/plans                      Submission   -> DryRun       accepts nothing
     POST   /v1/jobs                       Submission   -> JobInfo      the same key gives the same job
     GET    /v1/jobs?state=&search=&limit=&before=      -> [JobInfo]    newest first; `before` is a job's ID
@@ -164,6 +165,7 @@ class NewUpload(RequestBody):
     markers: Count
     first_chunk: Digest | None = None  # to learn whether you have stored some of these chunks before
     parent: Name | None = None  # a stored cohort from which workers are to derive the chunks
+    append_to: Name | None = None  # a cohort of yours, whose newest version these samples are to follow
 
 
 class Markers(RequestBody):
@@ -204,6 +206,7 @@ class Labels(RequestBody):
 
 
 NAME_GIVEN_SINCE = "was given to another cohort meanwhile"  # by which the client knows that refusal
+SEND_AGAIN = "send them again"  # likewise, of chunks
 
 
 class Completion(RequestBody):
@@ -214,6 +217,9 @@ class Completion(RequestBody):
     earlier: Name | None = None  # a cohort of your own, from which to copy the chunks that you did not send
     # From the answer to `POST /uploads`, by default the first. It is refused if the name was given since.
     namings: Annotated[int, Field(ge=0, lt=2**63)] | None = None
+    # For an appended batch. It is off since a repeated ID is usually a batch sent twice. Use it for
+    # deliberate replicates; no gain was measured. See journal/cohorts-that-grow.md.
+    allow_duplicate_ids: bool = False
 
 
 class CohortInfo(ResponseBody):
@@ -234,6 +240,11 @@ class CohortInfo(ResponseBody):
     label_digests: dict[str, str] = {}  # as `protocol/label_digests.py` defines them
     parent: str | None = None  # the cohort that it was derived from
     borrowed_from: str | None = None  # its original, if that is another user's; it goes with that share
+    version: int = 1  # each appended batch makes a new one, whose `size_bytes` are only those that it adds
+    first_version: str = ""  # its ID
+    previous_version: str | None = None
+    new_from: int = 0  # the first sample of the latest batch
+    batch_digest: str | None = None  # as `protocol/label_digests.py` defines it
 
 
 class CohortChange(RequestBody):
@@ -262,6 +273,12 @@ class Upload(ResponseBody):
     cohort: CohortInfo | None = None  # set if this upload was completed already
     earlier: EarlierCohort | None = None
     namings: int | None = None  # grows whenever you give a cohort a name; pass it on to the completion
+
+
+class Seam(ResponseBody):
+    """The samples of a cohort's last chunk, unless that is full. A batch's chunks are cut after these."""
+
+    packed: str  # in base64
 
 
 class Chunks(RequestBody):

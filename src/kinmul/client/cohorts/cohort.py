@@ -22,8 +22,9 @@ TRIES = 20
 class Cohort:
     """A matrix of samples by markers that is stored in the service. `client.upload` makes one."""
 
-    def __init__(self, service: ServiceConnection, info: models.CohortInfo) -> None:
+    def __init__(self, service: ServiceConnection, info: models.CohortInfo, *, by_name: bool = False) -> None:
         self._service = service
+        self._by_name = by_name
         self.info = info
 
     def __repr__(self) -> str:
@@ -101,12 +102,17 @@ class Cohort:
         """Names the cohort. If another of your cohorts has this name, it loses it."""
         self._change(name=name)
 
-    def delete(self) -> None:
+    def delete(self, *, all_versions: bool | None = None) -> None:
         """Deletes the genotypes from the service. Jobs that were already accepted still finish.
 
         Cohorts that were filtered from it go too, except those of your own that have ever had a name.
+
+        Args:
+            all_versions: Of a cohort that has grown, deletes all versions that have no other name, and not
+                just this one. That is the default if `client.cohort` has found it by its name.
         """
-        self._service.delete(f"/cohorts/{self.id}")
+        everything = self._by_name if all_versions is None else all_versions
+        self._service.delete(f"/cohorts/{self.id}", all_versions=everything or None)
 
     def _change_share(self, method: str, recipient: str) -> None:
         self._service.change(method, path_of(f"shares/{self.id}", recipient))

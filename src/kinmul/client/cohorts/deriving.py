@@ -9,7 +9,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from kinmul.client.cohorts.upload import CONFIRMED_BYTES_S, abandon, has_labels, labels_of, with_labels
+from kinmul.client.cohorts.upload import (
+    CONFIRMED_BYTES_S,
+    abandon,
+    has_labels,
+    has_markers,
+    labels_of,
+    with_labels,
+)
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
@@ -59,16 +66,21 @@ class _Counted:
         )
 
 
-def fetch_labels(service: ServiceConnection, cohort: models.CohortInfo) -> models.Labels:
+def fetch_labels(
+    service: ServiceConnection, cohort: models.CohortInfo, *, omit_ids: bool = False
+) -> models.Labels:
+    path, query = f"/cohorts/{cohort.id}/labels", {"omit_ids": omit_ids or None}
     for _ in range(TRIES):
-        labels = service.call(models.Labels, "GET", f"/cohorts/{cohort.id}/labels", work_s=1)
-        if has_labels(cohort, labels):
+        labels = service.call(models.Labels, "GET", path, query=query, work_s=1)
+        if has_markers(cohort, labels) if omit_ids else has_labels(cohort, labels):
             return labels
     raise Corrupt(f"the labels of cohort {cohort.id} are not those that were uploaded; {FAULTY_COORDINATOR}")
 
 
-def open_stored(service: ServiceConnection, cohort: models.CohortInfo, missing: Missing) -> StoredSource:
-    labels = fetch_labels(service, cohort)
+def open_stored(
+    service: ServiceConnection, cohort: models.CohortInfo, missing: Missing, *, omit_ids: bool = False
+) -> StoredSource:
+    labels = fetch_labels(service, cohort, omit_ids=omit_ids)
     earlier = (Step(**dict(step)) for step in labels.steps)
     stored = Step("stored", f"{cohort.id} (BLAKE3 {cohort.digest})", cohort.samples, cohort.markers, {})
     return StoredSource.of(

@@ -8,7 +8,7 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -40,13 +40,20 @@ def upload(
     # Made first, so that a bad name or too many labels are refused before any chunk is sent.
     completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
     label_limits.refuse_too_large(completion.labels)
-    with _key(source, completion) as key:
-        cohort = _Upload(service, source, key).run(completion, progress)
+    is_long = chunks.chunk_count(source.samples, source.markers) >= WORTH_RESUMING
+    with remembered_key(source, completion) if is_long else nullcontext(uuid.uuid4().hex) as key:
+        first = chunks.digest(source.packed(*next(source.spans())).ravel().data)
+        request = models.NewUpload(key=key, samples=source.samples, markers=source.markers, first_chunk=first)
+        cohort = Uploader(service, source, request).run(completion, progress)
     return with_labels(service, cohort, completion.labels, is_own=True)
 
 
 def has_labels(cohort: models.CohortInfo, labels: models.Labels) -> bool:
     return cohort.label_digests == label_digests.of_labels(labels)
+
+
+def has_markers(cohort: models.CohortInfo, labels: models.Labels) -> bool:
+    return cohort.label_digests.get("markers") == label_digests.of_markers(labels.markers).get("markers")
 
 
 def with_labels(
@@ -99,27 +106,23 @@ class _Arrivals:
             )
 
 
-class _Upload:
-    def __init__(self, service: ServiceConnection, source: Source, key: str) -> None:
-        self._service, self._source = service, source
+class Uploader:
+    def __init__(self, service: ServiceConnection, source: Source, request: models.NewUpload) -> None:
+        self._service, self._source, self._request = service, source, request
         self._spans = list(source.spans())
-        first = chunks.digest(self._packed(0))
-        self._request = models.NewUpload(
-            key=key, samples=source.samples, markers=source.markers, first_chunk=first
-        )
-        self._digests = [""] * len(self._spans)
+        self.digests = [""] * len(self._spans)
         self._compresses = True  # until a chunk turns out not to be worth it
 
     def run(self, completion: models.Completion, progress: Progress | None) -> models.CohortInfo:
         """Starts afresh if an earlier, interrupted run has completed this upload with other genotypes."""
         if not (upload := self._begin_or_resume()).cohort:
-            cohort = self._finish(upload, completion, progress)
-            if cohort.digest == chunks.cohort_digest(cohort.samples, cohort.markers, self._digests):
+            cohort = self.finish(upload, completion, progress)
+            if cohort.digest == chunks.cohort_digest(cohort.samples, cohort.markers, self.digests):
                 return cohort
         self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
-        return self._finish(self._begin_or_resume(), completion, progress)
+        return self.finish(self._begin_or_resume(), completion, progress)
 
-    def _finish(
+    def finish(
         self, upload: models.Upload, completion: models.Completion, progress: Progress | None
     ) -> models.CohortInfo:
         try:
@@ -146,7 +149,7 @@ class _Upload:
         ) as arrivals:
 
             def send(number: int) -> None:
-                self._digests[number] = digest = chunks.digest(packed := self._packed(number))
+                self.digests[number] = digest = chunks.digest(packed := self._packed(number))
                 if number not in staged and digest not in stored:
                     self._put(sender, number, packed)
                 elif number not in staged and upload.chunks > 1:
@@ -159,7 +162,7 @@ class _Upload:
         sender = Sender(self._service, upload)
 
         def send(number: int) -> None:
-            self._digests[number] = chunks.digest(packed := self._packed(number))
+            self.digests[number] = chunks.digest(packed := self._packed(number))
             self._put(sender, number, packed)
 
         with closing(sender):
@@ -171,7 +174,7 @@ class _Upload:
             least_saving = SAVING_ON_SLOW_LINKS if sender.is_slow else chunks.WORTHWHILE_SAVING
             data = chunks.compress(packed, self._source.markers, least_saving)
             self._compresses = data is not packed
-        sender.put(number, data, self._digests[number])
+        sender.put(number, data, self.digests[number])
 
     def _for_each(
         self,
@@ -222,7 +225,7 @@ class _Upload:
         suspects = [some for some in (upload.staged, everything) if some]
         earlier, seen = upload.earlier and upload.earlier.id, upload
         while True:
-            fields = {"digests": self._digests, "earlier": earlier, "namings": seen.namings}
+            fields = {"digests": self.digests, "earlier": earlier, "namings": seen.namings}
             body = completion.model_copy(update=fields)
             try:
                 return self._service.call(
@@ -238,7 +241,7 @@ class _Upload:
                     continue
                 again = set(everything).difference(seen.staged)
                 if refusal and not again:
-                    if not suspects:
+                    if not (suspects and models.SEND_AGAIN in str(error)):
                         raise
                     again = set(suspects.pop(0))
                 self._send_again(upload, sorted(again))
@@ -267,18 +270,15 @@ def labels_of(source: Source) -> models.Labels:
 
 
 @contextmanager
-def _key(source: Source, completion: models.Completion) -> Iterator[str]:
+def remembered_key(source: Source, completion: models.Completion, append_to: str = "") -> Iterator[str]:
     """The upload's key. It is kept in a file until the upload ends, for the next try with the same source.
 
     Tries share a key only if they agree on labels, name and sharing, since either's completion may count.
     """
     key = uuid.uuid4().hex
-    if chunks.chunk_count(source.samples, source.markers) < WORTH_RESUMING:
-        yield key
-        return
     import filelock  # only here, since it slows the start of every command
 
-    described = f"{source.samples} {source.markers} {completion.model_dump_json()}"
+    described = f"{source.samples} {source.markers} {completion.model_dump_json()}{append_to}"
     fingerprint = chunks.digest(described.encode() + source.packed(0, 64).tobytes())
     path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", fingerprint).expanduser()
     lock = path.with_suffix(".lock")

@@ -194,9 +194,9 @@ class ServiceConnection:
         possible.add(url)
         return response
 
-    def delete(self, path: str) -> None:
+    def delete(self, path: str, **query: object) -> None:
         try:
-            self.call(type(None), "DELETE", path)
+            self.call(type(None), "DELETE", path, query=query)
         except RefusedOnRepeat as refusal:
             if refusal.reason != "not-found" or self._exists(path):
                 raise

@@ -1,6 +1,7 @@
 """Routes for uploads and cohorts."""
 
 import asyncio
+import base64
 import contextlib
 import time
 from collections.abc import Iterable
@@ -8,8 +9,8 @@ from collections.abc import Iterable
 from fastapi import APIRouter, Request, Response
 
 from kinmul.coordinator.api import completion
-from kinmul.coordinator.cohorts import labels
-from kinmul.coordinator.cohorts.confirming import stored_digests
+from kinmul.coordinator.cohorts import growing, joining, labels
+from kinmul.coordinator.cohorts.confirming import requests_for, stored_digests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
 from kinmul.data.chunks import (
     MAX_MARKERS,
@@ -24,8 +25,8 @@ from kinmul.gateway import signing
 from kinmul.integrity import bucket, marks
 from kinmul.ledger.records.cohorts import CohortRecord, UploadRecord
 from kinmul.ledger.records.upload_chunks import Upload
-from kinmul.protocol import models
-from kinmul.protocol.tasks import Confirm
+from kinmul.planning.plan import CohortFacts
+from kinmul.protocol import label_digests, models
 from kinmul.store import keys
 
 MAX_CHUNKS = 1 << 18  # a quarter to half a terabyte, packed
@@ -39,21 +40,37 @@ router = APIRouter(prefix="/v1", tags=["cohorts"])
 @router.post("/uploads")
 async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -> models.Upload:
     """Begins an upload, or resumes the one with this key."""
-    chunks = _chunks_of(asked)
-    size = asked.samples * row_bytes(asked.markers)
+    base = await _base_for(service, user.name, asked.append_to, asked) if asked.append_to else None
+    _refuse_too_large(asked.samples + (base.samples if base else 0), asked.markers)
+    samples = asked.samples + (growing.seam_rows(base) if base else 0)
     parent = await read_cohort(service, user.name, asked.parent) if asked.parent else None
+    new = (
+        asked.key,
+        samples,
+        asked.markers,
+        samples * row_bytes(asked.markers),
+        parent,
+        base.id if base else None,
+    )
     async with service.turns.of(user.name):
-        upload = await service.ledger.cohorts.begin(
-            user.name, asked.key, asked.samples, asked.markers, size, parent
-        )
+        upload = await service.ledger.cohorts.begin(user.name, *new)
+        if _first_version(upload.base) != _first_version(base):
+            raise Refused(
+                "bad-input",
+                f"the key {asked.key!r} belongs to an upload to another cohort; choose another key",
+            )
+        if upload.state == "staging" and upload.base != base:  # it was cut to follow another version
+            await service.ledger.cohorts.delete(user.name, upload.id, only_unfinished=True)
+            upload = await service.ledger.cohorts.begin(user.name, *new)
     if upload.parent != (parent.facts.id if parent else None):
         raise Refused(
             "bad-input", f"the key {asked.key!r} belongs to an upload with another parent; choose another key"
         )
-    if (upload.samples, upload.markers) != (asked.samples, asked.markers):
+    chunks = chunk_count(upload.samples, upload.markers)
+    if (_added(upload), upload.markers) != (asked.samples, asked.markers):
         raise Refused(
             "bad-input",
-            f"the key {asked.key!r} belongs to an upload of {upload.samples:,} x {upload.markers:,}, not "
+            f"the key {asked.key!r} belongs to an upload of {_added(upload):,} x {upload.markers:,}, not "
             f"{asked.samples:,} x {asked.markers:,}; choose another key",
         )
     if upload.state == "ready":
@@ -62,6 +79,15 @@ async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -
     staged = [] if upload.fresh else await _arrived(service, upload)
     earlier = await _earlier(service, user.name, asked.first_chunk) if asked.first_chunk else None
     return models.Upload(id=upload.id, chunks=chunks, staged=staged, earlier=earlier, namings=upload.namings)
+
+
+@router.get("/uploads/{upload_id}/seam")
+async def get_seam(upload_id: Reference, user: Caller, service: Served) -> models.Seam:
+    """Returns the packed rows that go before those of an appended batch, in its chunk 0."""
+    if not (base := (await find_upload(service, user.name, upload_id)).base):
+        return models.Seam(packed="")
+    await service.ledger.cohorts.record_read(user.name, base.id)
+    return models.Seam(packed=base64.b64encode(await growing.read_seam(service.store, base)).decode())
 
 
 @router.post("/uploads/{upload_id}/urls")
@@ -105,7 +131,7 @@ async def confirm_arrived(upload_id: Reference, asked: models.Arrived, user: Cal
         earlier = await _own(service, user.name, asked.earlier)
         noted = await service.ledger.upload_chunks.noted(upload.id, list(digests))
         uncounted = [(each.chunk, each.digest) for each in noted if each.missing is None]
-        requests = [Confirm(upload.id, upload.samples, upload.markers, *each, earlier) for each in uncounted]
+        requests = requests_for(upload.id, upload.samples, upload.markers, uncounted, earlier)
         await service.runner.confirmer.confirm_chunks(user.name, requests)
 
 
@@ -115,16 +141,21 @@ async def complete_upload(
 ) -> models.CohortInfo:
     """Completes an upload. The store must have a chunk with each of these digests."""
     upload, body = await find_upload(service, user.name, upload_id), await request.body()
-    shape = upload.samples, upload.markers
-    asked = await service.offload.run(user.name, len(body), completion.read, body, *shape, user.name)
+    shape, seam_rows = (upload.samples, upload.markers), upload.samples - _added(upload)
+    asked = await service.offload.run(
+        user.name, len(body), completion.read, body, *shape, user.name, seam_rows
+    )
     if asked.shared:
         refuse_sharing(upload.borrowed_from)
+    if upload.base and (asked.name or asked.shared):
+        raise Refused("bad-input", "a batch gets its cohort's name and shares; leave out name and shared")
     digests = dict(enumerate(asked.digests))
     if upload.state == "staging" and await _reserve(service, user.name, upload, digests):
         cohort = await _confirm(service, user.name, upload, asked)
     else:
         cohort = await find_cohort(service, user.name, upload.id)
-    if cohort.facts.digest != cohort_digest(upload.samples, upload.markers, asked.digests):
+    sent = _batch_digest(asked) if upload.base else cohort_digest(*shape, asked.digests)
+    if (cohort.batch_digest or cohort.facts.digest) != sent:
         raise Refused("bad-input", "this upload was completed with other genotypes; choose another key")
     return _info(cohort)
 
@@ -148,11 +179,12 @@ async def get_cohort(reference: Reference, user: Caller, service: Served) -> mod
 
 
 @router.get("/cohorts/{reference}/labels", response_model=models.Labels)
-async def get_labels(reference: Reference, user: Caller, service: Served) -> Response:
+async def get_labels(reference: Reference, user: Caller, service: Served, omit_ids: bool = False) -> Response:
+    """With `omit_ids`, all that is listed for each sample is left out."""
     cohort = await find_cohort(service, user.name, reference)
     if packed := await service.ledger.cohorts.labels(user.name, cohort.facts.id):
         size = labels.json_bytes(packed.sample_labels, packed.marker_labels)
-        body = await service.offload.run(user.name, size, labels.as_json, packed)
+        body = await service.offload.run(user.name, size, labels.as_json, packed, omit_ids)
         return Response(body, media_type="application/json")
     raise not_found("cohort", reference)
 
@@ -173,12 +205,15 @@ async def change_cohort(
 
 
 @router.delete("/cohorts/{reference}", status_code=204)
-async def delete_cohort(reference: Reference, user: Caller, service: Served) -> None:
+async def delete_cohort(
+    reference: Reference, user: Caller, service: Served, all_versions: bool = False
+) -> None:
     """Deletes one of your own cohorts, or an unfinished upload. Jobs already accepted still finish.
 
     It takes no name, because a repeated request could then delete another cohort that has the name now.
     Tables that were computed from it are archived first, and its genotypes stay until they are. Cohorts that
-    were derived from it go with it, except those of your own that have ever had a name.
+    were derived from it go with it, except those of your own that have ever had a name. Of a cohort that
+    has grown it deletes one version, or with `all_versions` all that have no other name.
     """
     deadline = time.monotonic() + ARCHIVE_FIRST_S
     while (tables := await service.ledger.archive.depending_on(user.name, reference)) and (
@@ -186,7 +221,7 @@ async def delete_cohort(reference: Reference, user: Caller, service: Served) -> 
     ):
         service.runner.archiver.hurry(tables)
         await asyncio.sleep(0.1)
-    if not await service.ledger.cohorts.delete(user.name, reference):
+    if not await service.ledger.cohorts.delete(user.name, reference, all_versions=all_versions):
         raise not_found("cohort", reference)
 
 
@@ -199,20 +234,63 @@ def refuse_sharing(borrowed_from: str | None) -> None:
         )
 
 
-def _chunks_of(asked: models.NewUpload) -> int:
-    if asked.markers > MAX_MARKERS:
+async def _base_for(service: Service, user: str, reference: str, asked: models.NewUpload) -> CohortFacts:
+    """The version that a batch is to follow."""
+    cohort = await find_cohort(service, user, reference)
+    if cohort.user != user or cohort.borrowed_from:
+        raise Refused("not-found", f"cohort {reference!r} is another user's data, so you cannot append to it")
+    if asked.parent:
+        raise Refused("bad-input", "a batch cannot be derived; leave out parent or append_to")
+    if asked.markers != cohort.facts.markers:
         raise Refused(
             "bad-input",
-            f"with {asked.markers:,} markers an entry could overflow the table's int32; the limit is "
+            f"cohort {reference!r} has {cohort.facts.markers:,} markers and the batch has {asked.markers:,}; "
+            "both need the same markers in the same order",
+        )
+    if not (newest := await service.ledger.cohorts.newest_version(user, cohort.facts.id)):
+        raise not_found("cohort", reference)
+    if newest.facts != cohort.facts and (name := (await find_cohort(service, user, cohort.facts.id)).name):
+        raise Refused(
+            "bad-input",
+            f"{name!r} is an earlier version of cohort {newest.name or newest.facts.id!r}; append to that, "
+            "or delete the later versions by their IDs",
+        )
+    if len(newest.facts.earlier or ()) >= growing.MOST_BATCHES:
+        raise Refused(
+            "no-room",
+            f"cohort {reference!r} has had {growing.MOST_BATCHES:,} batches, which is the limit; append to a "
+            "copy, which `kinmul cohorts filter --name` makes",
+        )
+    service.offload.prepare(10 * newest.facts.samples, joining.join)
+    return newest.facts
+
+
+def _first_version(cohort: CohortFacts | None) -> str | None:
+    return cohort.first_version if cohort else None
+
+
+def _added(upload: UploadRecord) -> int:
+    """The samples that it brings."""
+    return upload.samples - (growing.seam_rows(upload.base) if upload.base else 0)
+
+
+def _batch_digest(asked: completion.CheckedCompletion) -> str:
+    return label_digests.of_batch(asked.digests, asked.labels.label_digests)
+
+
+def _refuse_too_large(samples: int, markers: int) -> None:
+    if markers > MAX_MARKERS:
+        raise Refused(
+            "bad-input",
+            f"with {markers:,} markers an entry could overflow the table's int32; the limit is "
             f"{MAX_MARKERS:,}, so split the markers and add the tables",
         )
-    chunks = chunk_count(asked.samples, asked.markers)
+    chunks = chunk_count(samples, markers)
     if chunks > MAX_CHUNKS:
         raise Refused(
             "bad-input",
             f"the cohort makes {chunks:,} chunks and the limit is {MAX_CHUNKS:,}; split its samples",
         )
-    return chunks
 
 
 def _require_chunks(upload: UploadRecord, numbers: Iterable[int]) -> None:
@@ -242,13 +320,13 @@ async def _earlier(service: Service, user: str, first_chunk: str) -> models.Earl
     return None
 
 
-async def _own(service: Service, user: str, cohort_id: str | None) -> str:
-    """The ID if that cohort is this user's own, and otherwise an empty string.
+async def _own(service: Service, user: str, cohort_id: str | None) -> CohortFacts | None:
+    """That cohort, if it is this user's own.
 
     Chunks that came from another user's cohort must not be copied into one that would outlast the share.
     """
     cohort = (await service.ledger.cohorts.find(user, cohort_id)).get(cohort_id) if cohort_id else None
-    return cohort.facts.id if cohort and cohort.user == user and not cohort.borrowed_from else ""
+    return cohort.facts if cohort and cohort.user == user and not cohort.borrowed_from else None
 
 
 async def _reserve(service: Service, user: str, upload: UploadRecord, digests: dict[int, str]) -> bool:
@@ -282,6 +360,8 @@ async def _confirm(
         if completed := (await service.ledger.cohorts.find(user, upload.id)).get(upload.id):
             return completed
         raise
+    if upload.base:
+        return await _append(service, user, upload.base, facts, asked)
     await marks.mark(service.ledger.marks, service.store)
     described = asked.labels, asked.name, asked.shared, asked.digests[0], asked.source
     # Resuming must not renew the default: that request may have arrived late too.
@@ -294,6 +374,33 @@ async def _confirm(
         "bad-input",
         f"the name {asked.name!r} {models.NAME_GIVEN_SINCE}; to take it all the same, upload again, or "
         "resume this upload and complete it with the `namings` of that answer",
+    )
+
+
+async def _append(
+    service: Service, user: str, base: CohortFacts, upload: CohortFacts, asked: completion.CheckedCompletion
+) -> CohortRecord:
+    """Makes the new version from its base and a confirmed upload."""
+    cohorts, added = service.ledger.cohorts, upload.samples - growing.seam_rows(base)
+    if of_base := await cohorts.labels(user, base.id):
+        size = labels.json_bytes(
+            of_base.sample_labels, asked.labels.sample_labels, asked.labels.marker_labels
+        )
+        joined = await service.offload.run(
+            user, size, joining.join, base, of_base, added, asked.labels, asked.allow_duplicate_ids
+        )
+        facts = await growing.grow(service.store, base, upload, asked.digests)
+        await marks.mark(service.ledger.marks, service.store)
+        first_chunk = asked.digests[0] if facts.stored_under(0) == facts.id else None
+        if cohort := await cohorts.append(user, base.id, facts, joined, _batch_digest(asked), first_chunk):
+            return cohort
+    await cohorts.delete(user, upload.id, only_unfinished=True)
+    if completed := (await cohorts.find(user, upload.id)).get(upload.id):  # by a copy of this request
+        return completed
+    raise Refused(
+        "not-found",
+        f"upload {upload.id} was dropped, since {base.id} is no longer its cohort's newest version; begin "
+        "it again, with the same key",
     )
 
 
@@ -337,4 +444,9 @@ def _info(cohort: CohortRecord) -> models.CohortInfo:
         borrowed_from=cohort.borrowed_from,
         has_marker_labels="markers" in cohort.label_digests,
         label_digests=cohort.label_digests,
+        version=1 + len(facts.earlier or ()),
+        first_version=facts.first_version,
+        previous_version=facts.earlier[-1].id if facts.earlier else None,
+        new_from=facts.earlier[-1].samples if facts.earlier else 0,
+        batch_digest=cohort.batch_digest,
     )

@@ -25,6 +25,7 @@ class CheckedCompletion:
     earlier: str | None
     source: str | None
     namings: int | None
+    allow_duplicate_ids: bool = False
 
 
 # These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
@@ -54,9 +55,11 @@ class _Outline(msgspec.Struct, forbid_unknown_fields=True):
     shared: bool = False
     earlier: str | None = None
     namings: int | None = None
+    allow_duplicate_ids: bool = False
 
 
-def read(body: bytes, samples: int, markers: int, user: str = "") -> CheckedCompletion:
+def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int = 0) -> CheckedCompletion:
+    """The labels leave out the first `seam_rows` samples."""
     try:
         outline = msgspec.json.decode(body, type=_Outline)
         asked, listed = models.Completion.model_validate(_fields(outline)), bytes(outline.labels.markers)
@@ -71,11 +74,18 @@ def read(body: bytes, samples: int, markers: int, user: str = "") -> CheckedComp
             "bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests were sent"
         )
     packed, source = (
-        labels.pack(asked.labels, samples, markers, packed_markers),
+        labels.pack(asked.labels, samples - seam_rows, markers, packed_markers),
         _source(asked.labels.sources),
     )
     return CheckedCompletion(
-        asked.digests, packed, asked.name, asked.shared, asked.earlier, source, asked.namings
+        asked.digests,
+        packed,
+        asked.name,
+        asked.shared,
+        asked.earlier,
+        source,
+        asked.namings,
+        asked.allow_duplicate_ids,
     )
 
 

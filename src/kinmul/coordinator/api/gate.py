@@ -49,7 +49,7 @@ _CHOICE = re.compile("POST /v1/(uploads/[^/]+/derive|cohorts/[^/]+/(counts|talli
 # The requests whose answers grow with what is stored.
 _LARGE_ANSWER = re.compile(
     "GET /metrics|GET /v1/(audit|cohorts|groups|jobs|queue|shared-jobs|workers)"
-    "|GET /v1/.+/(data|labels|manifest|pairs|text|timeline)|POST /v1/.+/(above|bundle-urls|tiles|urls)"
+    "|GET /v1/.+/(data|labels|manifest|pairs|seam|text|timeline)|POST /v1/.+/(above|bundle-urls|tiles|urls)"
 )
 # The requests that confirm nothing. The answer to any other waits until its loss would be noticed.
 _UNMARKED = re.compile(

@@ -29,6 +29,7 @@ from kinmul.ledger.records.upload_chunks import CountedChunk
 from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.sessions import Pool
+from kinmul.protocol.models import SEND_AGAIN
 from kinmul.protocol.tasks import Adopt, Confirm, Confirmed
 from kinmul.store import keys
 from kinmul.store.client import Store
@@ -76,11 +77,11 @@ class Confirmer:
         markers: int,
         digests: list[str],
         user: str = "",
-        earlier: str = "",
+        earlier: CohortFacts | None = None,
         noted: Sequence[CountedChunk] = (),
     ) -> CohortFacts:
         """Stores the cohort's index, and confirms every chunk that has not been confirmed on its arrival."""
-        requests = [Confirm(cohort_id, samples, markers, *each, earlier) for each in enumerate(digests)]
+        requests = requests_for(cohort_id, samples, markers, enumerate(digests), earlier)
         index = chunks.write_index(samples, markers, digests)
         digest = chunks.cohort_digest(samples, markers, digests)  # not from that buffer, which it is to test
         storing = asyncio.create_task(
@@ -95,7 +96,7 @@ class Confirmer:
                 named = "; ".join(f"chunk {number} {why}" for number, why in bad[:5])
                 raise Refused(
                     "bad-input",
-                    f"at least {len(bad)} of {len(digests)} chunks are bad ({named}); send them again",
+                    f"at least {len(bad)} of {len(digests)} chunks are bad ({named}); {SEND_AGAIN}",
                 )
             self._adoptions.add(
                 task := asyncio.create_task(self._adopt(Adopt(cohort_id, index, len(digests))))
@@ -273,6 +274,20 @@ class Confirmer:
 
     def _is_live(self, name: str) -> bool:
         return name in self._pool.sessions and self._pool.sessions[name].live
+
+
+def requests_for(
+    cohort_id: str,
+    samples: int,
+    markers: int,
+    digests: Iterable[tuple[int, str]],
+    earlier: CohortFacts | None,
+) -> list[Confirm]:
+    """`digests` has each chunk's number too. Those that were not sent are copied from `earlier`."""
+    return [
+        Confirm(cohort_id, samples, markers, number, digest, earlier.stored_under(number) if earlier else "")
+        for number, digest in digests
+    ]
 
 
 async def stored_digests(store: Store, cohort_id: str) -> set[str | None]:

@@ -92,9 +92,10 @@ def json_bytes(*compressed: bytes) -> int:
     return sum(len(zlib.decompressobj().decompress(each, INLINE_BYTES + 1)) for each in compressed)
 
 
-def as_json(packed: PackedLabels) -> bytes:
+def as_json(packed: PackedLabels, omit_ids: bool = False) -> bytes:
     """Joins the two parts as text, so that no ID becomes an object."""
     fields = msgspec.json.decode(zlib.decompress(packed.sample_labels), type=dict[str, msgspec.Raw])
+    fields = {name: value for name, value in fields.items() if name in _NOTES or not omit_ids}
     markers = msgspec.Raw(zlib.decompress(packed.marker_labels))
     blank = models.Labels().model_dump()  # for the fields that the first versions did not store
     return msgspec.json.encode(blank | fields | {"markers": markers})

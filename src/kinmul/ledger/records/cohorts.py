@@ -9,7 +9,14 @@ from kinmul.config import PolicySettings
 from kinmul.data.endings import named_like_files
 from kinmul.errors import Refused
 from kinmul.ledger.access.audit import LOG, log_read
-from kinmul.ledger.access.sharing import is_shared, newest_shared, record_names, shared_with
+from kinmul.ledger.access.sharing import (
+    IN_TURN,
+    is_shared,
+    newest_shared,
+    record_names,
+    shared_with,
+    versions_of,
+)
 from kinmul.ledger.database import PLAN_AFRESH, Database, as_json
 from kinmul.ledger.records.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
 from kinmul.ledger.records.room import CAPACITY, FREE, RESERVING, UPLOAD_FITS, store_full
@@ -39,6 +46,7 @@ class UploadRecord(msgspec.Struct, frozen=True):
     fresh: bool = False  # made by this very call
     namings_seen: int = 0  # how often the user had given a name when it first began
     namings: int = 0  # and by now
+    base: CohortFacts | None = None  # that it is appended to. Its `samples` then begin with that one's seam
 
 
 class CohortRecord(msgspec.Struct, frozen=True):
@@ -54,6 +62,7 @@ class CohortRecord(msgspec.Struct, frozen=True):
     shared_with: list[str]
     parent: str | None  # the cohort that it was derived from
     borrowed_from: str | None  # another user's that it descends from
+    batch_digest: str | None = None
 
 
 def readable_by(user: str) -> str:
@@ -62,9 +71,10 @@ def readable_by(user: str) -> str:
 
 
 _RECORD = f"""facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at,
-    revision, source, parent, borrowed_from, {shared_with("id")}"""
+    revision, source, parent, borrowed_from, batch_digest, {shared_with("id")}"""
 _NAMINGS = "(SELECT namings FROM users WHERE name = %(user)s)"
-_UPLOAD = f"id, state, samples, markers, parent, borrowed_from, namings_seen, {_NAMINGS} AS namings"
+_UPLOAD = f"""id, state, samples - shared_samples AS samples, markers, parent, borrowed_from, namings_seen,
+    {_NAMINGS} AS namings, (SELECT facts FROM cohorts b WHERE b.id = cohorts.base) AS base"""
 # What was derived from another user's cohort is hidden from the moment that the original is.
 _NOT_WITHDRAWN = f"""(borrowed_from IS NULL OR EXISTS (
     SELECT FROM cohorts original WHERE original.id = cohorts.borrowed_from AND {readable_by("%(user)s")}
@@ -82,9 +92,9 @@ _BEGIN = f"""
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
 WITH made AS (
     INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
-        namings_seen)
+        namings_seen, base)
     SELECT {_NEW_ID}, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s,
-        {_NAMINGS}
+        {_NAMINGS}, %(base)s
     WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING
     RETURNING {_UPLOAD}
 )
@@ -150,6 +160,60 @@ DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {IS_STAGING};
 SELECT {_RECORD} FROM cohorts WHERE {OWN} AND state = 'ready'
 """
 
+
+def _ready_versions(cohort: str) -> str:
+    """A query for the versions of one of the user's cohorts. Each is based on all that have fewer samples."""
+    return f"""SELECT id, name, samples FROM (
+            SELECT * FROM cohorts WHERE id = ANY ({versions_of(cohort)}) OFFSET 0) AS versions
+        WHERE state = 'ready' AND user_name = %(user)s"""
+
+
+def _newest(cohort: str) -> str:
+    return f"(SELECT id FROM ({_ready_versions(cohort)}) AS ready ORDER BY samples DESC LIMIT 1)"
+
+
+# An upload whose base is no longer the newest version is dropped. Whoever deletes the base waits for its row,
+# so the collector sees the new version before the base's end. Shares pass on, so it takes turns with those.
+_OF_BASE = "FROM cohorts b WHERE b.id = %(base)s"
+_APPENDED = f"""state = 'ready', facts = %(facts)s, batch_digest = %(batch)s,
+    (shared, source, lineage, first_chunk) = (
+        SELECT b.shared, b.source, coalesce(b.lineage, b.id), coalesce(%(first_chunk)s, b.first_chunk)
+        {_OF_BASE}),
+    samples = %(total)s, shared_samples = %(total)s - samples,
+    label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
+    chunk_bytes = size_bytes, size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
+# By this very transaction, so that a late copy of the call moves no name.
+_JUST_GROWN = f"""EXISTS (
+    SELECT FROM cohorts WHERE {OWN} AND state = 'ready' AND xmin = pg_current_xact_id()::xid)"""
+_APPEND = f"""
+{IN_TURN}
+{ONE_AT_A_TIME}
+SELECT FROM cohorts WHERE id IN (%(id)s, %(base)s) ORDER BY id FOR NO KEY UPDATE;
+UPDATE cohorts SET state = 'deleted', key = NULL
+WHERE {OWN} AND state = 'staging' AND base IS DISTINCT FROM {_newest("%(base)s")};
+WITH grown AS (
+    UPDATE cohorts SET {_APPENDED} WHERE {OWN} AND state = 'staging' AND base = %(base)s AND {WITHIN_QUOTA}
+    RETURNING id, shared, touched_at
+), passed_on AS (
+    INSERT INTO shares SELECT id, recipient, owner, kind, touched_at FROM grown, shares
+    WHERE subject = %(base)s RETURNING recipient
+), named AS (
+    UPDATE users SET namings = namings + 1 WHERE name = %(user)s AND EXISTS (TABLE grown)
+) {LOG} SELECT %(user)s, action, %(id)s, %(user)s, detail FROM (
+    SELECT 'upload', NULL FROM grown UNION ALL SELECT 'share', '*' FROM grown WHERE shared
+    UNION ALL SELECT 'share', recipient FROM passed_on) AS entries (action, detail);
+WITH former AS (
+    UPDATE cohorts b SET lineage = coalesce(b.lineage, b.id), name = NULL, revision = b.revision + 1,
+        lost_name = b.lost_name OR b.name IS NOT NULL, namings_seen = {_NAMINGS},
+        key = CASE WHEN b.parent IS NULL THEN b.key END
+    FROM (SELECT name {_OF_BASE}) AS before WHERE b.id = %(base)s AND {_JUST_GROWN} RETURNING before.name
+), used AS (
+    UPDATE used_names SET naming = {_NAMINGS} WHERE user_name = %(user)s AND name = (TABLE former)
+) UPDATE cohorts SET name = former.name, namings_seen = {_NAMINGS} FROM former WHERE id = %(id)s;
+DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {IS_STAGING};
+SELECT {_RECORD} FROM cohorts WHERE {OWN} AND state = 'ready'
+"""
+
 # A filter without a name finds its earlier copy by the key, and its caller may delete that as a scratch copy.
 _CHANGED = """name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared), revision = revision + 1,
     key = CASE WHEN parent IS NULL OR %(name)s IS NULL THEN key END"""
@@ -157,8 +221,16 @@ _CHANGED = """name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, sha
 # revision voids every copy of it, and a caller who still waits asks again.
 _VOID_IF_LATE = f"""UPDATE cohorts SET revision = revision + 1, namings_seen = {_NAMINGS}
     WHERE {OWN} AND state = 'ready' AND revision = %(revision)s AND {_given_since("namings_seen")};"""
+_AT_REVISION = "state = 'ready' AND revision = coalesce(%(revision)s, revision)"
+_CLOSE_OTHER_VERSIONS = f"""WITH closed AS (
+    UPDATE cohorts SET shared = false, revision = revision + 1
+    WHERE NOT %(shared)s AND id = ANY (array_remove({versions_of("%(id)s")}, %(id)s))
+        AND (shared AND state = 'ready') IS TRUE
+        AND EXISTS (SELECT FROM cohorts WHERE {OWN} AND {_AT_REVISION})
+    RETURNING id
+) {LOG} SELECT %(user)s, 'unshare', id, %(user)s, '*' FROM closed;"""
 _CHANGE = f"""
-{_naming("state = 'ready' AND revision = coalesce(%(revision)s, revision)", _CHANGED, _VOID_IF_LATE)},
+{_naming(_AT_REVISION, _CHANGED, _VOID_IF_LATE + _CLOSE_OTHER_VERSIONS)},
 received AS ({record_names("subject = %(id)s", "changed")})
 SELECT {_RECORD} FROM changed
 """
@@ -166,11 +238,18 @@ SELECT {_RECORD} FROM changed
 # Filtering leaves copies that nobody has ever named, and whoever deletes a cohort means those too. Naming and
 # completing take the user's lock as well, so none of them gets a name between being listed and being deleted.
 # They are locked in the order of their IDs, as when a job is accepted. `garbage` deletes what other users
-# have derived.
+# have derived. A version without a name stands for the newest, which may just have taken the name from it.
 _DELETE = f"""
 {ONE_AT_A_TIME}
-WITH RECURSIVE family AS (
+WITH RECURSIVE versions AS ({_ready_versions("%(id)s")} AND %(all_versions)s
+), latest AS (
+    SELECT other.* FROM versions given, versions other
+    WHERE given.id = %(id)s AND (other.id = given.id OR given.name IS NULL)
+    ORDER BY other.samples DESC LIMIT 1
+), family AS (
     SELECT id FROM cohorts WHERE {OWN} AND (state = 'staging' OR (state = 'ready' AND NOT %(unfinished)s))
+    UNION SELECT v.id FROM versions v, latest
+    WHERE v.id = latest.id OR v.samples < latest.samples AND v.name IS NULL
     UNION SELECT child.id FROM family JOIN cohorts child ON child.parent = family.id
     WHERE child.user_name = %(user)s AND child.name IS NULL AND NOT child.lost_name
         AND child.state IN ('staging', 'ready')
@@ -201,7 +280,9 @@ UPDATE cohorts SET checked_at = now() WHERE id = ANY (ARRAY(
     SELECT id FROM cohorts
     WHERE state = 'ready' AND facts IS NOT NULL AND checked_at < now() - make_interval(secs => %(age_s)s)
     ORDER BY checked_at LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED))
-RETURNING facts
+RETURNING facts, coalesce((
+    SELECT max(samples) FROM (SELECT * FROM cohorts v WHERE v.lineage = cohorts.lineage OFFSET 0) AS other
+    WHERE state = 'ready' AND samples < cohorts.samples HAVING count(damage) = 0), 0) AS sound_samples
 """
 _SCRUBBED = """
 UPDATE cohorts SET damage = %(damage)s, checked_at = now() WHERE id = %(id)s AND state = 'ready' RETURNING 1
@@ -240,12 +321,19 @@ class Cohorts:
         self._room = room
 
     async def begin(
-        self, user: str, key: str, samples: int, markers: int, size: int, parent: CohortRecord | None = None
+        self,
+        user: str,
+        key: str,
+        samples: int,
+        markers: int,
+        size: int,
+        parent: CohortRecord | None = None,
+        base: str | None = None,
     ) -> UploadRecord:
         """The user's upload with this key, which is made if there is none."""
         quota = self._policy.quota_bytes
         values = {"user": user, "key": key, "samples": samples, "markers": markers, "size": size}
-        values |= {"quota": quota, "room": self._room, "parent": None, "borrowed_from": None}
+        values |= {"quota": quota, "room": self._room, "parent": None, "borrowed_from": None, "base": base}
         if parent:
             original = parent.borrowed_from if parent.user == user else parent.facts.id
             values |= {"parent": parent.facts.id, "borrowed_from": original}
@@ -284,22 +372,44 @@ class Cohorts:
         None also if the name has been given after the user's first `namings`. The upload then stays open,
         as it does when it is refused because the labels would exceed the quota.
         """
-        values = {
+        named = {"name": name, "shared": shared, "source": source, "namings": namings}
+        return await self._complete(_COMPLETE, user, facts, labels, named | {"first_chunk": first_chunk})
+
+    async def append(
+        self,
+        user: str,
+        base: str,
+        facts: CohortFacts,
+        labels: PackedLabels,
+        batch_digest: str,
+        first_chunk: str | None = None,
+    ) -> CohortRecord | None:
+        """As `complete`, for an upload with a base. The new version takes its name, and has its shares.
+
+        The upload is dropped if the base is no longer the newest version.
+        """
+        values = {"base": base, "total": facts.samples, "batch": batch_digest, "first_chunk": first_chunk}
+        return await self._complete(_APPEND, user, facts, labels, values)
+
+    async def newest_version(self, user: str, cohort_id: str) -> CohortRecord | None:
+        """None unless the cohort is the user's own."""
+        sql = f"SELECT {_RECORD} FROM cohorts WHERE id = {_newest('%(id)s')}"
+        return next(iter(await self._database.read(CohortRecord, sql, {"user": user, "id": cohort_id})), None)
+
+    async def _complete(
+        self, sql: str, user: str, facts: CohortFacts, labels: PackedLabels, values: dict[str, Any]
+    ) -> CohortRecord | None:
+        values = values | {
             "id": facts.id,
             "user": user,
-            "name": name,
-            "shared": shared,
             "facts": as_json(facts),
-            "first_chunk": first_chunk,
-            "source": source,
-            "namings": namings,
             "digests": as_json(labels.label_digests),
             "samples": labels.sample_labels,
             "markers": labels.marker_labels,
             "size": (size := len(labels.sample_labels) + len(labels.marker_labels)),
             "quota": (quota := self._policy.quota_bytes),
         }
-        for cohort in await self._database.read(CohortRecord, _COMPLETE, values):
+        for cohort in await self._database.read(CohortRecord, sql, values):
             return cohort
         sql = f"SELECT stored_bytes(%(user)s) AS stored WHERE {IS_STAGING} AND NOT {WITHIN_QUOTA}"
         for row in await self._database.run(sql, values):
@@ -363,15 +473,23 @@ class Cohorts:
         values = {"user": user, "id": cohort_id, "name": name, "shared": shared, "revision": revision}
         return next(iter(await self._database.read(CohortRecord, _CHANGE, values)), None)
 
-    async def delete(self, user: str, cohort_id: str, *, only_unfinished: bool = False) -> bool:
-        """Hides a cohort or an upload at once. Its chunks go when no job or unarchived table needs them."""
-        values = {"user": user, "id": cohort_id, "unfinished": only_unfinished}
+    async def delete(
+        self, user: str, cohort_id: str, *, only_unfinished: bool = False, all_versions: bool = False
+    ) -> bool:
+        """Hides a cohort or an upload at once. Its chunks go when no job, table or version needs them.
+
+        With `all_versions`, so it does with the cohort's versions that have no other name.
+        """
+        values = {"user": user, "id": cohort_id, "unfinished": only_unfinished, "all_versions": all_versions}
         return bool(await self._database.run(_DELETE, values))
 
-    async def next_to_scrub(self, age_s: float) -> CohortFacts | None:
-        """The cohort that has gone unchecked for longest, if for more than `age_s`. Nobody else gets it."""
+    async def next_to_scrub(self, age_s: float) -> tuple[CohortFacts, int] | None:
+        """The cohort that has gone unchecked for longest, if for more than `age_s`. Nobody else gets it.
+
+        Also how many of its first samples are scrubbed with an earlier version, and were sound there.
+        """
         rows = await self._database.run(_DUE, {"age_s": age_s}, confirm=False)
-        return msgspec.convert(rows[0]["facts"], CohortFacts) if rows else None
+        return (msgspec.convert(rows[0]["facts"], CohortFacts), rows[0]["sound_samples"]) if rows else None
 
     async def scrubbed(self, cohort_id: str, damage: str | None) -> bool:
         """False if the cohort was deleted meanwhile, which explains any damage."""

@@ -1,0 +1,113 @@
+"""Appends a batch of samples to a stored cohort. See journal/cohorts-that-grow.md."""
+
+import base64
+import uuid
+from collections.abc import Callable
+from contextlib import nullcontext
+from dataclasses import replace
+
+import numpy as np
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.client.cohorts.deriving import open_stored
+from kinmul.client.cohorts.upload import Uploader, has_markers, labels_of, remembered_key
+from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, path_of, validated
+from kinmul.client.transport.transfer import Progress
+from kinmul.data import chunks
+from kinmul.data.cohorts.batches import fit
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.source import Source
+from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.protocol import label_digests, models
+
+TRIES = 100  # each is lost only to another's append
+
+
+def append(
+    service: ServiceConnection,
+    reference: str,
+    source: Source,
+    reading: Reading,
+    *,
+    key: str | None,
+    progress: Progress | None,
+    note: Callable[[str], None],
+) -> models.CohortInfo:
+    """Returns the new version. If another batch is appended meanwhile, this one is sent again after it."""
+    cohort = service.call(models.CohortInfo, "GET", path_of("cohorts", reference))
+    labels = labels_of(source)
+    if not (cohort.has_marker_labels and has_markers(cohort, labels)):
+        source = fit(open_stored(service, cohort, "pairwise", omit_ids=True), source, reading)
+        labels = labels_of(source)
+    if cohort.has_marker_labels != bool(source.labels.markers):
+        labelled, bare = ("cohort", "batch") if cohort.has_marker_labels else ("batch", "cohort")
+        note(
+            f"The {labelled} has marker labels and the {bare} has none, so their columns are paired by "
+            "position. Nothing checks that they are the same markers, or that they count the same alleles."
+        )
+    completion = models.Completion(
+        digests=[],
+        labels=labels.model_copy(update={"markers": models.Markers()}),
+        allow_duplicate_ids=reading.allow_duplicate_ids,
+    )
+    first = cohort.first_version
+    with nullcontext(key) if key else remembered_key(source, completion, first) as used:
+        for _ in range(TRIES):
+            try:
+                grown, is_this_batch, was_there = _send(
+                    service, cohort.id, source, completion, used, progress
+                )
+                if is_this_batch:
+                    return grown
+                if key:
+                    raise Refused(
+                        "bad-input", f"the key {key!r} belongs to another batch; choose another key"
+                    )
+                if not was_there:
+                    raise Corrupt(
+                        f"cohort {grown.id} has another batch than was sent; delete it, {FAULTY_COORDINATOR}"
+                    )
+                used = uuid.uuid4().hex
+            except Refused as refusal:
+                if refusal.reason != "not-found":  # which says that the upload was dropped
+                    raise
+                cohort = service.call(models.CohortInfo, "GET", path_of("cohorts", reference))
+                if cohort.first_version != first:
+                    raise
+    raise Unavailable(f"others appended to cohort {reference!r} during each of {TRIES} tries")
+
+
+def _send(
+    service: ServiceConnection,
+    cohort_id: str,
+    batch: Source,
+    completion: models.Completion,
+    key: str,
+    progress: Progress | None,
+) -> tuple[models.CohortInfo, bool, bool]:
+    """The version that this key has made, whether it has this batch, and whether an earlier run made it."""
+    request = validated(
+        models.NewUpload, key=key, samples=batch.samples, markers=batch.markers, append_to=cohort_id
+    )
+    upload = service.call(models.Upload, "POST", "/uploads", request)
+    seam = service.call(models.Seam, "GET", f"/uploads/{upload.id}/seam", work_s=1)
+    uploader = Uploader(service, source := _after(base64.b64decode(seam.packed), batch), request)
+    cohort = upload.cohort or uploader.finish(upload, completion, progress)
+    digests = uploader.digests
+    if upload.cohort:
+        digests = list(source.each_chunk(lambda rows, _: chunks.digest(rows.ravel().data), source.spans()))
+    sent = label_digests.of_batch(digests, label_digests.of_samples(completion.labels))
+    return cohort, cohort.batch_digest == sent, upload.cohort is not None
+
+
+def _after(seam: bytes, batch: Source) -> Source:
+    """The seam's packed rows, and then the batch's."""
+    rows = np.frombuffer(seam, np.uint8).reshape(-1, chunks.row_bytes(batch.markers))
+
+    def read(lo: int, hi: int) -> Packed:
+        if hi <= len(rows):
+            return rows[lo:hi]
+        new = batch.packed(max(0, lo - len(rows)), hi - len(rows))  # which refuses its missing calls
+        return np.concatenate([rows[lo:], new]) if lo < len(rows) else new
+
+    return replace(batch, samples=len(rows) + batch.samples, read=read, missing="pairwise")

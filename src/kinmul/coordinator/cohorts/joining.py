@@ -1,0 +1,81 @@
+"""The labels of a grown cohort: those of its base, and then those of the batch."""
+
+import zlib
+from itertools import compress
+
+import msgspec
+
+from kinmul.coordinator.cohorts import labels
+from kinmul.data.cohorts.duplicates import refuse_duplicate_ids
+from kinmul.data.labels import SourceLabels, pedigree_of
+from kinmul.errors import Refused, Unavailable
+from kinmul.ledger.records.cohorts import PackedLabels
+from kinmul.planning.plan import CohortFacts
+from kinmul.protocol import label_digests, label_limits, models
+
+MOST_NOTES = 500  # files, and steps, that the provenance names. It leaves room for those of later filters
+
+
+def join(
+    base: CohortFacts, of_base: PackedLabels, added: int, of_batch: PackedLabels, allow_duplicate_ids: bool
+) -> PackedLabels:
+    """They have the digests that an upload of all the samples would have."""
+    digests = {side.label_digests.get("markers") for side in (of_base, of_batch)}
+    if None not in digests and len(digests) > 1 and (why := labels.differences(of_base, of_batch)):
+        raise Refused("bad-input", f"the cohort and its batch: {why}")
+    old, new = _read(of_base), _read(of_batch)
+    if (old.samples is None) != (new.samples is None):
+        named, bare = ("cohort", "batch") if old.samples else ("batch", "cohort")
+        raise Refused(
+            "bad-input", f"the {named} has sample IDs and the {bare} has none; give both IDs, or neither"
+        )
+    if not allow_duplicate_ids:
+        _refuse_repeated(old, new)
+    families = None
+    if old.families or new.families:  # PLINK writes 0 for no family
+        families = (old.families or ["0"] * base.samples) + (new.families or ["0"] * added)
+    step = models.Step(
+        step="append",
+        value=next((step.value for step in new.steps if step.step == "read"), None),
+        samples=base.samples + added,
+        markers=base.markers,
+        counts={what: count for what, count in (new.alignment or {}).items() if isinstance(count, int)},
+    )
+    fields = {
+        "samples": old.samples and old.samples + (new.samples or []),
+        "families": families,
+        "pedigree": pedigree_of([old.pedigree or "U" * base.samples, new.pedigree or "U" * added]),
+        "sources": (old.sources + new.sources)[: max(MOST_NOTES, len(old.sources))],
+        "steps": [*old.steps[:MOST_NOTES], step],
+    }
+    if len(msgspec.json.encode([fields["sources"], step.model_dump()])) > labels.NOTES_BYTES // 8:
+        raise labels.notes_too_large()
+    joined = old.model_copy(update=fields)
+    text = joined.model_dump_json(exclude={"markers"}).encode()
+    label_limits.refuse_above(label_limits.LABELS_BYTES, len(text), "as JSON")
+    packed = zlib.compress(text, label_limits.LEVEL)
+    label_limits.refuse_above(
+        label_limits.PACKED_BYTES, len(packed) + len(of_base.marker_labels), "compressed"
+    )
+    return PackedLabels(
+        of_base.label_digests | label_digests.of_samples(joined), packed, of_base.marker_labels
+    )
+
+
+def _read(packed: PackedLabels) -> models.Labels:
+    found = models.Labels.model_validate_json(zlib.decompress(packed.sample_labels))
+    if label_digests.of_samples(found)["samples"] != packed.label_digests["samples"]:
+        raise Unavailable("sample IDs have changed while a coordinator read them; append again")
+    return found
+
+
+def _refuse_repeated(old: models.Labels, new: models.Labels) -> None:
+    """Duplicates among the old samples were allowed before. If one side has no families, IIDs alone count."""
+    if not (old.samples and new.samples):
+        return
+    rows = list(compress(range(len(old.samples)), map(set(new.samples).__contains__, old.samples)))
+    alike = SourceLabels(old.samples, old.families).of_samples(rows)
+    families = (alike.families or []) + new.families if old.families and new.families else None
+    refuse_duplicate_ids(
+        "with this batch, the cohort", SourceLabels((alike.samples or []) + new.samples, families)
+    )
