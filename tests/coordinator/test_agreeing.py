@@ -14,6 +14,7 @@ from kinmul.planning.plan import CohortFacts
 from kinmul.planning.topology import Topology
 from kinmul.protocol import numbers
 from kinmul.protocol.tasks import PROTOCOL, CountCalls, Derive
+from kinmul.scheduling.health import Health
 
 PARENT = CohortFacts(id="c", digest="d", samples=1, markers=1, max_square_norm=0, missing=0)
 REQUEST = Derive("upload", 0, PARENT, *(numbers.compress([0]),) * 3)
@@ -24,12 +25,12 @@ class Workers:
 
     def __init__(self, **answers):
         self.answers, self.quarantined, self.staged, self.live_count = answers, set(), None, len(answers)
+        self.health = Health()
         self.topology = Topology({name[0] for name in answers})
         self.sessions = {
             name: SimpleNamespace(
                 member=SimpleNamespace(name=name, actor=name, machine=name[0], protocol=PROTOCOL),
                 live=answer is not None,
-                slow_until=0,
             )
             for name, answer in answers.items()
         }

@@ -18,6 +18,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.planning.topology import Topology
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address, Confirm
+from kinmul.scheduling.health import Health
 from kinmul.store.client import Missing
 from kinmul.worker.requests.confirming import Confirmations
 
@@ -33,11 +34,11 @@ class Service:
         self.frozen = set()
         self.probes = 0
         self.live_count = workers
+        self.health = Health()
         self.topology = Topology({"one"})
         names = [f"worker-{n}" for n in range(workers)]
         self.sessions = {
-            n: SimpleNamespace(member=SimpleNamespace(name=n, actor=n), live=True, slow_until=0)
-            for n in names
+            n: SimpleNamespace(member=SimpleNamespace(name=n, actor=n), live=True) for n in names
         }
         self.homes = Homes([Address(name, "", 0) for name in names])
         equipment = SimpleNamespace(store=self, inputs=SimpleNamespace(adopt=self.put, peek=self.peek))

@@ -18,7 +18,8 @@ LIMITS = [
     ("kinmul.scheduling.policies.lateness", "SLACK_S"),
     ("kinmul.scheduling.policies.tiles", "SILENCE_S"),
     ("kinmul.pool.sessions", "GRACE_S"),
-    ("kinmul.pool.sessions", "SLOW_FACTOR"),
+    ("kinmul.pool.sessions", "SILENT_S"),
+    ("kinmul.scheduling.health", "SLOW_FACTOR"),
 ]
 SITE = f"""
 import importlib, sys

@@ -126,7 +126,7 @@ class Worker:
         self._derivations = Derivations(self._equipment)
         self._steps = StepJobs(self._config, self._equipment, site.directory, lambda: self.member)
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
-        self._watch = watching.Watch(site.name, self._equipment.peers.probe)
+        self._watch = watching.Watch(site.name, self._equipment.peers.probe, site.cores)
         actor = f"{site.name}/{secrets.token_hex(6)}"
         self._server = _server(
             self._config,
@@ -251,7 +251,7 @@ class Worker:
     async def _look_for_news(self) -> None:
         """A report that is being held back goes at once if it would change where new jobs are placed."""
         while True:
-            await asyncio.sleep(watching.PROBE_EVERY_S)
+            await asyncio.sleep(self._watch.pause_s)
             await self._watch.look()
             for name, caller in self._callers.items():
                 if watching.is_news(caller.told, self._condition(name)):

@@ -33,7 +33,7 @@ async def health(service: Served) -> dict[str, str]:
         raise Unavailable("the ledger has not yet been reached")
     if service.ledger.marks.refusal:  # which names cohorts, and anybody may ask here
         raise Unavailable("the ledger and the store do not agree; run `kinmul doctor`")
-    service.runner.pool()
+    service.runner.census()
     return {"status": "ok"}
 
 

@@ -264,13 +264,13 @@ class Confirmer:
 
     def _workers_for(self, digest: str, heard: Collection[str] = ()) -> list[str]:
         """The live workers to ask, best first, and alike at every coordinator."""
-        homes, sessions, now = self._pool.homes, self._pool.sessions, time.monotonic()
+        homes, now = self._pool.homes, time.monotonic()
         for count in CANDIDATES, len(homes.pool):
             live = [each.name for each in homes.of(digest, count) if self._is_live(each.name)]
             live = [name for name in live if not heard or self._domain(name) not in heard]
             if len(live) > CANDIDATES // 2:
                 break
-        return sorted(live, key=lambda name: sessions[name].slow_until > now)
+        return sorted(live, key=lambda name: self._pool.health.is_unwell(name, now))
 
     def _is_live(self, name: str) -> bool:
         return name in self._pool.sessions and self._pool.sessions[name].live

@@ -206,7 +206,12 @@ class Deriver:
         if len(answers) < 2:
             fresh = [each for each in fresh if place(each.member) not in places]
         random.shuffle(fresh)
-        fresh.sort(key=lambda each: (place(each.member) in places, each.slow_until > now))
+        fresh.sort(
+            key=lambda each: (
+                place(each.member) in places,
+                self._pool.health.is_unwell(each.member.name, now),
+            )
+        )
         return {each.member.name: each.member for each in fresh}
 
     async def _quarantine(self, outvoted: Iterable[Member]) -> None:

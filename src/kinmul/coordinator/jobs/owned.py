@@ -31,6 +31,7 @@ from kinmul.scheduling.events import (
     TimePassed,
     WorkerDown,
     WorkerReleased,
+    WorkerSilent,
     WorkerUp,
 )
 from kinmul.scheduling.job import JobScheduler
@@ -205,6 +206,9 @@ class OwnedJob:
         if up:
             self._note_address(name)
         self._queue_event(WorkerUp(name) if up else WorkerDown(name, for_good))
+
+    def worker_silent(self, name: str) -> None:
+        self._queue_event(WorkerSilent(name))
 
     async def release_leftovers(self, sessions: list[WorkerSession]) -> None:
         """Has these workers drop the tiles that no owner will ever commit, and that would fill their room.
