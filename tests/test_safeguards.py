@@ -70,7 +70,7 @@ SAFEGUARDS = {
     ),
     "two machines derive a cohort": Sabotage(
         "coordinator/cohorts/deriving.py",
-        "len(set(map(self._places(), answers[answer]))) > 1",
+        "self._pool.topology.spans_two(answers[answer])",
         "len(answers[answer]) > 1",
         "coordinator/test_agreeing.py::test_one_machines_word_is_never_enough_while_the_pool_has_another",
         "DID NOT RAISE",
@@ -271,7 +271,7 @@ POLICIES = {
     ),
     "a textbook code's second checker": (
         "policies/tiles.py",
-        "if self._plan.systematic or not stripe.group:",
+        "if spares_do or not stripe.group:",
         "if True:",
         TEXTBOOK,
     ),
