@@ -12,6 +12,7 @@ from kinmul.analyses.grm import Method
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.cohorts.inputs import Input, read_inputs
+from kinmul.client.cohorts.lookups import spread
 from kinmul.client.connection import Client
 from kinmul.client.job import Job, ResultT
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
@@ -76,6 +77,9 @@ class PreparedJob(Generic[ResultT]):
 class _Stored:
     cohorts: Sequence[Cohort]
     uploaded: Sequence[Cohort]  # without the filtered ones, which other commands may have been given too
+    is_spread: bool = (
+        False  # the markers that were left out are still in the panel, and uncalled in the other
+    )
 
 
 @contextmanager
@@ -121,7 +125,8 @@ def request_kinship(
     minimum: float | None,
     all_chromosomes: bool,
 ) -> PreparedJob[Pairs]:
-    cohorts = _store(client, a, b, replace(reading, autosomes_if_known=not all_chromosomes), monitor)
+    autosomal = replace(reading, autosomes_if_known=not all_chromosomes)
+    cohorts = _store(client, a, b, autosomal, monitor, either_allele=True)
     return _request(
         client,
         cohorts,
@@ -129,7 +134,7 @@ def request_kinship(
         computing,
         reducer="kinship",
         minimum=minimum,
-        all_chromosomes=all_chromosomes,
+        all_chromosomes=all_chromosomes or cohorts.is_spread,
     )
 
 
@@ -153,36 +158,46 @@ def request_grm(
 def _request(
     client: Client, stored: _Stored, reading: Reading, computing: Computing, **fields: object
 ) -> PreparedJob[ResultT]:
-    fields |= vars(computing) | {"missing": reading.missing}
+    fields |= vars(computing) | {"missing": "pairwise" if stored.is_spread else reading.missing}
     ids = {side: cohort.id for side, cohort in zip("ab", stored.cohorts, strict=False)}
     with deleted_if_refused(stored.uploaded):
         return PreparedJob(client, validated(models.Submission, **ids, **fields), stored.uploaded)
 
 
-def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor: Monitor) -> _Stored:
+def _store(
+    client: Client,
+    a: Input,
+    b: Input | None,
+    reading: Reading,
+    monitor: Monitor,
+    *,
+    either_allele: bool = False,
+) -> _Stored:
     client.me()  # a wrong address or token should show before the files are read
     a, b = resolve(client, a), None if b is None else resolve(client, b)
     given = [a] if b is None else [a, b]
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
+    lookup = None
     if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
         with monitor.reading():
             sources = read_inputs(a, b, reading)
         for note in mostly_not_found(sources, reading):
             monitor.note(note)
-        sides = [_unchanged(client, source) or source for source in sources]
+        lookup = spread(sources, either_allele=either_allele)
+        sides = [_unchanged(client, source) or source for source in lookup or sources]
     uploaded: list[Cohort] = []
     with deleted_if_refused(uploaded):
         new = iter(
             _upload(client, [side for side in sides if not isinstance(side, Cohort)], monitor, uploaded)
         )
     cohorts = [side if isinstance(side, Cohort) else next(new) for side in sides]
-    if cohorts[0].info.has_marker_labels != cohorts[-1].info.has_marker_labels:
+    if cohorts[0].info.has_marker_labels != cohorts[-1].info.has_marker_labels and not lookup:
         labelled, bare = ("A", "B") if cohorts[0].info.has_marker_labels else ("B", "A")
         monitor.note(
             f"{labelled} has marker labels and {bare} has none, so their columns are paired by position. "
             "Nothing checks that they are the same markers, or that they count the same alleles."
         )
-    return _Stored(cohorts, uploaded)
+    return _Stored(cohorts, uploaded, bool(lookup))
 
 
 def _unchanged(client: Client, source: Source) -> Cohort | None:

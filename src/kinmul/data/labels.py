@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -72,6 +72,11 @@ class SourceLabels:
         samples, families = (ids and [ids[row] for row in rows] for ids in (self.samples, self.families))
         pedigree = self.pedigree and pedigree_of(map(self.pedigree.__getitem__, rows))
         return SourceLabels(samples, families, self.markers, pedigree)
+
+
+# Samples that were spread over a panel's markers (`client/cohorts/lookups.py`) list the panel's steps after
+# their own, with this prefix. The last step has the panel's counts, and two hashes: theirs before, and its.
+OF_PANEL, SPREAD = "panel's ", "spread"
 
 
 class Step(NamedTuple):
@@ -231,7 +236,7 @@ def spelling(markers: Iterable[Marker], autosomes: int | None) -> Callable[[str]
 
 def places(*sides: Sequence[Marker], autosomes: int | None) -> list[list[tuple[str, int | str]]]:
     """The normalised chromosome and the position of each cohort's markers."""
-    name = naming(sides, autosomes)
+    name = cache(naming(sides, autosomes))
     return [[(name(marker.chromosome), marker.position or marker.name) for marker in side] for side in sides]
 
 

@@ -36,7 +36,7 @@ def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
     last_resort = list(cuts(draft, capacity, MemoryBudget(capacity.least_memory_bytes, 1)))
     least = min(TINY_TILE, max((math.prod(cut.tile_shape) for cut in last_resort), default=0))
     for halvings in range(capacity.threads.bit_length()):
-        found = list(cuts(draft, capacity, _budget(capacity, capacity.threads >> halvings)))
+        found = list(cuts(draft, capacity, typical_budget(capacity, capacity.threads >> halvings)))
         if any(
             costs.tile_count(cut) <= most_tiles(cut) and math.prod(cut.tile_shape) >= least for cut in found
         ):
@@ -50,10 +50,10 @@ def most_tiles(plan: Plan) -> int:
 
 def has_room(plan: Plan, memory_bytes: int) -> bool:
     """Whether a worker with so much memory can run the plan's tasks, if only one at a time."""
-    return _fits(plan, MemoryBudget(memory_bytes, 1))
+    return fits(plan, MemoryBudget(memory_bytes, 1))
 
 
-def _budget(capacity: Capacity, threads: int) -> MemoryBudget:
+def typical_budget(capacity: Capacity, threads: int) -> MemoryBudget:
     """A typical worker's, but with no task that is too large for the smallest worker."""
     return MemoryBudget(min(capacity.memory_bytes, capacity.least_memory_bytes * (threads + 1) // 2), threads)
 
@@ -63,7 +63,7 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     # Blocks of whole input chunks, so that a worker fetches no rows of its neighbours'.
     unit = max(8, min(128, chunk_rows(draft.markers)))
     heights, widths = (
-        {_even_block(samples, blocks, side, unit if side >= 256 else 8) for side in SIDES}
+        {even_block(samples, blocks, side, unit if side >= 256 else 8) for side in SIDES}
         | {side for side in SIDES if side % TABLE_ROWS == 0 and blocks * side <= samples}
         for samples, blocks in ((draft.a.samples, draft.p), (draft.b.samples, draft.q))
     )
@@ -82,7 +82,7 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
         plan = replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q))
         if math.prod(shape) < largest / 100:
             return
-        if math.prod(shape) <= most and _fits(plan, budget):
+        if math.prod(shape) <= most and fits(plan, budget):
             largest = largest or math.prod(shape)
             yield plan
 
@@ -92,7 +92,7 @@ def _textbook_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Ite
     seen: set[tuple[int, int]] = set()
     for side in SIDES:
         plan = replace(draft, block_shape=_textbook_blocks(draft, side))
-        if plan.block_shape not in seen and _fits(plan, budget):
+        if plan.block_shape not in seen and fits(plan, budget):
             seen.add(plan.block_shape)
             yield from (replace(plan, stripe_bands=bands) for bands in _stripe_shapes(plan, capacity, budget))
         if seen and side <= 512:
@@ -101,15 +101,15 @@ def _textbook_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Ite
 
 def _textbook_blocks(plan: Plan, side: int) -> tuple[int, int]:
     if plan.symmetric:
-        tile = _even_block(plan.a.samples, 1, side, math.lcm(plan.p, plan.q, 8))
+        tile = even_block(plan.a.samples, 1, side, math.lcm(plan.p, plan.q, 8))
         return tile // plan.p, tile // plan.q
     tall = min(4 * side, max(side, side * side // plan.b.samples))
     wide = min(4 * side, max(side, side * side // plan.a.samples))
-    height = _even_block(plan.a.samples, 1, tall, math.lcm(plan.p, 8))
-    return height // plan.p, _even_block(plan.b.samples, 1, wide, math.lcm(plan.q, 8)) // plan.q
+    height = even_block(plan.a.samples, 1, tall, math.lcm(plan.p, 8))
+    return height // plan.p, even_block(plan.b.samples, 1, wide, math.lcm(plan.q, 8)) // plan.q
 
 
-def _even_block(samples: int, blocks: int, side: int, unit: int) -> int:
+def even_block(samples: int, blocks: int, side: int, unit: int) -> int:
     """At most about `side` rows, in whole units, such that runs of so many blocks leave little padding."""
     runs = -(-samples // (blocks * max(side, unit)))
     rows = -(-samples // (runs * blocks))
@@ -117,7 +117,7 @@ def _even_block(samples: int, blocks: int, side: int, unit: int) -> int:
     return -(-rows // unit) * unit
 
 
-def _fits(plan: Plan, budget: MemoryBudget) -> bool:
+def fits(plan: Plan, budget: MemoryBudget) -> bool:
     # Terms do not shrink with the tiles, so as a last resort they may take the other place of a worker's two.
     room = budget.one_tile_task + (budget.threads == 1) * min(terms_bytes(plan), budget.one_tile_task)
     return tile_task_bytes(plan) <= room and product_bytes(plan) <= budget.one_product

@@ -28,7 +28,13 @@ from kinmul.data.chunks import chunk_rows, digest
 
 Scheme = Literal["polynomial", "uncoded", "replicated"]  # the last two are baselines
 TABLE_ROWS = 512  # the kernel is fastest on multiples of this, from twice it up
+MOST_LOOKED_UP, SMALLEST_PANEL = 2048, 32 << 20  # samples, and bytes
 SCREEN = -1  # as a product's `limb`: each marker has its weight from `analyses/grm_screen.py`
+
+
+def is_lookup(few: int, many: int, markers: int) -> bool:
+    """Whether reading the larger cohort, the *panel*, costs about as much as multiplying it, or more."""
+    return few <= min(MOST_LOOKED_UP, many // 8) and many * markers // 4 >= SMALLEST_PANEL
 
 
 class Version(NamedTuple):
@@ -223,6 +229,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def has_missing(self) -> bool:
         return self.a.missing + self.b.missing > 0
+
+    @property
+    def panel_side(self) -> int | None:
+        """0 if this is a lookup in A, 1 if it is one in B, and else None."""
+        few, many = sorted((self.a.samples, self.b.samples))
+        return int(many == self.b.samples) if is_lookup(few, many, self.markers) else None
 
     @cached_property
     def most_products(self) -> int:

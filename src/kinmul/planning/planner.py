@@ -14,11 +14,11 @@ from kinmul.arithmetic.kernel import GenotypeCoding
 from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, KING
 from kinmul.data.chunks import MAX_MARKERS
 from kinmul.errors import Refused
-from kinmul.planning import costs
+from kinmul.planning import costs, lookups
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Capacity
 from kinmul.planning.layout import SIDES, has_room, layouts, most_tiles
-from kinmul.planning.plan import SCREEN, TABLE_ROWS, CohortFacts, Plan, Product, Request
+from kinmul.planning.plan import SCREEN, TABLE_ROWS, CohortFacts, Plan, Product, Request, is_lookup
 from kinmul.planning.pool import WorkerView
 
 MAX_WORKERS = 4096
@@ -120,11 +120,12 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
         )
     best, least, too_many_tiles = None, math.inf, []
     for draft in codes:
-        for cut in layouts(draft, capacity):
+        by_panel = _by_panel(draft, capacity)
+        for cut in by_panel or layouts(draft, capacity):
             if (tiles := costs.tile_count(cut)) > most_tiles(cut):
                 too_many_tiles.append((tiles, most_tiles(cut)))
                 continue
-            for groups in _group_counts(request, cut, capacity):
+            for groups in [cut.groups] if by_panel else _group_counts(request, cut, capacity):
                 if (score := badness(candidate := replace(cut, groups=groups))) < least:
                     best, least = candidate, score
     if best is None and too_many_tiles:
@@ -142,6 +143,15 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
             "that the smallest worker has; use fewer markers or blocks, or raise worker.memory_bytes",
         )
     return best
+
+
+def _by_panel(draft: Plan, capacity: Capacity) -> list[Plan]:
+    """A lookup's cuts, with their groups."""
+    if (side := draft.panel_side) is None or draft.pinned or not draft.systematic:
+        return []
+    most = max(1, min(capacity.workers // draft.workers, lookups.most_groups(draft)))
+    groups = max(count for count in GROUP_COUNTS if count <= most)
+    return lookups.cuts(replace(draft, groups=groups), side, capacity)
 
 
 @cache
@@ -306,6 +316,9 @@ def _sizes(request: Request, pool: int) -> list[tuple[int, int, int]]:
 
 def _default_sizes(request: Request, pool: int) -> list[tuple[int, int, int]]:
     """Both inputs are split unless the pool or a cohort is too small for that."""
+    few, many = sorted((request.a.samples, request.b.samples))
+    if pool >= DEFAULT_SIZES[0] and is_lookup(few, many, request.a.markers):  # so the panel stays where it is
+        return [(2, 2, DEFAULT_SIZES[0])]
     p, q = (2 if request.split_both or cohort.samples > SIDES[-1] else 1 for cohort in (request.a, request.b))
     if p * q >= pool and not request.split_both:
         p, q = (1, 1) if pool == 2 else (1, 2) if request.a.samples <= request.b.samples else (2, 1)

@@ -329,7 +329,7 @@ class Tallies(ResponseBody):
 class Derivation(RequestBody):
     first_chunk: Index
     rows: NumberList  # the parent's samples that make this chunk and those after it, in ascending order
-    columns: NumberList  # the parent's markers, in their new order; -1 is a marker at which all have no copy
+    columns: NumberList  # the parent's markers, in their new order. At -1 all have no copy, and at -2 no call
     swapped: NumberList  # the places among `columns` of the markers that are to count their other allele
 
 

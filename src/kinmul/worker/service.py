@@ -306,6 +306,7 @@ class Worker:
         while True:
             await asyncio.sleep(ORPHAN_S / 3)
             await asyncio.to_thread(self._equipment.inputs.expire, self._config.policy.erase_within_s)
+            self._equipment.sketches.expire(self._config.policy.erase_within_s)
             self._steps.expire()
             for name, caller in list(self._callers.items()):
                 if time.monotonic() - caller.called_at > ORPHAN_S:

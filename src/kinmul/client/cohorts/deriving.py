@@ -155,7 +155,7 @@ def derive(
 
     An unnamed one is made once, and found again until it is given a name.
     """
-    _refuse_missing(source)
+    refuse_stored_missing(source)
     completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
     request = models.NewUpload(
         key=uuid.uuid4().hex if name or shared else _key(source, completion),
@@ -235,7 +235,7 @@ def _work_s(parent: models.CohortInfo, rows: Numbers) -> float:
     return 2 + 2 * touched * chunks.CHUNK_BYTES / CONFIRMED_BYTES_S
 
 
-def _refuse_missing(source: StoredSource) -> None:
+def refuse_stored_missing(source: StoredSource) -> None:
     if source.missing == "refuse" and source.parent.missing:
         missing = source.count_codes()[:, MISSING]
         if missing.any():

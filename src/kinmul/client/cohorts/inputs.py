@@ -30,9 +30,12 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
     if len(opened) == 2:
         for one, other in (opened, opened[::-1]):
             refuse_borrowed_lines(each.keep, one.labels, other.labels, other.name)
+        (left, right), found = opened, None
         if each.align:
-            opened = list(absent.settle_sites(opened[0], opened[1], each))
-        opened = list(match(*opened, align=each.align, allow_marker_loss=reading.allow_marker_loss))
+            left, right, found = absent.settle_sites(left, right, each)
+        opened = list(
+            match(left, right, align=each.align, allow_marker_loss=reading.allow_marker_loss, found=found)
+        )
     return filter_by_calls(opened, reading)
 
 

@@ -165,7 +165,8 @@ def poorly_called(
     """Names the poorly called samples among the tiles' CALLS records."""
     manifest = pairs.labelled
     ids = (manifest.row_families, manifest.row_samples), (manifest.column_families, manifest.column_samples)
-    found = kinship.poorly_called(np.concatenate([np.empty(0, CALLS), *calls]), manifest.markers, threshold)
+    markers = cast(int, pairs.provenance.get("markers_compared", manifest.markers))
+    found = kinship.poorly_called(np.concatenate([np.empty(0, CALLS), *calls]), markers, threshold)
     named = []
     for side, row, called, _ in found.tolist():
         families, samples = ids[side]

@@ -27,6 +27,9 @@ from kinmul.errors import Corrupt, Refused
 BLOCK_ENTRIES = 1 << 22
 
 
+_UNHASHED = object()
+
+
 @dataclass(frozen=True)
 class Verified:
     """What `verify` returns for a table that is right."""
@@ -131,7 +134,7 @@ def _verify_list(
     if compared := sidecar(path).exists():
         try:
             provenance = json.loads(sidecar(path).read_text())["provenance"]
-            recorded = [side["digest"] for side in provenance["inputs"]]
+            recorded = list(map(_recorded_digest, provenance["inputs"]))
             minimum = provenance["plan"]["reducer"]["minimum"] if minimum is None else minimum
             _compare_digests(recorded[0], a, a_digest)
             _compare_digests(recorded[1], b, b_digest)
@@ -217,7 +220,7 @@ def _sketch(source: Source) -> tuple[_Sketch, str]:
 def _compare(attributes: dict[str, Any], side: int, source: Source, digest: str) -> None:
     try:
         recorded = attributes["provenance"]["inputs"][side]
-        axis, hashed = ("row", "column")[side], recorded["digest"]
+        axis, hashed = ("row", "column")[side], _recorded_digest(recorded)
         samples, families = attributes[f"{axis}_samples"], attributes.get(f"{axis}_families")
     except (LookupError, TypeError) as error:
         raise Corrupt(f"the table's provenance is damaged: it lacks {error}") from None
@@ -243,8 +246,13 @@ def _compare_ids(
             raise Refused("bad-input", f"{where} are wrong: the {what} IDs are not those of {source.name}")
 
 
+def _recorded_digest(recorded: dict[str, Any]) -> object:
+    """Of an input at the markers that were compared. Nobody has hashed a lookup's panel at those."""
+    return recorded["compared_digest"] or _UNHASHED if "compared_digest" in recorded else recorded["digest"]
+
+
 def _compare_digests(recorded: object, source: Source, digest: str) -> None:
-    if recorded != digest:
+    if recorded not in (digest, _UNHASHED):
         raise Refused(
             "bad-input",
             f"the table was not made from {source.name}: its genotypes hash to {digest[:16]}, and the "

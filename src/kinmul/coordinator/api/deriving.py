@@ -7,7 +7,7 @@ from kinmul.coordinator.api.cohorts import claim_bucket_once, find_upload, read_
 from kinmul.coordinator.cohorts.deriving import refuse_too_many_markers
 from kinmul.coordinator.service import Caller, Reference, Served
 from kinmul.data.chunks import chunk_count, chunk_rows
-from kinmul.data.packing import ZEROS
+from kinmul.data.packing import UNCALLED, ZEROS
 from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED, WEIGHT_BITS
 from kinmul.errors import Refused
 from kinmul.ledger.records.cohorts import UploadRecord
@@ -114,7 +114,7 @@ def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivatio
             f"which have {step:,} each",
         )
     columns = numbers.from_text(asked.columns, min(max(parent.markers, upload.markers), numbers.MOST_MARKERS))
-    _refuse_beyond(columns[columns != ZEROS], parent.markers, "markers")
+    _refuse_beyond(columns[(columns != ZEROS) & (columns != UNCALLED)], parent.markers, "markers")
     if len(columns) != upload.markers:
         raise Refused("bad-input", f"the upload has {upload.markers:,} markers, not {len(columns):,}")
     markers = numbers.compress(columns), numbers.compress(_within(asked.swapped, upload.markers, "markers"))

@@ -8,6 +8,7 @@ import kinmul
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.check import thin
 from kinmul.check.freivalds import ERROR_BOUND_LOG2
+from kinmul.data.labels import OF_PANEL, SPREAD
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol import models
@@ -31,18 +32,23 @@ def provenance(
     a, b = (plan.b, plan.a) if table.transposed else (plan.a, plan.b)
     stepped = isinstance(plan.reducer, Analysis)
     bound, unit = (thin.ERROR_BOUND_LOG2, "step") if stepped else (ERROR_BOUND_LOG2, "chunk")
+    inputs = [_input(table.a, table.a_digest, a, rows), _input(table.b, table.b_digest, b, columns)]
+    markers = _as_aligned(*inputs) or _as_aligned(*inputs[::-1]) or plan.markers
     return {
         "job": job_id,
         "computed_by": table.table_id,
         "computed_at": table.computed_at.isoformat(),
         "transposed": table.transposed,
-        "inputs": [_input(table.a, table.a_digest, a, rows), _input(table.b, table.b_digest, b, columns)],
+        "inputs": inputs,
+        "markers_compared": markers,
         "plan": msgspec.to_builtins(plan) | {"digest": plan.digest},
         "primes": list(plan.primes),
         "check": {"test": "Freivalds", "error_bound_log2": bound, "for_each": unit},
         "rounding": msgspec.to_builtins(plan.rounding),
         "versions": {"computed": table.version, "served": kinmul.__version__},
-        "methods": methods(plan, a, b, table.version, inputs=_inputs(rows, columns)),
+        "methods": methods(
+            plan, msgspec.structs.replace(a, markers=markers), b, table.version, inputs=_inputs(rows, columns)
+        ),
     }
 
 
@@ -54,7 +60,7 @@ def methods(plan: Plan, a: CohortFacts, b: CohortFacts, version: str, *, inputs:
     sentences = [
         f"{plan.reducer.quantity} were computed with kinmul {version} "
         + (f"among {a.samples:,} samples" if same else f"between {a.samples:,} and {b.samples:,} samples")
-        + f" at {plan.markers:,} markers.",
+        + f" at {a.markers:,} markers.",
         inputs,
         plan.reducer.describe_missing_calls() if a.missing or b.missing else "",
         _arithmetic(plan),
@@ -111,6 +117,26 @@ def _input(cohort_id: str, digest: str | None, cohort: CohortFacts, labels: mode
         "steps": [step.model_dump() for step in labels.steps],
     }
     return dict(msgspec.to_builtins(cohort)) | described
+
+
+def _as_aligned(few: dict[str, Any], panel: dict[str, Any]) -> int | None:
+    """If `few` were spread over this panel, gives it back its steps, and returns the markers compared.
+
+    `compared_digest` is the hash of an input at those markers alone, or None if nobody has taken it.
+    """
+    if not few["steps"] or (last := few["steps"][-1])["step"] != SPREAD:
+        return None
+    digest, _, of_panel = str(last["value"]).partition(" ")
+    moved = [each for each in few["steps"] if each["step"].startswith(OF_PANEL)]
+    if of_panel != panel["digest"] or not moved:
+        return None
+    few |= {
+        "steps": [each for each in few["steps"][:-1] if each not in moved],
+        "compared_digest": digest or None,
+    }
+    panel["steps"] += [each | {"step": each["step"].removeprefix(OF_PANEL)} for each in moved]
+    panel |= {"alignment": last["counts"] or None, "compared_digest": None}
+    return int(moved[-1]["markers"])
 
 
 def _arithmetic(plan: Plan) -> str:

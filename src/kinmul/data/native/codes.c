@@ -1,5 +1,6 @@
-/* Packs, counts and transposes two-bit codes. The twins are in packing.py, calls.py and formats/. */
+/* Packs, counts and transposes two-bit codes. The twins are in packing.py, taking.py, calls.py and formats/. */
 #include <errno.h>
+#include <stdlib.h>
 #include <unistd.h>
 
 #include "codes.h"
@@ -57,6 +58,43 @@ VECTORISED int transpose(const u8 *in, i64 in_step, i64 rows, i64 columns, u8 *o
         }
     return 0;
 }
+
+#if defined(__x86_64__)
+/* Some codes of one word of a row, and the marker from which on they stand in the result. */
+struct run {
+    uint64_t mask;
+    uint32_t word, place;
+};
+
+int extracts_bits(void) { return __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("avx2"); }
+
+/* taking.py makes the runs and the changes. Each row passes through whole words, so that none is overrun. */
+__attribute__((target("bmi2,avx2"))) int take_codes(const u8 *in, i64 in_step, i64 in_bytes,
+                                                    const struct run *runs, i64 count, const uint64_t *changes,
+                                                    i64 padded, u8 *out, i64 out_step, i64 rows, i64 out_bytes) {
+    uint64_t *taken = calloc(padded + in_bytes + 8, 1), *words = taken + padded / 8;
+    const uint64_t *kept = changes, *set = kept + padded / 8, *swapped = set + padded / 8;
+    if (!taken) return 1;
+    for (i64 row = 0; row < rows; row++) {
+        uint64_t sum = 0;
+        memcpy(words, in + row * in_step, in_bytes);
+        for (const struct run *run = runs; run < runs + count; run++) {
+            uint64_t shift = 2 * (run->place % 32);
+            sum = __builtin_ia32_bzhi_di(sum, shift) | __builtin_ia32_pext_di(words[run->word], run->mask) << shift;
+            taken[run->place / 32] = sum;
+        }
+        for (i64 at = 0; at < padded / 8; at++) {
+            uint64_t codes = (taken[at] & kept[at]) | set[at];
+            taken[at] = codes ^ (~codes & swapped[at]) << 1;
+        }
+        memcpy(out + row * out_step, taken, out_bytes);
+    }
+    free(taken);
+    return 0;
+}
+#else
+int extracts_bits(void) { return 0; }
+#endif
 
 /* Adds the three counts of `count_in_rows` for up to 21 times three vectors, whose sums fit their bytes. */
 INLINE void count_threes(const u8 *in, i64 bytes, i64 found[3]) {

@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 from kinmul.arithmetic.kernel import Packed
 from kinmul.check import sums
 from kinmul.data import chunks
-from kinmul.data.packing import count_by_marker, take_markers
+from kinmul.data.packing import count_by_marker
+from kinmul.data.taking import MarkerTaker
 from kinmul.data.tallies import RowTallier
 from kinmul.errors import KinmulError
 from kinmul.planning.plan import CohortFacts
@@ -77,10 +78,9 @@ class Derivations:
         async with self._turns:
             columns = numbers.expand(request.columns, numbers.MOST_MARKERS)
             swapped = numbers.expand(request.swapped, len(columns))
-            parts = []
+            taker, parts = MarkerTaker(parent.markers, columns, swapped), []
             async for rows in self._rows(parent, request.rows, effort):
-                take = partial(take_markers, rows, parent.markers, columns, swapped)
-                parts.append(await self._threads.run(effort, take))
+                parts.append(await self._threads.run(effort, partial(taker, rows)))
             packed = np.concatenate(parts).tobytes()
             digest, chosen = chunks.digest(packed), numbers.expand(request.rows, parent.samples)
             markers = await asyncio.to_thread(

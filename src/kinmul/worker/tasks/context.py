@@ -30,6 +30,8 @@ from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
 from kinmul.worker.segments.held import Held
 from kinmul.worker.segments.tile_files import TileFiles
 
+ANY_JOB = ""  # in the key of what is known of a panel, which serves every lookup in it
+
 
 class SketchKey(NamedTuple):
     job: str
@@ -41,10 +43,10 @@ class SketchKey(NamedTuple):
 
 
 class LimbKey(NamedTuple):
-    """For the check's own version of one limb of a job's terms, and for the two versions of its screen."""
+    """For the check's own version of one limb of a job's terms, its two screens, and a panel's counts."""
 
     job: str
-    plan: str  # its digest
+    plan: str  # its digest, or the panel's
     limb: int | str
 
 
@@ -86,7 +88,6 @@ class JobContext:
         # Each piece that tasks are waiting for is fetched once: the fetch, and how many tasks want it.
         self.arrivals: dict[Tag, tuple[asyncio.Task[Piece | Fault], int]] = {}
         self.received: set[int] = set()  # tiles whose own replies have come to be checked
-        self.code_counts: dict[tuple[int, range], NDArray[np.int64]] = {}  # by side and band, for the reducer
         self.centring: Centring | None = None  # for a reducer that centres
         self.totals: dict[tuple[str, range], NDArray[np.int64]] = {}  # by cohort and band
         self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -108,13 +109,26 @@ class JobContext:
         return array
 
     async def of_band(
-        self, name: str, side: int, span: range, make: Callable[[], Awaitable[NDArray[np.int64]]]
+        self,
+        name: str,
+        side: int,
+        span: range,
+        make: Callable[[], Awaitable[NDArray[np.int64]]],
+        *,
+        alone: bool = False,
     ) -> NDArray[np.int64]:
-        """A number for each of a band's samples, worked out once for all its tiles, on either side."""
-        key = f"{name} {(self.plan.a, self.plan.b)[side].digest}", span
+        """Numbers for each of a band's samples, worked out once for all its tiles, on either side.
+
+        Those of a panel serve later lookups too, if they follow from its rows `alone`.
+        """
+        cohort, cache = (self.plan.a, self.plan.b)[side].digest, self.equipment.sketches
+        key, of_panel = (f"{name} {cohort}", span), LimbKey(ANY_JOB, cohort, f"{name} {span}")
         async with self.totalling[key]:
             if key not in self.totals:
-                self.totals[key] = await make()
+                known = cache.get(of_panel)
+                self.totals[key] = found = known if isinstance(known, np.ndarray) else await make()
+                if alone and side == self.plan.panel_side:
+                    cache.put(of_panel, found, found.nbytes)
         return self.totals[key]
 
     def product_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:

@@ -76,14 +76,16 @@ async def _lay_out(context: JobContext, exact: ExactTile, effort: Effort) -> NDA
 
 async def _counts(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:
     """How often each code stands in each of these samples' rows. A band is counted once for all its tiles."""
-    if (side, span) not in context.code_counts:
-        context.code_counts[side, span] = np.concatenate(
+
+    async def count() -> NDArray[np.int64]:
+        return np.concatenate(
             [
                 await context.equipment.tile_threads.run(effort, partial(_count_twice, context, parts))
                 async for _, parts in sketching.read(context, side, span, effort)
             ]
         )
-    return context.code_counts[side, span]
+
+    return await context.of_band("counts", side, span, count, alone=True)
 
 
 async def _totals(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:

@@ -22,7 +22,7 @@ from kinmul.check.pairs import recount as recount_pairs
 from kinmul.check.sums import Sums
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import marker_counts
-from kinmul.worker.tasks.context import JobContext, SketchKey
+from kinmul.worker.tasks.context import ANY_JOB, JobContext, SketchKey
 
 CHUNKS_AT_ONCE = 8
 
@@ -227,12 +227,18 @@ async def _tile_sketches(context: JobContext, tile: int, product: Required, effo
         SketchKey(context.job, context.epoch, cohort.digest, span, views)
         for cohort, span, views in zip(cohorts, tile_rows(context, tile), product.views, strict=True)
     )
-    keys = left, right._replace(second=left == right)
+    keys = [left, right._replace(second=left == right)]
+    if (panel := context.plan.panel_side) is not None:
+        keys[panel] = keys[panel]._replace(job=ANY_JOB, epoch=0)
     return [await _band_sketch(context, side, key, effort) for side, key in enumerate(keys)]
 
 
 async def _band_sketch(context: JobContext, side: int, key: SketchKey, effort: Effort) -> Sketch:
-    """A band's sketch, made once and used for all its tiles. That is safe because its weights stay secret."""
+    """A band's sketch, made once for all its tiles, and a panel's for those of later jobs too.
+
+    That is safe because its weights stay secret. A right tile passes whatever they are, so it says nothing of
+    them. The first wrong tile therefore meets weights that are as good as fresh, and they are then forgotten.
+    """
     async with context.sketching[key]:
         if not isinstance(known := context.equipment.sketches.get(key), Sketch):
             weights = freivalds.fresh_weights(len(key.rows))
@@ -244,5 +250,5 @@ async def _band_sketch(context: JobContext, side: int, key: SketchKey, effort: E
 def _forget_sketches(context: JobContext) -> None:
     """A failed check says something about the weights, and may have been their fault."""
     for key in context.equipment.sketches.keys():  # noqa: SIM118 (not a dict)
-        if key.job == context.job:
+        if key.job in (context.job, ANY_JOB):
             context.equipment.sketches.discard(key)

@@ -1,0 +1,34 @@
+"""Cuts a lookup by its panel alone, so that each worker gets the same rows of it whatever is looked up.
+
+Fetching a panel takes far longer than any lookup in it. So the cost model, which would give fewer samples
+fewer groups and longer tiles, chooses only the tiles' other side. See journal/lookups-in-a-resident-panel.md.
+"""
+
+from msgspec.structs import replace
+
+from kinmul.data.chunks import row_bytes
+from kinmul.planning.costs import Capacity
+from kinmul.planning.layout import LARGEST_RAW_TILE, SIDES, even_block, fits, typical_budget
+from kinmul.planning.plan import TABLE_ROWS, Plan
+
+REGION_BYTES = 64 << 20  # at least, for each group. The largest lookup passes that in a quarter of a second
+BLOCK_BYTES = 100 << 20  # at most. By 512 samples that takes 0.2 s, and its sketch is small beside it
+
+
+def most_groups(draft: Plan) -> int:
+    return max(1, max(draft.a.samples, draft.b.samples) * row_bytes(draft.markers) // REGION_BYTES)
+
+
+def cuts(draft: Plan, side: int, capacity: Capacity) -> list[Plan]:
+    """For a draft with its groups, whose panel is on this side. Empty if the workers have too little room."""
+    budget, (a, b) = typical_budget(capacity, capacity.threads), (draft.a.samples, draft.b.samples)
+    (many, few), blocks = (a, b)[:: 1 - 2 * side], (draft.p, draft.q)[:: 1 - 2 * side]
+    rows = min(BLOCK_BYTES, budget.one_product // 6) // row_bytes(draft.markers)
+    if (longest := min(SIDES[0], rows - rows % TABLE_ROWS)) == 0:
+        return []
+    makers = draft.groups * (blocks[0] if draft.needed > 1 else draft.workers)
+    length = even_block(many, 2 * makers * capacity.threads, longest, TABLE_ROWS // 2)
+    breadths = {even_block(few, blocks[1], each, 8) for each in SIDES if each * length <= LARGEST_RAW_TILE}
+    shapes = ((breadth, length) if side else (length, breadth) for breadth in sorted(breadths))
+    plans = (replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q)) for shape in shapes)
+    return [plan for plan in plans if fits(plan, budget)]
