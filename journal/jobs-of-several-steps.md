@@ -83,7 +83,7 @@ the sine against plink2 is 1.1 · 10⁻⁴, so **the aim of 10⁻⁴ is missed t
 
 ## Speed
 
-On one rented machine of 32 cores with AVX2, by `benchmarks/file_to_file.py --cases pca` and `benchmarks/pca_stragglers.py`: three populations at 60,000 markers with 1% missing, and ten components.
+On one rented machine of 32 cores with AVX2, by `benchmarks/file_to_file.py --cases pca` and a benchmark that `benchmarks/pca.py` has replaced: three populations at 60,000 markers with 1% missing, and ten components.
 Eight of those lie in a tight cluster of families, which is the slow case. plink2 2.00a3.5 had OpenBLAS. With Debian's default BLAS it is far slower, which would be no fair race.
 
 | | seconds | |

@@ -1,13 +1,15 @@
 """The plan of a job of several steps. None of it changes the answer's bits.
 
 The samples are cut into a *band* for each coding group. A group has `p` holders of raw blocks and its spares,
-and `arithmetic/thin/code.py` has their code. The plan's tiles are those of the stored answer.
+and `arithmetic/thin/code.py` has their code. On a large pool each spare is divided among a few workers,
+so that it answers as soon as a raw block does. The plan's tiles are those of the stored answer.
 """
 
 import math
 
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.arithmetic.thin.code import MOST_BLOCKS, MOST_SPARES
+from kinmul.arithmetic.thin.share import PANEL
 from kinmul.arithmetic.thin.step import MOST_TERMS
 from kinmul.data.chunks import row_bytes
 from kinmul.errors import Refused
@@ -20,8 +22,10 @@ LEADERS = 3  # two must agree, and the third passes a slow one
 LEADING_SHARE, SHARES_SHARE = 0.5, 0.3  # of a worker's memory, for the analyses that it leads and for shares
 # A core's genotypes times columns a second, with AVX-512 and without. A leader reads and sketches so many.
 RATES, SKETCHED_S = (6e10, 2e10), 1e9
-ASK_S = 0.001  # that a leader spends on each request, beside its bytes
-DENSE_S = 15e-9  # that it spends on each entry of a thin matrix
+ASK_S = 0.0002  # that a leader spends on each request, beside its bytes
+DENSE_S = 25e-9  # that it spends on each entry of a thin matrix
+SPARE_PARTS = 3  # a spare's product takes about so many times as long as a block's
+WORTH_A_WORKER_S = 0.001  # of a step
 
 
 def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
@@ -55,14 +59,21 @@ def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
     cpu_s, planes = entries * columns / rate, 1 + bool(cohort.missing)
     alone_s = cpu_s / typical.cores
 
-    most = min(len(workers), most_points, 3 + int(math.sqrt(alone_s / ASK_S)))
+    most = min(len(workers), most_points, 3 + int(math.sqrt(alone_s / WORTH_A_WORKER_S * 3)))
     most = request.workers or most
     spares = 0 if request.scheme == "uncoded" else 1 if most < 6 else MOST_SPARES
     blocks, size = most - spares, most
     # Each group sends the leader sums for all markers, so more groups help only while computing takes longer.
-    group_bytes = 6 * planes * columns * cohort.markers
-    group_s = group_bytes / typical.link_bytes_s + size * ASK_S
-    groups = max(1, min(len(workers) // size, round(math.sqrt(alone_s / blocks / group_s)), cohort.samples))
+    # Each holder also reads its whole band at first.
+    inputs, group_bytes = cohort.samples * row_bytes(cohort.markers), 2 * planes * columns * cohort.markers
+    group_s = 2 * group_bytes / typical.link_bytes_s + blocks * ASK_S
+    band_s = alone_s / blocks + 2 * inputs / typical.link_bytes_s / steps
+    groups = max(1, min(len(workers) // size, round(math.sqrt(band_s / group_s)), cohort.samples))
+    if spares == MOST_SPARES and not request.workers and alone_s / blocks / groups > WORTH_A_WORKER_S:
+        room = ((len(workers) - LEADERS) // groups - blocks) // spares
+        size = blocks + spares * max(
+            1, min(SPARE_PARTS, room, min(cohort.samples // groups, cohort.markers) // blocks // PANEL)
+        )
     plan = Plan(
         a=cohort,
         b=request.b,
@@ -79,15 +90,15 @@ def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
         groups=groups,
     )
     dense_s = DENSE_S * columns * (cohort.samples + cohort.markers)
-    seconds = steps * (alone_s / blocks / groups + groups * group_s + dense_s) + entries / SKETCHED_S
-    inputs, all_cpu_s = cohort.samples * row_bytes(cohort.markers), steps * (cpu_s + LEADERS * dense_s)
+    seconds = steps * (alone_s / blocks / groups + groups * group_s + dense_s) + entries / groups / SKETCHED_S
+    all_cpu_s = steps * (cpu_s + LEADERS * dense_s)
     return plan, Forecast(
         seconds=seconds,
         cpu_s=all_cpu_s,
-        bytes_moved=LEADERS * steps * groups * group_bytes + (LEADERS + size) * inputs,
+        bytes_moved=LEADERS * steps * groups * group_bytes + size * inputs,
         table_bytes=analysis.expected_answer_bytes(cohort.samples, cohort.markers),
         multiply_adds=steps * entries * columns,
-        cold_seconds=seconds + inputs / typical.link_bytes_s,
+        cold_seconds=seconds + inputs / groups / typical.link_bytes_s,
         effort=(all_cpu_s + LEADERS * entries / SKETCHED_S) * typical.rate / typical.cores,
     )
 
@@ -97,10 +108,19 @@ def leader_bytes(job: Request | Plan) -> int:
     assert isinstance(job.reducer, Analysis)
     samples, markers = job.a.samples, job.a.markers
     per_column = 16 * samples + 48 * markers
-    return job.reducer.working_bytes(samples, markers) + job.reducer.usual_products()[1] * per_column
+    own = job.reducer.working_bytes(samples, markers)
+    own += job.reducer.bytes_for_missing_calls(samples, markers) if job.a.missing else 0
+    return own + job.reducer.usual_products()[1] * per_column
 
 
 def bands(plan: Plan) -> list[range]:
     """The samples of each coding group."""
     edges = [plan.a.samples * group // plan.groups for group in range(plan.groups + 1)]
     return list(map(range, edges, edges[1:]))
+
+
+def group_slots(plan: Plan) -> list[tuple[int, tuple[int, int]]]:
+    """For each worker of a coding group: its point, and which of how many parts of that it holds."""
+    spares = min(MOST_SPARES, plan.workers - plan.p)
+    counts = [1] * plan.p + [(plan.workers - plan.p) // max(1, spares)] * spares
+    return [(point, (nth, count)) for point, count in enumerate(counts) for nth in range(count)]

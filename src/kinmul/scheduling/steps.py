@@ -17,7 +17,7 @@ from kinmul.protocol.steps import Led
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.scheduling.fairness import NOTICEABLE_S
 
-RESERVE = 12
+RESERVE = 48
 REST_S = 1.0  # after a leader's trouble, times the troubles that it has had
 PATIENCE_S = 5.0  # beside as long as the first answer took, before another leader is called to second it
 FATAL_ERRORS = 3  # on each of two machines
@@ -35,10 +35,38 @@ def crew_order(workers: Sequence[WorkerView]) -> list[WorkerView]:
     return sorted((each for each in workers if each.live), key=place)
 
 
+@dataclass(frozen=True)
+class Roles:
+    leaders: list[WorkerView]  # only if the pool can spare whole machines for them
+    holders: list[WorkerView]
+    reserve: list[WorkerView]
+
+
+def choose_roles(plan: Plan, workers: Sequence[WorkerView]) -> Roles:
+    """From workers in `crew_order`. A group's holders are on different machines, as far as there are any.
+
+    A leader needs all of its machine's link. So on a large pool no holder shares that, and there is one more
+    leader, since two of three are sometimes slowed within one job.
+    """
+    machines = list({each.machine: each for each in reversed(workers)}.values())
+    leaders = sorted(machines, key=workers.index)[: LEADERS + 1]
+    free = [each for each in workers if all(each.machine != leader.machine for leader in leaders)]
+    if len(free) < plan.slots or len(machines) - len(leaders) < plan.p + 2:
+        leaders, free = [], list(workers)
+    holders: list[WorkerView] = []
+    for slot in range(plan.slots):
+        taken = {each.machine for each in holders[slot - slot % plan.workers :]}
+        unused = free or [each for each in workers if each not in holders[slot - slot % len(workers) :]]
+        holders.append(next((each for each in unused if each.machine not in taken), unused[0]))
+        free = [each for each in free if each is not holders[-1]]
+    return Roles(leaders, holders, free[0 if leaders else LEADERS :][:RESERVE])
+
+
 @dataclass
 class Leader:
     worker: WorkerView
     called_at: float
+    seat: int  # from 1. No two leaders have the same at one time
     said: Led = field(default_factory=Led)
 
     @property
@@ -88,7 +116,8 @@ class Leaders:
         ):
             rested = self._rests_until.get(worker.name, now) <= now and worker.name not in self.called
             if len(new) < count and rested and self._domain(worker) not in taken:
-                self.called[worker.name] = Leader(worker, now)
+                seats = set(range(1, len(self.called) + 2)) - {each.seat for each in self.called.values()}
+                self.called[worker.name] = Leader(worker, now, min(seats))
                 taken.add(self._domain(worker))
                 new.append(worker.name)
         return new

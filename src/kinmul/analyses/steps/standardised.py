@@ -54,8 +54,9 @@ def call_rates(genotypes: Genotypes) -> Steps[Matrix]:
 
 
 class Standardised:
-    def __init__(self, genotypes: Genotypes, frequencies: Vectors) -> None:
-        """The frequencies are `folded`."""
+    def __init__(self, genotypes: Genotypes, frequencies: Vectors, *, fine: bool = False) -> None:
+        """The frequencies are `folded`. If it is `fine`, what rounding leaves is always multiplied too."""
+        self._fine = fine
         self._genotypes, self._planes = genotypes, planes_of(genotypes.has_missing)
         self._means = 2 * unfolded(frequencies)
         self._parts_of_means = 2 * np.stack([frequencies, np.signbit(frequencies)], dtype=np.float32)
@@ -63,12 +64,20 @@ class Standardised:
         self._weights = np.divide(1, np.sqrt(variances), np.zeros_like(variances), where=variances > 0)
         self._spread = math.sqrt(dense.total(variances))
 
+    def values(self) -> Matrix:
+        """(markers, 3): what 0, 1 and 2 copies stand for."""
+        return np.asarray((np.arange(3) - self._means[:, None]) * self._weights[:, None])
+
     def times(self, by_marker: Vectors) -> Steps[Matrix]:
         """Z·x for each row x."""
         limbs, row = _Limbs(len(self._planes), *by_marker.shape), np.empty(by_marker.shape[1])
         for column, length in enumerate(_lengths(by_marker)):
             row[:] = by_marker[column]
             row *= self._weights
+            if self._fine:
+                for scale, rounded in _rounded(np.stack([row, row * self._means][: len(self._planes)]), 1, 0):
+                    limbs.add(column, scale)[:] = rounded
+                continue
             # A mean is up to 2, and its product with an entry must fit too.
             for scale, rounded in _rounded(row, 2, length / (self._spread or 1)):
                 place = limbs.add(column, scale)
@@ -87,7 +96,9 @@ class Standardised:
         """Zᵀ·y for each row y."""
         limbs, samples = _Limbs(1, *by_sample.shape), by_sample.shape[1]
         for column, (row, length) in enumerate(zip(by_sample, _lengths(by_sample), strict=True)):
-            for scale, rounded in _rounded(row.astype(np.float64), 1, length / math.sqrt(samples)):
+            for scale, rounded in _rounded(
+                row.astype(np.float64), 1, 0 if self._fine else length / math.sqrt(samples)
+            ):
                 limbs.add(column, scale)[0] = rounded
         sums = yield Step("samples", self._planes, limbs.thin)
         products = np.zeros((len(by_sample), self._genotypes.markers), np.float32)
@@ -102,7 +113,7 @@ class Standardised:
 
     def squares(self) -> Steps[Matrix]:
         """The sum of the squares of each sample's row of Z."""
-        none, one, two = (np.square((copies - self._means) * self._weights) for copies in range(3))
+        none, one, two = np.square(self.values()).T
         terms = np.stack([(two - none) / 2, -none, one - (none + two) / 2])
         planes: tuple[Plane, ...] = ("dosage", "missing", "heterozygous")
         limbs = list(_rounded(terms, 1, 0))  # always two, since the terms of a rare allele cancel

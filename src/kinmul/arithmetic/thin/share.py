@@ -68,11 +68,16 @@ class Shape:
         """Outputs in each block. Those past the band's end mean nothing."""
         return -(-self.outputs // (self.blocks * PANEL)) * PANEL
 
-    def parts(self, count: int) -> list[range]:
-        """A block's outputs, in parts for so many threads."""
-        step = -(-self.block // (count * PANEL)) * PANEL
-        step = min(step, _MOST_OUTPUTS, max(PANEL, _MOST_ENTRIES // self.terms // PANEL * PANEL))
-        return [range(top, min(top + step, self.block)) for top in range(0, self.block, step)]
+    def part(self, nth: int, count: int) -> range:
+        """A block's outputs in one of so many parts, for a share that several workers divide."""
+        return range(*(self.block // PANEL * each // count * PANEL for each in (nth, nth + 1)))
+
+    def parts(self, count: int, outputs: range | None = None) -> list[range]:
+        """A block's outputs, or these of them, in parts for so many threads."""
+        outputs = range(self.block) if outputs is None else outputs
+        step = -(-len(outputs) // (count * PANEL)) * PANEL
+        step = max(PANEL, min(step, _MOST_OUTPUTS, _MOST_ENTRIES // self.terms // PANEL * PANEL))
+        return [outputs[top : top + step] for top in range(0, len(outputs), step)]
 
 
 class Share:

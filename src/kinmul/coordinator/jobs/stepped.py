@@ -17,9 +17,9 @@ from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
 from kinmul.planning.steps import LEADERS
 from kinmul.pool.sessions import Pool, WorkerSession
-from kinmul.protocol.steps import Crew, Dismiss, Lead, Led
+from kinmul.protocol.steps import LEAST_PROTOCOL, Crew, Dismiss, Lead, Led, Span
 from kinmul.protocol.tasks import Address
-from kinmul.scheduling.steps import RESERVE, Leaders, crew_order
+from kinmul.scheduling.steps import RESERVE, Leaders, choose_roles, crew_order
 
 log = logging.getLogger(__name__)
 
@@ -47,7 +47,10 @@ class SteppedJob:
         self._polls: dict[str, asyncio.Task[None]] = {}
         self._recorded: set[str] = set()  # quarantines
         self._news = asyncio.Event()
-        self._began = time.monotonic()
+        self._began = time.monotonic() - claim.running_s  # under its first owner
+        self._are_blocks_apart = False  # each group's are on different machines
+        self._spans: list[Span] = []  # that are not in the ledger yet
+        self._spans_recorded = 0
 
     async def run(self) -> None:
         """Returns when the job's end is in the ledger, or when it is no longer ours. Any error is a bug."""
@@ -90,16 +93,24 @@ class SteppedJob:
         plan, pool = self.claim.plan, self._pool
         # A cohort has the same workers each time, so that their caches are warm and a new owner finds them.
         usual = [each.name for each in pool.homes.of(plan.a.digest, 2 * (plan.slots + LEADERS + RESERVE))]
-        workers = crew_order(pool.views(dict.fromkeys([*usual, *pool.sample()]), self.claim.rank))
+        views = pool.views(dict.fromkeys([*usual, *pool.sample()]), self.claim.rank)
+        workers = crew_order(
+            [each for each in views if pool.sessions[each.name].member.protocol >= LEAST_PROTOCOL]
+        )
         if not workers:
             return
         addresses = {each.name: each for each in pool.homes.pool}
         if self._crew is None:
-            ring = [addresses[each.name] for each in workers]
-            holders = tuple(ring[slot % len(ring)] for slot in range(plan.slots))
-            self._crew = Crew(holders, tuple(ring[plan.slots + LEADERS :][:RESERVE]))
-        holding = {each.name for each in self._crew.holders}
-        workers.sort(key=lambda each: (each.slow, each.name in holding))
+            roles = choose_roles(plan, workers)
+            parts = (tuple(addresses[each.name] for each in part) for part in (roles.holders, roles.reserve))
+            self._crew, workers = Crew(*parts), roles.leaders + workers
+            count = max(count, len(roles.leaders))
+            blocks = (roles.holders[first:][: plan.p] for first in range(0, plan.slots, plan.workers))
+            self._are_blocks_apart = all(
+                len(set(map(pool.topology.domain, each))) == plan.p for each in blocks
+            )
+        holding, reserve = ({each.name for each in part} for part in (self._crew.holders, self._crew.reserve))
+        workers.sort(key=lambda each: (each.slow, each.name in holding, each.name in reserve))
         for name in self._leaders.call(workers, count, self._is_live, time.monotonic()):
             self._polls[name] = self._group.create_task(self._poll(name, self._crew))
 
@@ -112,7 +123,8 @@ class SteppedJob:
         ):
             now = Crew(*(tuple(map(self._current, each)) for each in (crew.holders, crew.reserve)))
             absent = tuple({each.name for each in now.holders + now.reserve if not self._is_live(each.name)})
-            asked = Lead(claim.job_id, claim.epoch, claim.plan, claim.rank, now, tiles, HOLD_S, absent)
+            ahead = leader.seat if self._are_blocks_apart and leader.seat < claim.plan.p else 0
+            asked = Lead(claim.job_id, claim.epoch, claim.plan, claim.rank, now, tiles, HOLD_S, absent, ahead)
             try:
                 answer = await self._engine.call(
                     session.member.actor, "lead", msgspec.msgpack.encode(asked), HOLD_S
@@ -123,9 +135,21 @@ class SteppedJob:
                     await asyncio.sleep(RETRY_S)
                     continue
                 said = Led(trouble=f"{name} did not lead: {error}")
+            self._note_spans(name, said)
             self._leaders.heard(name, said, time.monotonic())
             if self._leaders.segments is not None or self._leaders.failure or self._unrecorded():
                 self._news.set()
+
+    def _note_spans(self, name: str, said: Led) -> None:
+        """All leaders see the same products, so those are taken only from the first one that is live."""
+        now_s, first = time.monotonic() - self._began, next(filter(self._is_live, self._leaders.called), name)
+        self._spans += [
+            each._replace(
+                start_s=round(max(0, now_s + each.start_s), 4), end_s=round(max(0, now_s + each.end_s), 4)
+            )
+            for each in said.spans
+            if each.kind != "multiply" or name == first
+        ]
 
     def _current(self, address: Address) -> Address:
         """A worker that has restarted may have another port."""
@@ -145,7 +169,7 @@ class SteppedJob:
             try:
                 await self._quarantine()
                 segments, failure = self._leaders.segments, self._leaders.failure
-                done = segments is not None
+                done, spans = segments is not None, len(self._spans)
                 await ownership.commit(
                     claim.job_id,
                     claim.epoch,
@@ -154,6 +178,7 @@ class SteppedJob:
                     finished=done,
                     owner=claim.owner,
                 )
+                self._spans, self._spans_recorded = self._spans[spans:], self._spans_recorded + spans
                 if failure and not done:
                     await self._confirm_failure(failure)
                     await ownership.fail(claim.job_id, claim.epoch, failure, claim.owner)
@@ -191,6 +216,8 @@ class SteppedJob:
                 kind: total([0, *(each.cpu_s.get(kind, 0) for each in said)])
                 for kind, total in _TOTALS.items()
             },
+            timeline=list(map(tuple, self._spans)),
+            timeline_from=self._spans_recorded,
             steps_done=said[:2][-1].steps if said else 0,
         )
 

@@ -81,7 +81,7 @@ def _methods_of_steps(analysis: Analysis, a: CohortFacts, version: str, inputs: 
         f"{analysis.quantity} were computed with kinmul {version} for {a.samples:,} samples at "
         f"{a.markers:,} markers.",
         inputs,
-        analysis.describe_missing_calls() if a.missing else "",
+        analysis.describe_missing_calls_of(a.samples) if a.missing else "",
         analysis.describe_reduction(),
         analysis.describe_steps(thin.ERROR_BOUND_LOG2),
         f"The BLAKE3 content hash of the input is {a.digest}.",

@@ -1,14 +1,16 @@
 """Making a share from the cohort's chunks, and multiplying it on all of this worker's cores."""
 
 import asyncio
+import itertools
 import mmap
 import os
 import tempfile
 import threading
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,7 +24,9 @@ from kinmul.protocol.steps import ShareName
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks.context import Equipment
 
-BATCH_BYTES = 8 << 20  # of packed rows, for each thread
+T = TypeVar("T")
+
+BATCH_BYTES = 24 << 20  # of packed rows
 LINE = 64  # of the cache. The kernel is slower on a share that does not begin at one
 THREAD_ENTRIES = 1 << 22  # the fewest that are worth a thread of their own
 
@@ -55,18 +59,23 @@ def shape_of(name: ShareName) -> Shape:
     return Shape(name.over, name.band[1] - name.band[0], name.cohort.markers, name.blocks)
 
 
+def outputs_of(name: ShareName) -> range:
+    return shape_of(name).part(*name.part)
+
+
 async def make(equipment: Equipment, memory: ShareMemory, name: ShareName, effort: Effort) -> list[Share]:
     """A part for each thread."""
     cohort, shape, weights = name.cohort, shape_of(name), code.weights(name.blocks, name.point)
-    threads = min(equipment.budget.threads, 1 + shape.block * shape.terms // THREAD_ENTRIES)
+    own = outputs_of(name)
+    threads = min(equipment.budget.threads, 1 + len(own) * shape.terms // THREAD_ENTRIES)
     missing_share = cohort.missing / cohort.samples / cohort.markers
     parts = [
         Share(shape, weights, outputs, name.planes, missing_share, memory.allocate)
-        for outputs in shape.parts(threads)
+        for outputs in shape.parts(threads, own)
     ]
-    rows = range(*name.band)
-    if name.over == "markers" and name.point < name.blocks:
-        rows = rows[name.point * shape.block :][: shape.block]
+    spans = [band := range(*name.band)]
+    if name.over == "markers":
+        spans = [rows for block in weights if (rows := band[block * shape.block :][own.start : own.stop])]
     inputs, height = equipment.inputs, max(1, BATCH_BYTES // row_bytes(cohort.markers) // PANEL) * PANEL
     source = await inputs.open(cohort)
 
@@ -85,9 +94,10 @@ async def make(equipment: Equipment, memory: ShareMemory, name: ShareName, effor
         await on_cores(equipment, [partial(add, part) for part in some], effort)
 
     with equipment.demand.working(effort.rank):
-        await inputs.prefetch(source, source.chunks_of([rows]), effort)
-        for top in range(0, len(rows), height * threads):
-            await fill(parts, rows[top : top + height * threads])
+        # Each batch is placed while the next ones come, and is then still in memory.
+        batches = [rows[top : top + height] for rows in spans for top in range(0, len(rows), height)]
+        for now, then in itertools.pairwise([range(0), *batches, range(0)]):
+            await all_of([inputs.prefetch(source, source.chunks_of([then]), effort), fill(parts, now)])
         await on_cores(equipment, [part.finish for part in parts], effort)
     return parts
 
@@ -101,6 +111,7 @@ async def multiply(
     )
     with equipment.demand.working(effort.rank):
         await on_cores(equipment, [partial(part.multiply, planes, thin, sums) for part in parts], effort)
+    sums = sums[:, :, outputs_of(name).start : outputs_of(name).stop]
     equipment.drill.product(sums[0])
     return sums
 
@@ -115,3 +126,13 @@ async def on_cores(equipment: Equipment, works: Sequence[Callable[[], object]], 
         effort.cpu_s += own.cpu_s
 
     await asyncio.gather(*map(run, works))
+
+
+async def all_of(works: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `asyncio.gather`, but if one fails the others are cancelled."""
+    tasks = list(map(asyncio.ensure_future, works))
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()

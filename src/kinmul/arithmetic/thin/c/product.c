@@ -215,7 +215,9 @@ INLINE int64_t multiply_entries(const struct form *form, const struct operands *
 }
 
 #if defined(__x86_64__)
-int64_t avx2_usable(void) { return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"); }
+int64_t avx2_usable(void) {
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("fma");
+}
 
 int64_t avx512vnni_usable(void) {
     return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
