@@ -8,6 +8,7 @@ from typing import Generic, cast
 
 from typing_extensions import TypeVar
 
+from kinmul.analyses import storage
 from kinmul.analyses.interface import Kind
 from kinmul.client import facts
 from kinmul.client.records import JobReport
@@ -162,6 +163,7 @@ class Job(Generic[ResultT]):
             watch: Is called with the job's state a few times a second.
         """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        storage.blosc()  # while the job runs
         outcome = self._wait(deadline, watch, archived=archived, result=True)
         try:
             left_s = max(deadline - time.monotonic(), MANIFEST_S)

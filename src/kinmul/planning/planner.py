@@ -14,7 +14,7 @@ from kinmul.arithmetic.kernel import GenotypeCoding
 from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, KING
 from kinmul.data.chunks import MAX_MARKERS
 from kinmul.errors import Refused
-from kinmul.planning import costs, lookups
+from kinmul.planning import costs, lookups, search
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Capacity
 from kinmul.planning.layout import SIDES, has_room, layouts, most_tiles
@@ -108,9 +108,7 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
 
     def badness(candidate: Plan) -> float:
         forecast = costs.predict(candidate, capacity, discounted=True)
-        odd = candidate.groups not in GROUP_COUNTS or (
-            not candidate.pinned and candidate.workers > DEFAULT_SIZES[0]
-        )
+        odd = candidate.groups not in GROUP_COUNTS or _is_enlarged(candidate)
         return forecast.seconds + SHARING * forecast.cpu_s / capacity.cores + odd * FULL_POOL_GAIN_S
 
     codes = list(drafts)
@@ -120,14 +118,18 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
         )
     best, least, too_many_tiles = None, math.inf, []
     for draft in codes:
-        by_panel = _by_panel(draft, capacity)
+        if best and best.slots <= capacity.workers / 2 and _is_enlarged(draft):
+            continue
+        choices, by_panel = [], _by_panel(draft, capacity)
         for cut in by_panel or layouts(draft, capacity):
             if (tiles := costs.tile_count(cut)) > most_tiles(cut):
                 too_many_tiles.append((tiles, most_tiles(cut)))
                 continue
-            for groups in [cut.groups] if by_panel else _group_counts(request, cut, capacity):
-                if (score := badness(candidate := replace(cut, groups=groups))) < least:
-                    best, least = candidate, score
+            choices.append((cut, [cut.groups] if by_panel else _group_counts(request, cut, capacity)))
+        if choices:
+            score, candidate = search.cheapest(choices, badness, best.groups if best else 0)
+            if score < least:
+                best, least = candidate, score
     if best is None and too_many_tiles:
         tiles, most = min(too_many_tiles)
         raise Refused(
@@ -152,6 +154,11 @@ def _by_panel(draft: Plan, capacity: Capacity) -> list[Plan]:
     most = max(1, min(capacity.workers // draft.workers, lookups.most_groups(draft)))
     groups = max(count for count in GROUP_COUNTS if count <= most)
     return lookups.cuts(replace(draft, groups=groups), side, capacity)
+
+
+def _is_enlarged(plan: Plan) -> bool:
+    """Whether its groups have more spares than usual, so as to take in the whole pool."""
+    return not plan.pinned and plan.workers > DEFAULT_SIZES[0]
 
 
 @cache
