@@ -84,7 +84,7 @@ def test_many_cores_with_the_default_memory_do_not_shrink_the_tiles(samples, liv
 
 
 def test_a_worker_that_is_too_small_for_a_job_gets_no_place_in_it():
-    request, usual = Request(a=cohort(5000, 10**6), b=cohort(5000, 10**6)), pool(6, per_machine=3)
+    request, usual = Request(a=cohort(5000, 2**18), b=cohort(5000, 2**18)), pool(6, per_machine=3)
     tiny = replace(usual[0], name="tiny", machine="tiny", memory_bytes=128 << 20)
     plan = planner.plan(request, [*usual, tiny])
     assert plan == planner.plan(request, usual)

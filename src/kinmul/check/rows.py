@@ -14,6 +14,13 @@ def of_tile(tile: int, shape: tuple[int, int], samples_of_b: int) -> tuple[range
     return range(top, top + shape[0]), range(left, left + shape[1])
 
 
+def covering(spans: list[range], markers: int) -> list[range]:
+    """The same spans, if they have each marker once. Product and check would agree on a gap."""
+    if [0, *(span.stop for span in spans)] != [*(span.start for span in spans), markers]:
+        raise ValueError(f"the spans do not cover {markers:,} markers")
+    return spans
+
+
 @dataclass(frozen=True)
 class Chunking:
     """How one cohort is cut into input chunks."""
@@ -48,3 +55,8 @@ class Chunking:
             parts.append(rows[max(span.start, held.start) - held.start : span.stop - held.start])
         first = max(span.start, min(chunks) * self.height)
         return range(first, first + sum(map(len, parts))), parts
+
+    def cut_joined(self, span: range, joined: NDArray[np.uint8]) -> tuple[range, list[NDArray[np.uint8]]]:
+        """As `cut`, of some markers of all the chunks that hold `span`, end to end."""
+        real = range(self.samples)[span.start : span.stop]
+        return real, [joined[span.start % self.height :][: len(real)]]

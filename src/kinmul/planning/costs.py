@@ -161,6 +161,10 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     making_s, checking_s = (SELECT_S, SELECT_S) if plan.reducer.least_entry > 0 else (MAKE_S, CHECK_S)
     product_s = discount * work / capacity.core_rate + TASK_S + plan.systematic * entries * making_s
     check_s = entries * (checking_s + ENTRY_BYTES / link) + TASK_S
+    if plan.splits_markers:  # rows are read from the disk, and no sketch is kept for the next tile
+        rows_s = sum(plan.tile_shape) * plan.markers / capacity.core_rate
+        sketches = len(plan.products) + 2 * bool(plan.rounding)
+        product_s, check_s = product_s + UNPACK * rows_s, check_s + sketches * (UNPACK + SKETCH) * rows_s
     if plan.rounding:
         terms_s = plan.markers * MARKER_TERMS / capacity.core_rate
         product_s, check_s = product_s + terms_s, check_s + terms_s

@@ -23,7 +23,12 @@ LARGEST_SPARSE_TILE = 4096 * 4096  # with few markers, a smaller one costs more 
 # takes long.
 ALLOWED_TERMS_TILE = 1024 * 1024
 LONGEST_TASK_S = 0.4  # a small job waits for one task of a large one
+# Beyond so many markers, a tile that is so quick, or whose rows fit the memory, is too small for the kernel.
+MANY_MARKERS, LONGEST_WIDE_TASK_S = 1 << 18, 2.0
 SHORTEST_TASK_S = 0.04
+COUNTS_BYTES = (
+    32  # for each marker: its counts, and their test. They take the room of the rows that are on disk
+)
 ROUNDS = 12  # tasks for each thread, so that the ragged end is a small part of the job
 
 
@@ -72,16 +77,21 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     if draft.symmetric:
         shapes = [(side, side) for side in heights]
     passes = max(costs.raw_products(draft), costs.TERMS * bool(draft.rounding))  # a screen may not suffice
-    quick = LONGEST_TASK_S * capacity.core_rate / (draft.markers * passes)
+    is_wide = draft.markers > MANY_MARKERS
+    quick = (
+        (LONGEST_WIDE_TASK_S if is_wide else LONGEST_TASK_S) * capacity.core_rate / (draft.markers * passes)
+    )
     # Rather long tasks than too many tiles. The next smaller shape has at least a third of the area.
     few = 3 * draft.a.samples * draft.b.samples / MANY_TILES
-    allowed = ALLOWED_TERMS_TILE if draft.rounding else 256 * 256
+    allowed = ALLOWED_TERMS_TILE if draft.rounding else (TABLE_ROWS if is_wide else 256) ** 2
     ceiling = LARGEST_RAW_TILE if draft.reducer.minimum is None else LARGEST_SPARSE_TILE
     most, largest = max(min(ceiling, quick), min(LARGEST_RAW_TILE, max(allowed, few))), 0
     for shape in sorted(shapes, key=lambda shape: (-math.prod(shape), shape)):
         plan = replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q))
         if math.prod(shape) < largest / 100:
             return
+        if is_wide and not fits(plan, budget) and not (plan.rounding and plan.screened):
+            plan = replace(plan, splits_markers=True)
         if math.prod(shape) <= most and fits(plan, budget):
             largest = largest or math.prod(shape)
             yield plan
@@ -120,6 +130,8 @@ def even_block(samples: int, blocks: int, side: int, unit: int) -> int:
 def fits(plan: Plan, budget: MemoryBudget) -> bool:
     # Terms do not shrink with the tiles, so as a last resort they may take the other place of a worker's two.
     room = budget.one_tile_task + (budget.threads == 1) * min(terms_bytes(plan), budget.one_tile_task)
+    if plan.splits_markers and plan.marker_counts and COUNTS_BYTES * plan.markers > budget.recent_inputs:
+        return False
     return tile_task_bytes(plan) <= room and product_bytes(plan) <= budget.one_product
 
 

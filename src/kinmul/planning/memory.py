@@ -76,22 +76,20 @@ def tile_task_bytes(plan: Plan) -> int:
     made = entries * (
         plan.entry_type.itemsize * plan.most_products + (4 if plan.reducer.stores_product else 32)
     )
-    if plan.screened:  # a recount holds the tile's rows
-        made += (sum(plan.tile_shape) + 4 * chunk_rows(plan.markers)) * row_bytes(plan.markers)
-    return 2 * plan.needed * piece_bytes(plan) + made + 3 * 4 * TRIALS * plan.markers + terms_bytes(plan)
+    if plan.screened or plan.splits_markers:  # a recount holds the tile's rows, and so does reading a span
+        made += _rows_bytes(plan, sum(plan.tile_shape) if plan.screened else max(plan.tile_shape))
+    sketches = 3 * 4 * TRIALS * plan.held_markers
+    return 2 * plan.needed * piece_bytes(plan) + made + sketches + terms_bytes(plan)
 
 
 def product_bytes(plan: Plan) -> int:
-    """For a point that reads every block of a stripe.
-
-    The input chunks at each end of a span are held whole.
-    """
+    """For a point that reads every block of a stripe."""
     tall, wide = plan.stripe_bands
     own_rows = tall * plan.tile_shape[0] + wide * plan.tile_shape[1]
     rows = own_rows + 4 * chunk_rows(plan.markers)
     reduced = 32 * (plan.systematic and not plan.reducer.stores_product)
     reduced += plan.entry_type.itemsize * plan.systematic * (plan.most_products - len(plan.products))
-    inputs = rows * row_bytes(plan.markers) + terms_bytes(plan)
+    inputs = _rows_bytes(plan, own_rows) + terms_bytes(plan)
     if plan.rounding and plan.screened:  # the kernel copies so many markers, in the order of their weights
         inputs += own_rows * row_bytes(min(plan.markers, 1 << 16) + 75_000)  # with 512 more for each weight
     # The kernel's planes of up to 1,024 rows of each block, and its table. Its counters are among the sums.
@@ -123,7 +121,12 @@ def terms_bytes(plan: Plan) -> int:
     """
     if not plan.rounding:
         return 0
-    return (200 + 36 * len(plan.rounding.bounds) + 170 * plan.screened) * plan.markers
+    return (200 + 36 * len(plan.rounding.bounds) + 170 * plan.screened) * plan.held_markers
+
+
+def _rows_bytes(plan: Plan, rows: int) -> int:
+    """A few input chunks are held whole: those at the ends of the bands, or those that are being read."""
+    return rows * row_bytes(plan.held_markers) + 4 * chunk_rows(plan.markers) * row_bytes(plan.markers)
 
 
 def _reply_bytes(plan: Plan) -> int:

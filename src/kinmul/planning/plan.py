@@ -29,6 +29,7 @@ from kinmul.data.chunks import chunk_rows, digest
 Scheme = Literal["polynomial", "uncoded", "replicated"]  # the last two are baselines
 TABLE_ROWS = 512  # the kernel is fastest on multiples of this, from twice it up
 MOST_LOOKED_UP, SMALLEST_PANEL = 2048, 32 << 20  # samples, and bytes
+SPAN_MARKERS = 257 * 256  # an odd number of cache lines, so that rows do not all meet in one set
 SCREEN = -1  # as a product's `limb`: each marker has its weight from `analyses/grm_screen.py`
 
 
@@ -133,6 +134,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # as in `Request`. Plans of commit fe26d86 and earlier have none
+    # Tasks hold their rows for one span of the markers at a time. That changes no reply.
+    splits_markers: bool | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if self.scheme == "uncoded" and self.stripe_bands != (1, 1):  # as commit 3f03ce4 planned it
@@ -225,6 +228,16 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def markers(self) -> int:
         return self.a.markers
+
+    @property
+    def held_markers(self) -> int:
+        """How many a task holds at a time."""
+        return min(self.markers, SPAN_MARKERS) if self.splits_markers else self.markers
+
+    @property
+    def marker_spans(self) -> list[range]:
+        whole = range(self.markers)
+        return [whole[at : at + self.held_markers] for at in whole[:: self.held_markers]]
 
     @property
     def has_missing(self) -> bool:

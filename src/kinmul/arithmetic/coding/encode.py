@@ -68,7 +68,7 @@ def reply(
     for start in range(0, markers, step):
         exact = product(vectors, WIDE, start, min(start + step, markers))
         more = [kernel.reduce(exact, WIDE, prime) for prime in primes]
-        layers = list(map(_add, layers, more, primes)) if layers else more
+        layers = list(map(add, layers, more, primes)) if layers else more
     return layers
 
 
@@ -176,5 +176,5 @@ def _centred(residue: int, prime: int) -> int:
     return residue - (residue > prime // 2) * prime
 
 
-def _add(one: Residues, other: Residues, prime: int) -> Residues:
+def add(one: Residues, other: Residues, prime: int) -> Residues:
     return ((one.astype(np.uint32) + other) % prime).astype(one.dtype)

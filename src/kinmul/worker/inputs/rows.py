@@ -6,8 +6,10 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -21,7 +23,8 @@ from kinmul.pool.spreading import Homes, Route, Routes
 from kinmul.protocol.tasks import Address
 from kinmul.store.client import Store
 from kinmul.worker.drills import Drill
-from kinmul.worker.inputs.cache import DiskCache, stored_name
+from kinmul.worker.inputs import spans as marker_spans
+from kinmul.worker.inputs.cache import DiskCache, Recent, stored_name
 from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered
 from kinmul.worker.inputs.fetching import Fetcher
 from kinmul.worker.peers import Peers
@@ -30,6 +33,8 @@ from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
 GIVE_WAY_S = 5.0  # for so long at most, a task puts off its fetching for more urgent jobs
 TRANSFERS = 6  # at once: enough to fill the link while one of them waits for a frozen peer
 OFFER_PAUSES_S = (0, 1, 2, 4, 8, 16, 32)  # a home that misses all offers fetches the chunk when it is asked
+
+RowReader = Callable[[Iterable[range]], Rows]  # as `Input.rows`, of chunks that have been loaded
 
 
 @dataclass(frozen=True)
@@ -57,6 +62,19 @@ class Input:
                 parts.append(span.stop - max(span.start, self.cohort.samples))
         return parts
 
+    def joined_rows(self, spans: Iterable[range], indices: Sequence[int], joined: Packed) -> Rows:
+        """As `rows`, from these chunks end to end."""
+        step = chunks.chunk_rows(self.cohort.markers)
+        parts: list[Packed | int] = []
+        for span in spans:
+            if real := len(range(self.cohort.samples)[span.start : span.stop]):
+                parts.append(
+                    joined[bisect_left(indices, span.start // step) * step + span.start % step :][:real]
+                )
+            if real < len(span):
+                parts.append(len(span) - real)
+        return parts
+
 
 class Inputs:
     def __init__(
@@ -74,6 +92,7 @@ class Inputs:
         self._demand = demand or Demand(1)
         self._disk = disk
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
+        self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
         self._peers = peers
         self._fetcher = Fetcher(peers, store)
         self._drill = Drill()
@@ -122,12 +141,50 @@ class Inputs:
         found = [self._recall(digest) for digest in digests]
         if any(data is None for data in found):
             found = await self._threads.run(effort, lambda: [self._read(digest) for digest in digests])
-        width = chunks.row_bytes(source.cohort.markers)
-        loaded = {}
-        for index, digest, data in zip(indices, digests, found, strict=True):
-            data = data or await self._get(source.cohort.stored_under(index), digest, source.routes)
-            loaded[index] = self._drill.read(np.frombuffer(data, np.uint8).reshape(-1, width))
-        return loaded
+        return {
+            index: self._drill.read(await self._chunk(source, index, data))
+            for index, data in zip(indices, found, strict=True)
+        }
+
+    async def load_rows(
+        self, source: Input, indices: Sequence[int], markers: range, effort: Effort, threads: Threads
+    ) -> RowReader:
+        """The rows of these chunks, at all markers or at one span of them."""
+        if len(markers) == source.cohort.markers:
+            return partial(source.rows, loaded=await self.load(source, indices, effort))
+        joined = await self.load_span(source, indices, markers, effort, threads)
+        return partial(source.joined_rows, indices=indices, joined=joined)
+
+    async def load_span(
+        self, source: Input, indices: Sequence[int], markers: range, effort: Effort, threads: Threads
+    ) -> Packed:
+        """A copy of one span of these chunks' markers, with the chunks end to end. It needs no `verify`."""
+        width, step = chunks.row_bytes(source.cohort.markers), chunks.chunk_rows(source.cohort.markers)
+
+        def put_on_disk(index: int, whole: Packed, again: bool) -> marker_spans.Checksums:
+            checksums, digest = marker_spans.checksums_of(whole), source.digests[index]
+            self.verify(source, {index: whole})
+            if again or not self._disk.has(digest):
+                self._disk.write(digest, whole.ravel().data)
+            self._checksums.put((digest, width), checksums, checksums.nbytes + 500)
+            if self._disk.has(digest):
+                self.memory.discard(digest)
+            return checksums
+
+        known = []
+        for index in indices:
+            if (checksums := self._checksums.get((source.digests[index], width))) is None:
+                whole = await self._chunk(source, index)
+                checksums = await threads.run(effort, partial(put_on_disk, index, whole, False))
+            known.append((source.digests[index], checksums))
+        joined, unread = await threads.run(
+            effort, partial(marker_spans.read, self._disk, known, width, markers)
+        )
+        for at in unread:  # evicted or rotten, or the disk is full
+            whole = await self._chunk(source, indices[at])
+            joined[at * step : (at + 1) * step] = whole[:, marker_spans.columns_of(markers)]
+            await threads.run(effort, partial(put_on_disk, indices[at], whole, True))
+        return self._drill.read(joined)
 
     async def whole(self, source: Input, digest: str) -> Bytes:
         """An object that is stored with a cohort and is not one of its chunks. Every worker will want it."""
@@ -202,6 +259,12 @@ class Inputs:
             return (await self._fetcher.fetch(cohort, digest, routes.to(digest))).packed
         self._fetch(cohort, digest, routes.to(digest), use=False, serve=True)
         return (await asyncio.shield(self._arriving[digest])).packed
+
+    async def _chunk(self, source: Input, index: int, data: Bytes | None = None) -> Packed:
+        data = data or await self._get(
+            source.cohort.stored_under(index), source.digests[index], source.routes
+        )
+        return np.frombuffer(data, np.uint8).reshape(-1, chunks.row_bytes(source.cohort.markers))
 
     def _has(self, digest: str) -> bool:
         return self._disk.has(digest) or bool(self.memory.get(digest)) or self._disk.has(stored_name(digest))

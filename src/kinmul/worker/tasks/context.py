@@ -42,6 +42,13 @@ class SketchKey(NamedTuple):
     second: bool = False  # for a tile that has these rows on both sides
 
 
+class Awaited(NamedTuple):
+    """All that is kept of a tile's sketches if markers are split."""
+
+    weights: list[NDArray[np.uint8]]  # of its rows, and of its columns
+    sums: list[list[int]]  # what sᵀ·C·r must be, for each product and trial
+
+
 class LimbKey(NamedTuple):
     """For the check's own version of one limb of a job's terms, its two screens, and a panel's counts."""
 
@@ -92,7 +99,8 @@ class JobContext:
         self.totals: dict[tuple[str, range], NDArray[np.int64]] = {}  # by cohort and band
         self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
         self.counting = asyncio.Lock()  # so that lost counts of the markers are made again only once
-        self.weights_tested = False
+        self.marker_counts = b""  # once they are tested
+        self.awaited: dict[int, Awaited] = {}  # by tile, from its check's preparation until its test
         self._sides: list[Input] = []
 
     async def sides(self) -> list[Input]:

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.interface import ExactTile
-from kinmul.analyses.terms import unpack_counts
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.kernel import Entries
 from kinmul.check.sums import count_codes
@@ -29,7 +28,7 @@ async def make(
     """
     if not context.plan.screened:
         return products, await reduce(context, tile, products, effort)
-    exact = await _exact(context, tile, products, effort)
+    exact, threads = await _exact(context, tile, products, effort), threads or context.equipment.tile_threads
     if (recounted := await screening.recount(context, exact, threads, effort)) is None:
         products = [*products, *await screening.other_products(context, exact, threads, effort)]
     return products, await _lay_out(context, replace(exact, products=products, recounted=recounted), effort)
@@ -78,32 +77,33 @@ async def _counts(context: JobContext, side: int, span: range, effort: Effort) -
     """How often each code stands in each of these samples' rows. A band is counted once for all its tiles."""
 
     async def count() -> NDArray[np.int64]:
-        return np.concatenate(
-            [
-                await context.equipment.tile_threads.run(effort, partial(_count_twice, context, parts))
-                async for _, parts in sketching.read(context, side, span, effort)
-            ]
-        )
+        counts = np.zeros((len(span), 4), np.int64)
+        for markers in context.plan.marker_spans:
+            async for some, parts in sketching.read(context, side, span, effort, markers):
+                more = await context.equipment.tile_threads.run(effort, partial(_count_twice, context, parts))
+                counts[some.start - span.start : some.stop - span.start] += more
+        return counts
 
     return await context.of_band("counts", side, span, count, alone=True)
 
 
 async def _totals(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:
-    """What centres these samples. It too is worked out once for all of a band's tiles, on either side."""
-    threads, key = context.equipment.tile_threads, ((context.plan.a, context.plan.b)[side].digest, span)
-    async with context.totalling[key]:
-        if context.centring is None:
-            counts = await marker_counts.fetch(context, effort)
-            context.centring = await threads.run(effort, lambda: Centring.of(unpack_counts(counts)))
-        if key not in context.totals:
-            context.totals[key] = np.concatenate(
-                [
-                    await threads.run(effort, partial(context.centring.totals, part))
-                    async for _, parts in sketching.read(context, side, span, effort)
-                    for part in parts
-                ]
-            )
-    return context.totals[key]
+    """What centres these samples."""
+    threads, counts = context.equipment.tile_threads, await marker_counts.fetch(context, effort)
+    async with context.counting:
+        make = partial(Centring.of, np.frombuffer(counts, "<i4").reshape(-1, 4))
+        centring = context.centring = context.centring or await threads.run(effort, make)
+
+    async def add_up() -> NDArray[np.int64]:
+        return np.concatenate(
+            [
+                await threads.run(effort, partial(centring.totals, part))
+                async for _, parts in sketching.read(context, side, span, effort)
+                for part in parts
+            ]
+        )
+
+    return await context.of_band("totals", side, span, add_up)
 
 
 def _count_twice(context: JobContext, parts: list[NDArray[np.uint8]]) -> NDArray[np.int64]:
