@@ -245,34 +245,70 @@ SAFEGUARDS |= {
 # These only save time or bytes. Each is named with the test that shows what it gains.
 LAST_WAVE = "test_last_wave.py -k needs_no_timeout"
 HALF_ALIVE = "test_half_alive.py -k"
-TEXTBOOK = f"{LAST_WAVE} and textbook"
+ANY_STALLS = "test_last_wave.py -k no_timeout_has"
+TEXTBOOK = f"{LAST_WAVE} and wide"
 POLICIES = {
-    "parity": ("policies/products.py", 'if plan.scheme == "polynomial" else', "if False else", LAST_WAVE),
-    "parity first": (
+    "parity": ("policies/products.py", "self._deal_parity(group)", "pass", "every_parity"),
+    "parity comes last": ("policies/products.py", "IDLE_TIME + turn", "URGENT - turn", "no_ordinary_work"),
+    "spares begin apart": (
         "policies/products.py",
-        "yield own\n",
-        "yield from [own] * (own < 4 or not group.backlog(4))\n",
-        "begin_with",
+        "rotate(self._plan.needed - point)",
+        "rotate(0)",
+        "every_parity",
     ),
-    "spares divide the parity": ("policies/products.py", "shares = min(2,", "shares = min(1,", "begin_with"),
-    "a ready decoder": (
-        "policies/tiles.py",
-        "replies = answered or [run",
-        "replies = answered and [run",
-        "without_the_coordinator",
+    "a group never waits for few": (
+        "job.py",
+        "self._covering.cover(filter(None, dict.fromkeys(touched)))",
+        "pass",
+        LAST_WAVE,
     ),
-    "two checkers": ("policies/tiles.py", "len(on_time) == 1 and", "False and", LAST_WAVE),
-    "two decoders": ("policies/tiles.py", "(2 if stripe.last_wave else 1)", "1", TEXTBOOK),
+    "precautions multiply too": (
+        "policies/covering.py",
+        "self._ways.append(self._multiply)",
+        "pass",
+        ANY_STALLS,
+    ),
+    "a holder may stall": (
+        "policies/covering.py",
+        "most_common(more)) <= surplus",
+        "most_common(0)) <= surplus",
+        ANY_STALLS,
+    ),
+    "precautions wait for the end": (
+        "policies/covering.py",
+        "min(MOST_STALLS, len(members) - self._plan.needed)",
+        "MOST_STALLS",
+        "few_tasks",
+    ),
+    "silence is lateness": (
+        "job.py",
+        "self._lateness.give_up_on_all(state.by_name[name])",
+        "pass",
+        "fall_silent",
+    ),
+    "idle workers replace the silent": (
+        "job.py",
+        "self._groups.relieve(state.by_name[name])",
+        "pass",
+        "fall_silent",
+    ),
+    "regions follow the rates": (
+        "policies/groups.py",
+        "return math.sqrt(2 ** round(",
+        "return 1 or (2 ** round(",
+        "test_unequal.py",
+    ),
+    "two decoders": ("policies/tiles.py", "(2 if self._is_doubled(stripe) else 1)", "1", TEXTBOOK),
     "decoders know of later replies": (
         "policies/tiles.py",
-        "answered + self._expected(stripe)",
+        "answered + self._expected(stripe, tile)",
         "answered",
         TEXTBOOK,
     ),
     "a textbook code's second checker": (
         "policies/tiles.py",
-        "if spares_do or not stripe.group:",
-        "if True:",
+        "len(on_time) == 1 and",
+        "False and",
         TEXTBOOK,
     ),
     "the replicated baseline": (
@@ -283,12 +319,18 @@ POLICIES = {
     ),
     "one checker before the last wave": (
         "policies/tiles.py",
-        "elif stripe.last_wave and len(",
-        "elif len(",
+        "return stripe.last_wave and not self._plan.systematic",
+        "return True",
         "done_twice",
     ),
-    "spares take ordinary work": ("policies/products.py", "or not is_spare ", "or True ", "nobody_idles"),
-    "no work behind parity": ("policies/products.py", " or owes_parity:", ":", "slow_to_make"),
+    "spares take ordinary work": ("policies/products.py", "if owes_parity or", "if True or", "nobody_idles"),
+    "spares save the last round": (
+        "policies/products.py",
+        "return helps and",
+        "return False and",
+        "test_last_wave.py -k next_to_nothing",
+    ),
+    "no work behind parity": ("policies/products.py", "if owes_parity or", "if", "slow_to_make"),
     "deep queues": ("job.py", "1 + math.ceil(ahead_s / self._product_s)", "1", "nobody_idles"),
     "spares check": (
         "policies/tiles.py",
@@ -324,14 +366,14 @@ POLICIES = {
     ),
     "a laggard is tried": (
         "policies/products.py",
-        " and near_the_end(queue)",
-        "",
+        "PROMPT and near_the_end(queue)",
+        "PROMPT",
         "was_away",
     ),
     "repeats are urgent": (
         "policies/products.py",
-        "PARITY, ORDINARY = -1, 0, 1",
-        "PARITY, ORDINARY = -1, -2, -3",
+        "AHEAD, ORDINARY = -1, 0, 1",
+        "AHEAD, ORDINARY = -1, -2, -3",
         "passes_those",
     ),
     "a common cause": ("policies/lateness.py", "if rare or age_s", "if True or age_s", "slow_together"),
@@ -448,7 +490,7 @@ POLICIES = {
         "self._groups.grow",
         "a_point_moves",
     ),
-    "the window": ("policies/products.py", "if size_of(held) < self._window:", "if True:", "far_ahead"),
+    "the window": ("policies/products.py", "if size_of(held) < window:", "if True:", "far_ahead"),
     "parity is outside the window": (
         "policies/products.py",
         " if not each.last_wave",
@@ -459,9 +501,9 @@ POLICIES = {
         "job.py",
         "self._evidently_finished(run.needs[0], outcome.source_cpu_s)",
         "pass",
-        "without_the_coordinator",
+        "without_a_report",
     ),
-    "reports come in time": ("job.py", "self._rounds_in_hand * self._product_s", "1e9", "run_out"),
+    "reports come in time": ("job.py", "max(in_hand_s, ", "max(1e9, ", "run_out"),
     "all members check": ("job.py", "costs.outruns_spares(plan, timing)", "False", "keep_up"),
     "reports are gathered": (
         "job.py",

@@ -63,20 +63,38 @@ def slow_down(workers, times, between=(0, math.inf)):
         worker.slowness, worker.slow_between = times, between
 
 
-def test_spares_begin_with_the_parity_of_the_last_wave_and_divide_it():
+def test_a_spare_begins_its_parity_only_when_no_ordinary_work_is_left_for_it():
     world = job(30)
     world.run()
-    first = [world.begun(Multiply, [spare])[0] for spare in world.groups[0][4:]]
-    assert set(first) == {task for task in world.begun(Multiply) if task.point >= 4}
-    assert sorted(task.stripe for task in first) == [28, 29]
+    for spare in world.groups[0][4:]:
+        points = [task.point >= 4 for task in world.begun(Multiply, [spare])]
+        assert points == sorted(points) and set(points) == {False, True}
+
+
+def test_the_last_wave_gets_every_parity_and_the_spares_begin_apart():
+    world = job(2, timeouts=False)
+    for worker in world.groups[0][:2]:
+        worker.stalled_at = 0
+    world.run()
+    made = [[(task.stripe, task.point) for task in world.begun(Multiply, [w])] for w in world.groups[0][4:]]
+    assert made == [[(1, 4), (0, 4)], [(0, 5), (1, 5)]]
+    assert sum(each.decoded for each in world.committed) == 4
+
+
+@pytest.mark.parametrize("stripes", [1, 2, 5, 30])
+def test_precautions_take_few_tasks_when_nobody_is_late(stripes):
+    world = job(stripes, groups=8)
+    world.run()
+    needless = world.job.state.issued - 2 * world.segments - 8 * 2 * min(2, stripes)
+    assert needless <= 8 * 6
 
 
 def test_spares_take_ordinary_work_and_nobody_idles_between_products():
     assert rounds(job(60)) < 1.12 * 60 * 4 / 6
 
 
-def test_a_spare_that_is_slow_to_make_its_parity_is_given_no_other_work_meanwhile():
-    world = job(8, timeouts=False)
+def test_a_textbook_spare_that_is_slow_to_make_its_parity_is_given_no_other_work_meanwhile():
+    world = job(8, timeouts=False, basis="lagrange")
     for spare in world.groups[0][4:]:
         spare.inputs_at = 20 * world.timing.product_s
     world.run()
@@ -202,6 +220,14 @@ def test_a_point_moves_from_a_worker_that_is_down_to_one_that_the_job_did_not_ha
     assert rounds(world) < 1.25 * 200 * 4 / 6
 
 
+def test_two_of_every_group_that_fall_silent_cost_a_tenth_if_others_are_idle():
+    healthy_s, world = job(30, groups=4, reserve=8).run(), job(30, groups=4, reserve=8)
+    for number, group in enumerate(world.groups):
+        for worker in group[number : number + 2]:
+            worker.stalled_at = healthy_s / 3
+    assert world.run() < 1.1 * healthy_s
+
+
 def lend(workers, between):
     for worker in workers:
         worker.lent_between = between
@@ -290,9 +316,8 @@ def test_tasks_that_can_wait_go_with_the_answer_to_a_report():
     assert world.calls.total() < 6 * 42
 
 
-def test_a_missing_tile_is_decoded_and_checked_without_the_coordinator():
+def test_a_tile_counts_without_a_report_from_its_maker():
     world = job(2, timeouts=False)
-    world.groups[0][0].stalled_at = 0
     for worker in world.workers.values():
         worker.mute = True
     assert world.run() < math.inf

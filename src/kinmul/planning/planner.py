@@ -109,7 +109,8 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
     def badness(candidate: Plan) -> float:
         forecast = costs.predict(candidate, capacity, discounted=True)
         odd = candidate.groups not in GROUP_COUNTS or _is_enlarged(candidate)
-        return forecast.seconds + SHARING * forecast.cpu_s / capacity.cores + odd * FULL_POOL_GAIN_S
+        seconds = forecast.seconds + forecast.stall_s  # the slowest jobs are those that meet a straggler
+        return seconds + SHARING * forecast.cpu_s / capacity.cores + odd * FULL_POOL_GAIN_S
 
     codes = list(drafts)
     if not codes:

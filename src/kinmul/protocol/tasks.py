@@ -21,6 +21,7 @@ PROTOCOL = 18
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 COMING_S = 40.0  # after which a task stops waiting for a piece that its source says is coming
+IDLE_TIME = 10**9  # a product with this priority or more gives way to every other task, of any job
 PROBE_S, PROBES_AT_ONCE = 5.0, 64  # for each worker that a `Probe` lists
 
 

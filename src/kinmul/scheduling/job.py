@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from kinmul.planning import costs
 from kinmul.planning.layout import has_room
-from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, replies_held, tiles_that_fit
+from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, tiles_that_fit
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.topology import Topology
@@ -28,8 +28,10 @@ from kinmul.scheduling.events import (
     TimePassed,
     WorkerDown,
     WorkerReleased,
+    WorkerSilent,
     WorkerUp,
 )
+from kinmul.scheduling.policies.covering import Covering
 from kinmul.scheduling.policies.groups import Groups
 from kinmul.scheduling.policies.judging import Judging
 from kinmul.scheduling.policies.lateness import Lateness
@@ -48,6 +50,7 @@ REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
 RELIEF_AFTER = 4  # times as long as a check takes. A spare that keeps up has at most so many in its queue
 LONGEST_BATCH_S = 2.0  # about what a lost task costs
 OWNER_SHARE = 0.1  # of its core, that a long job should leave its owner to need. It has other jobs too
+HURRY_S = 10.0  # a job with more time left can wait to hear whether a silent worker is down
 ROUND_TRIP_S = 0.06  # from a report to the next assignment, when the driver is busy
 
 
@@ -73,7 +76,9 @@ class JobScheduler:
         `lost` has the tiles of each segment that is to be made again. No other takes over `segment_bytes`.
         """
         self.id, self.epoch, self.plan = job_id, epoch, plan
-        self.state = state = JobState(plan, now, first_task)
+        live = [worker for worker in pool if worker.live]
+        typical = sorted(live, key=lambda worker: worker.rate)[(len(live) - 1) // 2]
+        self.state = state = JobState(plan, typical, now, first_task)
         self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
         self.cpu_s: dict[str, float] = {}
         self.failure: str | None = None
@@ -85,22 +90,20 @@ class JobScheduler:
         ] = {}  # each worker's last, and the tiles that were left then
         self._outside: list[WorkerView] = []  # the pool's live workers that had no slot when it was last seen
         self._stalled: dict[Stripe, None] = {}  # they lack a worker, and are tried again as time passes
-        live = [worker for worker in pool if worker.live]
         timing = costs.timing(plan, live)
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
         self._check_s, state.all_check = timing.check_s, costs.outruns_spares(plan, timing)
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
-        most = min(largest_batch(plan, live[0]), live[0].threads * max(1, int(longest_s / timing.product_s)))
+        most = min(largest_batch(plan, typical), typical.threads * max(1, int(longest_s / timing.product_s)))
         if plan.reducer.minimum is None:
             most = min(most, tiles_that_fit(plan, segment_bytes))
-        window = max(replies_held(plan, live[0]), 2 * most)
-        self._products = Products(state, window, most, segment_bytes)
-        self._rounds_in_hand = min(DEEPEST_QUEUE, window / live[0].threads) / 2  # with as many on their way
-        stripe_s = timing.product_s / live[0].threads
+        self._products = Products(state, most, segment_bytes)
+        stripe_s = timing.product_s / typical.threads
         sizes = Sizes(least=int(costs.shortest_batch_s(plan) / stripe_s), most=most)
         self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s, sizes)
         self._tiles = Tiles(state)
+        self._covering = Covering(state, self._products, self._tiles)
         self._links = Links(state)
         self._probing = Probing(state)
         self._judging = Judging(state, self._tiles, self._links, {} if misheard is None else misheard)
@@ -124,6 +127,9 @@ class JobScheduler:
                     self._see(workers, machines)
                 case Outranked(ahead_s):
                     self._lateness.allow_for(ahead_s)
+                case WorkerSilent(name) if self.remaining_s < HURRY_S:
+                    self._lateness.give_up_on_all(state.by_name[name])
+                    self._groups.relieve(state.by_name[name])
                 case WorkerDown(name, for_good):
                     self._worker_down(state.by_name[name], for_good)
                 case WorkerUp(name) if state.by_name[name].state is SlotState.DOWN:
@@ -153,11 +159,13 @@ class JobScheduler:
         its last products left may wait longer, since their checkers report them too.
         """
         delay_s = min(LONGEST_REPORT_DELAY_S, REPORT_SHARE * self.remaining_s)
-        delay_s = min(delay_s, max(self._rounds_in_hand * self._product_s, costs.shortest_batch_s(self.plan)))
         slot = self.state.by_name.get(name or "")
+        in_hand_s = self._products.rounds_in_hand(slot.group if slot else None) * self._product_s
+        delay_s = min(delay_s, max(in_hand_s, costs.shortest_batch_s(self.plan)))
         if (
             slot
             and self.plan.systematic
+            and slot.queued
             and not slot.tile_tasks
             and slot.group
             and not slot.group.backlog(self.plan.needed)
@@ -180,7 +188,7 @@ class JobScheduler:
             self.state.tiles_left if self.plan.systematic else len(self.state.stripes) * self.plan.needed
         )
         slots = self.state.slots
-        return products * self._product_s / (len(slots) * slots[0].threads)
+        return products * self._product_s / (len(slots) * self.state.typical.threads)
 
     @property
     def waiting_for(self) -> str | None:
@@ -299,7 +307,7 @@ class JobScheduler:
             self._note_trouble(slot, outcome)
             self.state.fail(run)
         elif outcome.status == "done":
-            self._lateness.observe(run)
+            self._lateness.observe(run, outcome.wall_s)
         if isinstance(run.task, Multiply):
             self._product_ended(run, outcome)
             return
@@ -324,7 +332,7 @@ class JobScheduler:
             return
         self.state.finish(run)
         if run.point < self.plan.needed and outcome.wall_s and run.slot.state is SlotState.PROMPT:
-            self._product_s += (outcome.wall_s / run.stripe.size - self._product_s) * min(
+            self._product_s += (outcome.wall_s * run.slot.speed / run.stripe.size - self._product_s) * min(
                 0.5, run.stripe.size / 16
             )
 
@@ -336,7 +344,7 @@ class JobScheduler:
         for each in (*(run.needs if len(run.needs) == self.plan.needed else ()), run):
             if each.state not in (RunState.FINISHED, RunState.DROPPED):
                 self._count(each, cpu_s if each is run else 0)
-                self._lateness.observe(each)
+                self._lateness.observe(each, cpu_s if each is run else 0)
                 self.state.finish(each)
 
     def _count(self, run: Run, cpu_s: float) -> None:
@@ -366,10 +374,12 @@ class JobScheduler:
         ahead_s = self.report_delay_s() + ROUND_TRIP_S
         self._products.depth = min(DEEPEST_QUEUE, 1 + math.ceil(ahead_s / self._product_s))
         while state.underfilled or state.unsettled:
+            touched = [slot.group for slot in state.underfilled] + [each.group for each in state.unsettled]
             self._products.deal()
             for stripe in list(state.unsettled):
                 self._settle(stripe)
                 del state.unsettled[stripe]
+            self._covering.cover(filter(None, dict.fromkeys(touched)))
 
     def _abandon_dropped(self) -> None:
         """Only once the stripes are settled: until then, a check could still accept a dropped run's tile."""

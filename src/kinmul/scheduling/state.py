@@ -15,16 +15,18 @@ from enum import Enum, auto
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.planning.memory import replies_held
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.topology import Topology, rack_of
-from kinmul.protocol.tasks import DECODED, Multiply, Probe, Source, Task
+from kinmul.protocol.tasks import DECODED, IDLE_TIME, Multiply, Probe, Source, Task
 from kinmul.scheduling.events import Instructions
 from kinmul.scheduling.fairness import NOTICEABLE_S
 from kinmul.scheduling.verdicts import Verdicts
 
 DEEPEST_QUEUE = 12  # products that are dealt to a thread at once
 LAST_WAVE = 2  # stripes for each thread
+ALIKE = 1.4  # rates that differ by less may be the noise of their measurement
 STRIKES = 2  # failures at one kind of a stripe's tasks, after which a worker or a machine is asked last
 
 Listing = NDArray[np.int32]  # of stripes and their tiles; see `batching`
@@ -75,6 +77,8 @@ class Slot:
     threads: int
     state: SlotState
     rack: str = ""
+    speed: float = 1  # of each thread, beside those of the job's typical worker
+    window: int = 0  # the unverified replies that it has memory for
     group: "Group | None" = None
     point: int | None = None
     side: str = ""  # of a network partition
@@ -87,7 +91,7 @@ class Slot:
     warm: bool = False  # it has finished a task, and so has fetched its first inputs
     products: dict[int, "Run"] = field(default_factory=dict)  # unfinished, by task ID
     tile_tasks: dict[int, "Run"] = field(default_factory=dict)  # decoding, checking and auditing
-    queued: int = 0  # the stripes of those products
+    queued: int = 0  # the stripes of those products, without what it does in idle time
     reviewing: int = 0  # the tiles of those other tasks
     reviewed: int = 0  # the tiles of all such tasks that it was ever given
     held: dict[int, "Run"] = field(default_factory=dict)  # finished, and still needed
@@ -95,6 +99,11 @@ class Slot:
     failures: int = 0  # of its own, in any stripe, since it last synced a tile. A hung task counts double
     failed_at: float = 0
     stuck: bool = False  # one of its tasks has long been late
+
+    @property
+    def power(self) -> float:
+        """The products that it makes while a typical thread makes one."""
+        return self.threads * self.speed
 
     @property
     def failing(self) -> bool:
@@ -140,6 +149,10 @@ class Run:
     @property
     def point(self) -> int:
         return self.task.point if isinstance(self.task, Multiply) else DECODED
+
+    @property
+    def in_idle_time(self) -> bool:
+        return isinstance(self.task, Multiply) and self.task.priority >= IDLE_TIME
 
     @property
     def source(self) -> Source:
@@ -228,6 +241,10 @@ class Group:
 
     members: list[Slot | None]
     queues: list[deque[Stripe]]
+    parity: dict[int, deque[Stripe]] = field(default_factory=dict)  # likewise, for idle time
+    dealt: dict[Stripe, None] = field(default_factory=dict)  # at some point. It may still list verified ones
+    threads: int = 1  # of its middling member, for which its batches are cut
+    pace: float = 1  # that member's power
 
     def backlog(self, needed: int) -> int:
         """Products that have yet to be dealt, without parity, which nothing has to wait for."""
@@ -235,10 +252,6 @@ class Group:
 
     def present(self, first: int = 0) -> list[Slot]:
         return [slot for slot in self.members[first:] if slot and slot.up]
-
-    @property
-    def threads(self) -> int:
-        return max((slot.threads for slot in self.present()), default=1)
 
     @property
     def ahead_s(self) -> float:
@@ -249,11 +262,15 @@ class Group:
         if former := self.members[point]:
             former.group = former.point = None
         self.members[point], slot.group, slot.point = slot, self, point
+        ranked = sorted(filter(None, self.members), key=lambda each: each.power)
+        self.threads, self.pace = (middling := ranked[(len(ranked) - 1) // 2]).threads, middling.power
 
 
 class JobState:
-    def __init__(self, plan: Plan, now: float, first_task: int = 0) -> None:
+    def __init__(self, plan: Plan, typical: WorkerView, now: float, first_task: int = 0) -> None:
         self.plan = plan
+        self.typical = typical
+        self.issued = 0  # tasks
         self.now = self._began = now
         self.slots: list[Slot] = []
         self.by_name: dict[str, Slot] = {}
@@ -372,6 +389,8 @@ class JobState:
         state = SlotState.LAGGING if worker.slow else SlotState.PROMPT
         slot = Slot(len(self.slots), worker.name, worker.machine, worker.threads, state, worker.rack)
         slot.ahead_s, slot.side = worker.backlog_s, worker.side
+        speed = worker.rate / worker.cores * self.typical.cores / self.typical.rate
+        slot.speed, slot.window = 1 if 1 / ALIKE < speed < ALIKE else speed, replies_held(self.plan, worker)
         self.slots.append(slot)
         self.by_name[slot.name] = slot
         self.instructions.enlist.append(slot.name)
@@ -380,6 +399,14 @@ class JobState:
     def recruit(self, worker: WorkerView) -> Slot:
         self.reserve.remove(worker)
         return self.enlist(worker)
+
+    def idle_outsider(self, suits: Callable[[Slot | WorkerView], bool] = lambda _: True) -> Slot | None:
+        """A prompt worker that is in none of the job's groups, and has nothing to do."""
+        for slot in self.slots:
+            if not (slot.group or slot.queued or slot.outranked) and slot.is_prompt(self.now) and suits(slot):
+                return slot
+        idle = (each for each in self.reserve if each.idle and not each.slow and suits(each))
+        return next(map(self.recruit, idle), None)
 
     def next_id(self) -> int:
         return next(self._ids)
@@ -390,7 +417,10 @@ class JobState:
         It goes out after the worker's next report, or else when it is time for it to start.
         """
         slot, run.issued_at = run.slot, self.now
-        if not (can_wait and (slot.products or slot.tile_tasks)):
+        self.issued += 1
+        if run.stripe.group:
+            run.stripe.group.dealt[run.stripe] = None
+        if not (can_wait and (slot.queued or slot.tile_tasks)):
             self.instructions.send.add(slot.name)
         _unfinished_like(run)[run.task.id], slot.newest = run, run.task.id
         _count(run, run.stripe.size)
@@ -470,7 +500,7 @@ def _unfinished_like(run: Run) -> dict[int, Run]:
 
 def _count(run: Run, stripes: int) -> None:
     if isinstance(run.task, Multiply):
-        run.slot.queued += stripes
+        run.slot.queued += stripes * (not run.in_idle_time)
     else:
         run.slot.reviewing += stripes
         run.slot.reviewed += max(0, stripes)

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from kinmul.protocol.tasks import COMING_S, Audit, Check, Decode, Fault, Outcome
+from kinmul.protocol.tasks import COMING_S, Audit, Check, Decode, Fault, Multiply, Outcome
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.scheduling.policies.links import Links
 from kinmul.scheduling.policies.tiles import Tiles
@@ -205,7 +205,8 @@ class Judging:
     ) -> None:
         state, maker = self._state, made.maker
         holders = tuple(dict.fromkeys([maker.slot.name, *checkers]))
-        how = isinstance(maker.task, Decode), tile.repeated
+        stood_in = isinstance(maker.task, Multiply) and maker.attempt > 0
+        how = isinstance(maker.task, Decode), tile.repeated or stood_in
         verified = VerifiedTile(
             tile.index,
             outcome.digest,

@@ -1,4 +1,4 @@
-"""When a task counts as late. Nothing in a job's last wave waits for this, unless several workers fail."""
+"""When a task counts as late. That passes a straggler while others are still busy; see also `covering`."""
 
 from collections import deque
 from collections.abc import Mapping
@@ -49,11 +49,12 @@ class Lateness:
         self._paces: dict[tuple[str, bool], Pace] = {}
         self.hung: set[Slot] = set()  # that answer but never ended a task, since a tile was last verified
 
-    def observe(self, run: Run) -> None:
-        """Call it before the run is marked as finished."""
-        undisturbed = not (run.slot.outranked or run.excused_until)
+    def observe(self, run: Run, worked_s: float) -> None:
+        """Call it before the run is marked as finished. It may have begun long before it was known to."""
+        undisturbed = not (run.slot.outranked or run.excused_until or run.in_idle_time)
         if undisturbed and run.since is not None and self._state.now > run.since:
-            self._pace(run).observe((self._state.now - run.since) / self._size(run), run.slot.index)
+            seconds = max(self._state.now - run.since, worked_s * run.rounds / run.stripe.size)
+            self._pace(run).observe(seconds / self._size(run), run.slot.index)
         if run.slot.state is SlotState.LAGGING and run.state is RunState.RUNNING:
             run.slot.state = SlotState.PROMPT
 
@@ -70,6 +71,7 @@ class Lateness:
         for pace in self._paces.values():
             pace.update()
         runs = [run for slot in state.slots for run in (*slot.products.values(), *slot.tile_tasks.values())]
+        runs = [run for run in runs if not run.in_idle_time]
         late = {run.slot for run in runs if run.state is RunState.LATE and run.slot.up}
         waits = self._waits_for_outranked()
         for slot in state.slots:
@@ -96,6 +98,15 @@ class Lateness:
                     late.add(run.slot)
                     self._give_up_on(run)
 
+    def give_up_on_all(self, slot: Slot) -> None:
+        """Silence has no common cause that repeating the work would add to, however many are silent."""
+        self._mark_lagging(slot)
+        for run in (*slot.products.values(), *slot.tile_tasks.values()):
+            if run.state in (RunState.WAITING, RunState.RUNNING):
+                self._give_up_on(run)
+        for run in list(slot.held.values()):
+            self._state.drop(run, "lost")
+
     def _waits_for_outranked(self) -> bool:
         """A few such workers are stragglers like any other.
 
@@ -105,18 +116,22 @@ class Lateness:
         if sum(slot.outranked for slot in state.slots) < max(2, LATE_SHARE * len(state.slots)):
             return False
         members = (group.present() for group in state.groups if not group.backlog(state.plan.needed))
-        return not any(each and not any(slot.outranked or slot.products for slot in each) for each in members)
+        return not any(each and not any(slot.outranked or slot.queued for slot in each) for each in members)
 
     def _give_up_on(self, run: Run) -> None:
         state, slot = self._state, run.slot
         state.mark_late(run)
+        self._mark_lagging(slot)
+        if isinstance(run.task, Multiply):
+            for waiting in [each for each in slot.products.values() if each.state is RunState.WAITING]:
+                state.take_back(waiting)
+
+    def _mark_lagging(self, slot: Slot) -> None:
+        state = self._state
         if slot.state is SlotState.PROMPT:
             slot.state = SlotState.LAGGING
             state.instructions.send.add(slot.name)  # sending its assignment again shows whether it is alive
             state.underfilled.update(dict.fromkeys(slot.group.present() if slot.group else ()))
-        if isinstance(run.task, Multiply):
-            for waiting in [each for each in slot.products.values() if each.state is RunState.WAITING]:
-                state.take_back(waiting)
 
     def _limit_s(self, run: Run) -> float:
         return (FACTOR * self._pace(run).usual_s * self._size(run) + SLACK_S) * 2.0 ** min(run.attempt, 6)
@@ -128,9 +143,8 @@ class Lateness:
         if not isinstance(run.task, Multiply):
             return run.stripe.size if isinstance(run.task, Audit) else rounds
         checking = plan.systematic and 1 < plan.needed <= (run.slot.point or 0)
-        price = plan.relative_price(run.task.point)
-        price /= plan.discount if price > 1 else 1
-        return rounds * max(price, self._state.spare_slowness * checking)
+        price = max(plan.relative_price(run.task.point), self._state.spare_slowness * checking)
+        return rounds * price / max(1, run.slot.speed)
 
     def _pace(self, run: Run) -> Pace:
         kind = "product" if isinstance(run.task, Multiply) else type(run.task).__name__

@@ -3,8 +3,8 @@
 These tasks are handed out together with the products that they follow, and fetch what they need as soon as it
 exists. So a tile goes from step to step among the workers, and the coordinator hears only of the check.
 
-In a group's last wave every tile has two checkers, and a spare is ready to decode it from its parity and the
-other replies. Whichever way is first verified counts, so no one worker is waited for.
+A tile that has no reply of its own is decoded as soon as pq others are there. Whichever way is first verified
+counts. In a textbook code's last wave, every tile has two decoders and two checkers.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -50,7 +50,7 @@ class Tiles:
         state = self._state
         for group in state.groups if self._plan.systematic else ():
             members = group.present()
-            idle = [each for each in members if each.is_prompt(state.now) and not each.products]
+            idle = [each for each in members if each.is_prompt(state.now) and not each.queued]
             checks = [run for each in members if idle for run in each.tile_tasks.values()]
             for run in sorted(checks, key=lambda run: (run.stripe.last_wave, -run.task.id)):
                 if isinstance(run.task, Check) and run.since is not None and state.now > run.since + waited_s:
@@ -60,7 +60,7 @@ class Tiles:
         candidate = next((each for each in tile.candidates if check in each.reviews), None)
         if not (candidate and tile.point is not None and candidate.maker.available) or candidate.failed_by:
             return
-        if len(candidate.reviews) > 1 + check.stripe.last_wave:
+        if len(candidate.reviews) > 1:
             return
         free = [
             slot
@@ -121,37 +121,26 @@ class Tiles:
         if self._plan.systematic and not stripe.last_wave:
             return True
         makers = [candidate.maker for candidate in tile.candidates]
-        decoders = [run for run in makers if isinstance(run.task, Decode)]
+        decoders = [run for run in makers if sum(each.dependable for each in run.needs) >= self._plan.needed]
         more = stripe.hangs[Decode] * (not self._plan.systematic)
         places = MOST_AT_ONCE + more - sum(run.slot.up for run in decoders)
         if any(run.available for run in makers) or places <= 0:
             return True
-        if self._plan.systematic:
-            if not any(run.dependable for run in decoders):
-                self._decode_from_parity(stripe, tile, answered, decoders)
-            return True
-        wanted = (2 if stripe.last_wave else 1) + more - sum(run.dependable for run in decoders)
+        wanted = (2 if self._is_doubled(stripe) else 1) + more - sum(run.dependable for run in decoders)
         for _ in range(wanted if answered else 0):
             if (slot := self._decoder(stripe, tile, answered, decoders)) is None:
-                return any(run.dependable for run in decoders)
-            replies = answered + self._expected(stripe) if stripe.last_wave else answered
+                return self._plan.systematic or any(run.dependable for run in decoders)
+            replies = answered + self._expected(stripe, tile) if stripe.last_wave else answered
             decoders.append(self._decode(slot, stripe, tile, replies, len(decoders)))
         return True
 
-    def _expected(self, stripe: Stripe) -> list[Run]:
-        """Replies that are still being made. A decoder takes them if a worker stalls after it has replied."""
-        return [run for run in map(stripe.best_reply, sorted(stripe.replies)) if run and not run.available]
+    def _is_doubled(self, stripe: Stripe) -> bool:
+        return stripe.last_wave and not self._plan.systematic
 
-    def _decode_from_parity(
-        self, stripe: Stripe, tile: Tile, answered: list[Run], decoders: list[Run]
-    ) -> None:
-        """A spare decodes, from pq replies that are there or else from those that are expected."""
-        needed, points = self._plan.needed, sorted(stripe.replies.keys() - {tile.point})
-        replies = answered or [run for point in points if (run := stripe.best_reply(point))]
-        replies = replies[:needed]
-        is_new = len(replies) == needed and not any(run.needs == tuple(replies) for run in decoders)
-        if is_new and replies[-1].point >= needed and self._state.has_room_for_tile_task(replies[-1].slot):
-            self._decode(replies[-1].slot, stripe, tile, replies, len(decoders))
+    def _expected(self, stripe: Stripe, tile: Tile) -> list[Run]:
+        """Replies that are still being made. A decoder takes them if a worker stalls after it has replied."""
+        replies = map(stripe.best_reply, sorted(stripe.replies.keys() - {tile.point}))
+        return [run for run in replies if run and not run.available]
 
     def _decoder(self, stripe: Stripe, tile: Tile, answered: list[Run], decoders: list[Run]) -> Slot | None:
         """A worker that has replied is a suspect anyway, so choosing one leaves more machines to check."""
@@ -163,7 +152,9 @@ class Tiles:
 
         repliers = [run.slot for run in answered[: self._plan.needed]]
         turn = tile.index % len(repliers)
-        for tier in repliers[turn:] + repliers[:turn], state.slots:
+        # A reducer may need the tile's blocks, which a grid's spares have.
+        warm = [run.slot for run in answered if self._plan.systematic and run.point >= self._plan.needed]
+        for tier in warm[:1], warm, repliers[turn:] + repliers[:turn], state.slots:
             if slot := self._least_busy(tile, able(tier), prompt=True):
                 return slot
         if slot := self._least_busy(tile, able(state.slots), prompt=False):
@@ -205,33 +196,31 @@ class Tiles:
         )
         run = self._state.issue(Run(task, slot, stripe, attempt, needs=tuple(replies)))
         tile.candidates.append(Candidate(run, self.verdicts_on(run)))
+        for reply in chain(*stripe.replies.values()) if self._plan.systematic else ():
+            if reply.state is not RunState.FINISHED and not reply.in_idle_time:
+                tile.failures[reply.slot] += 1  # parity has overtaken it, so it is asked last to check
         return run
 
     def _add_reviewers(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> bool:
         maker, verdicts = candidate.maker, candidate.verdicts
         # Until a decoder has said which replies it used, it may be unknown who the suspects are.
-        if not (maker.dependable if self._plan.systematic else maker.available):
+        if not (maker.available if isinstance(maker.task, Decode) else maker.dependable):
             return True
-        # A decode that may never be needed is not worth sending anybody for blocks.
-        near_only = isinstance(maker.task, Decode) and not maker.available
         more = stripe.hangs[Audit if candidate.failed_by else Check] * maker.available
-        if not (more or candidate.failed_by) and _is_covered(candidate, 1 + (stripe.last_wave > near_only)):
+        if not (more or candidate.failed_by) and _is_covered(candidate, 1 + self._is_doubled(stripe)):
             return True
         while sum(run.slot.up for run in candidate.reviews) < MOST_AT_ONCE + more:
             on_time = [run.slot for run in candidate.reviews if run.dependable]
             if not verdicts.could_be_settled_by(on_time):
-                slot = self._near(stripe, tile, candidate) or (
-                    None if near_only else self._far(stripe, tile, candidate)
-                )
+                slot = self._near(stripe, tile, candidate) or self._far(stripe, tile, candidate)
                 if slot is None:
-                    return near_only
+                    return False
             elif len(on_time) <= more and more:
                 if (slot := self._far(stripe, tile, candidate)) is None:
                     return True
-            elif stripe.last_wave and len(on_time) == 1 and not (candidate.failed_by or near_only):
-                if (
-                    slot := self._near(stripe, tile, candidate) or self._second(stripe, tile, candidate)
-                ) is None:
+            elif self._is_doubled(stripe) and len(on_time) == 1 and stripe.group and not candidate.failed_by:
+                near = self._near(stripe, tile, candidate)
+                if (slot := near or self._independent(stripe.group.present(), tile, candidate)) is None:
                     return True
             else:
                 return True
@@ -246,19 +235,6 @@ class Tiles:
         elif stripe.group and tile.point is not None and (owner := stripe.group.members[tile.point]):
             members = [*members, owner]
         return self._independent(members, tile, candidate)
-
-    def _second(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
-        """Where a textbook code's spares have replied, it is the others that are independent.
-
-        They also stand in for a spare that is in the maker's rack.
-        """
-        state, maker = self._state, candidate.maker.slot
-        spares_do = self._plan.systematic and all(
-            state.outlasts(s, maker) for s in state.spares(stripe.group)
-        )
-        if spares_do or not stripe.group:
-            return None
-        return self._independent(stripe.group.present(), tile, candidate)
 
     def _independent(self, slots: list[Slot], tile: Tile, candidate: Candidate) -> Slot | None:
         asked = {run.slot for run in candidate.reviews}

@@ -28,10 +28,16 @@ class JobTasks:
         self._finished = finished
         self._ended_at: dict[int, float] = {}
         self._report_delay_s = 0.0
+        self._on_tiles: set[int] = set()  # the tasks that are no products
 
     @property
     def report_at(self) -> float:
-        """When the outcomes that the coordinator has not acknowledged are due. A failure is due at once."""
+        """When the outcomes that the coordinator has not acknowledged are due.
+
+        A failure is due at once. So is the last of the tasks on tiles, since the job may end with it.
+        """
+        if self._on_tiles and self._on_tiles <= self.outcomes.keys():
+            return 0
         delays = (
             (task, self._report_delay_s * (each.status == "done")) for task, each in self.outcomes.items()
         )
@@ -46,6 +52,7 @@ class JobTasks:
         self.context.rank, self.context.key = assignment.rank, assignment.key
         self.context.roster |= assignment.peers
         wanted = {task.id: task for task in assignment.tasks}
+        self._on_tiles = {task.id for task in assignment.tasks if not isinstance(task, Multiply)}
         for number in self._running.keys() - wanted.keys():
             self._running.pop(number).cancel()
             self.outcomes.pop(number, None)

@@ -1,0 +1,117 @@
+"""No group waits for so few workers that all of them may have stalled.
+
+A code with N − pq spares promises to pass that many stalled workers. So whenever stalling that many would
+stop every task that a group has under way, it does without them at once: it hands out what it would if they
+were down. Their own tasks go on, and whichever ends first counts. Some worker that has not stalled therefore
+always has a report to make, and no timeout has to run out. While more workers are busy, this costs nothing.
+"""
+
+import contextlib
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from itertools import chain
+
+from kinmul.protocol.tasks import Decode, Multiply
+from kinmul.scheduling.policies.products import Products
+from kinmul.scheduling.policies.tiles import Tiles
+from kinmul.scheduling.state import Group, JobState, Run, RunState, Slot, Stripe
+
+MOST_STALLS = 4  # the spares of the largest grid code
+# A wider code passes N − pq stalled makers all the same, and has two decoders and two checkers. More would
+# each fetch hundreds of replies.
+WIDEST = 20
+
+_BEGUN = RunState.RUNNING, RunState.LATE
+
+
+class Covering:
+    def __init__(self, state: JobState, products: Products, tiles: Tiles) -> None:
+        self._state = state
+        self._plan = state.plan
+        self._products = products
+        self._tiles = tiles
+        self._ways: list[Callable[[Group], None]] = [self._decode_and_check]  # the cheaper first
+        if state.plan.scheme != "uncoded":  # which multiplies nothing twice until it is late
+            self._ways.append(self._multiply)
+
+    def cover(self, groups: Iterable[Group]) -> None:
+        for group in groups if self._plan.needed <= WIDEST else ():
+            while (few := self._few_that_could_stop(group)) and self._do_without(group, few):
+                pass
+
+    def _few_that_could_stop(self, group: Group) -> frozenset[Slot] | None:
+        members = group.present()
+        bearable = min(MOST_STALLS, len(members) - self._plan.needed)
+        if sum([bool(slot.products) for slot in members]) > bearable:
+            return None
+        runs = [run for stripe in _under_way(group) for run in _runs(stripe) if run.slot.up]
+        makers = frozenset(run.slot for run in runs if isinstance(run.task, Multiply))
+        others = sorted((run for run in runs if run.needs), key=lambda run: isinstance(run.task, Decode))
+        return self._blocking(others, makers, bearable)
+
+    def _blocking(self, runs: Sequence[Run], stalled: frozenset[Slot], most: int) -> frozenset[Slot] | None:
+        """These workers and as many others as would stop all the runs, if that makes no more than `most`."""
+        if len(stalled) > most:
+            return None
+        for at, run in enumerate(runs):
+            if choices := self._could_stop(run, rest := runs[at:], stalled, most - len(stalled)):
+                return next(filter(None, (self._blocking(rest, stalled | {s}, most) for s in choices)), None)
+        return stalled
+
+    def _could_stop(self, run: Run, rest: Sequence[Run], stalled: Collection[Slot], more: int) -> list[Slot]:
+        """Its worker, and its chief sources if losing `more` would stop it. Empty if it is stopped."""
+        sources = Counter(each.slot for each in run.needs if each.available and each.slot not in stalled)
+        surplus = sources.total() - (self._plan.needed if isinstance(run.task, Decode) else 1)
+        if run.slot in stalled or surplus < 0:
+            return []
+        if sum(count for _, count in sources.most_common(more)) <= surplus:
+            return [run.slot]
+        uses = Counter(slot for other in rest for slot in {each.slot for each in other.needs})
+        return [run.slot, *sorted(sources, key=lambda slot: (-uses[slot], -sources[slot]))[:MOST_STALLS]]
+
+    def _do_without(self, group: Group, slots: Collection[Slot]) -> bool:
+        """False if that gives no other worker a task."""
+        with _taken_for_down(slots):
+            for way in self._ways:
+                issued = self._state.issued
+                way(group)
+                if self._state.issued > issued:
+                    return True
+        return False
+
+    def _decode_and_check(self, group: Group) -> None:
+        for stripe in _under_way(group):
+            self._tiles.staff(stripe)
+
+    def _multiply(self, group: Group) -> None:
+        for stripe in _under_way(group):
+            self._products.repeat_lost(stripe, late=False)
+        self._state.underfilled.update(dict.fromkeys(group.present()))
+        self._products.deal()
+        self._decode_and_check(group)
+
+
+def _under_way(group: Group) -> list[Stripe]:
+    group.dealt = {stripe: None for stripe in group.dealt if stripe.tiles}
+    return list(group.dealt)
+
+
+def _runs(stripe: Stripe) -> Iterator[Run]:
+    """Those that will end unless a worker stalls."""
+    for run in chain(*stripe.replies.values()):
+        if run.state is RunState.WAITING or run.state in _BEGUN:
+            yield run
+    for tile in stripe.tiles.values():
+        for candidate in tile.candidates:
+            yield from (run for run in (candidate.maker, *candidate.reviews) if run.state in _BEGUN)
+
+
+@contextlib.contextmanager
+def _taken_for_down(slots: Collection[Slot]) -> Iterator[None]:
+    for slot in slots:
+        slot.cut_off = True
+    try:
+        yield
+    finally:
+        for slot in slots:
+            slot.cut_off = False

@@ -1,0 +1,35 @@
+"""Work follows each worker's rate."""
+
+import pytest
+from msgspec.structs import replace
+
+from kinmul.planning import planner
+from kinmul.planning.plan import Request
+from kinmul.protocol.tasks import Multiply
+from tests.scheduling.examples import cohort, pool
+from tests.scheduling.timed import Timed
+
+
+def run(workers, samples):
+    """The world, and how many times as long it took as the pool's whole rate would allow."""
+    world = Timed(planner.plan(Request(a=cohort(samples), b=cohort(samples, name="b")), workers), workers)
+    cores = sum(each.rate for each in workers) / world.core_rate
+    return world, world.run() / (len(world.plan.tiles) * world.timing.product_s / cores)
+
+
+@pytest.mark.parametrize("cores", [1, 10], ids=["a quicker core", "more cores"])
+@pytest.mark.parametrize(("size", "samples"), [(6, 20_000), (24, 30_000), (25, 40_000)])
+def test_a_worker_that_is_ten_times_as_fast_does_its_share(size, samples, cores):
+    workers = pool(size)
+    workers[3] = replace(workers[3], rate=10 * workers[3].rate, cores=cores)
+    world, _ = run(workers, samples)
+    made = sum(1 for each in world.committed if each.holders[0] == workers[3].name)
+    assert made > 0.8 * len(world.plan.tiles) * 10 / (size + 9)
+
+
+@pytest.mark.parametrize("slow", [1, 6, 12])
+def test_slow_workers_hold_nobody_up(slow):
+    workers = [replace(each, rate=each.rate / (4 if at < slow else 1)) for at, each in enumerate(pool(24))]
+    world, slowdown = run(workers, 40_000)
+    assert slowdown < 1.15
+    assert sum(task.priority < 0 for task in world.begun(Multiply)) < 0.05 * len(world.plan.tiles)
