@@ -538,6 +538,8 @@ POLICIES = {
         "workers, group",
         "test_placement.py",
     ),
+    "groups spread over racks": ("placement.py", "SAME_RACK = 2.1", "SAME_RACK = 0", "test_racks.py"),
+    "the fast are preferred": ("placement.py", "some) + self._speeds", "some)", "test_placement.py"),
     "machines take turns as spares": ("placement.py", "point + turn * spares", "point", "test_placement.py"),
     "neighbours' regions are compact": (
         "regions.py",
