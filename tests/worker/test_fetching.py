@@ -49,8 +49,8 @@ async def stack():
         yield stack
 
 
-async def serve(stack, name, holder):
-    server = http.HttpServer("key", None, peers.routes(holder, None, None))
+async def serve(stack, name, holder, *has):
+    server = http.HttpServer("key", None, peers.routes(holder, None, None, *has))
     stack.push_async_callback(server.close)
     return Address(name, "127.0.0.1", await server.start("127.0.0.1", 0))
 
@@ -143,7 +143,7 @@ async def pool_of(stack, folder, store, size):
         others = connect(stack)
         others.chunks = peers.Policy("peer", min_delay_s=60)  # backups would blur the counts
         pool.append(inputs.Inputs(name, DiskCache(folder / name, 1 << 20), 1 << 20, others, store))
-        addresses.append(await serve(stack, name, pool[-1].answer))
+        addresses.append(await serve(stack, name, pool[-1].answer, pool[-1].has))
     for each in pool:
         each.homes = Homes(addresses)
     return pool
@@ -160,6 +160,27 @@ async def test_the_store_sends_one_copy_whoever_reads_and_whenever(stack, tmp_pa
     pool = await pool_of(stack, tmp_path, store, 8)
     for readers in (pool[:4], pool[4:]):
         assert await asyncio.gather(*(read_all(each, store) for each in readers)) == 4 * [store.parts]
+    assert Counter(store.reads) == Counter(list(store.objects))
+
+
+async def test_a_pool_that_has_grown_fourfold_reads_nothing_from_the_store_again(stack, tmp_path):
+    store = Store(40)
+    pool = await pool_of(stack, tmp_path, store, 40)
+    everyone = pool[0].homes
+    for size in 10, 40:
+        for each in pool:
+            each.homes = Homes(everyone.pool[:size])
+        assert await read_all(pool[size - 1], store) == store.parts
+    assert Counter(store.reads) == Counter(list(store.objects))
+
+
+async def test_with_a_third_of_the_pool_gone_the_store_still_sends_one_copy(stack, tmp_path):
+    store = Store(100)
+    pool = await pool_of(stack, tmp_path, store, 16)
+    gone = [await serve(stack, f"gone-{n}", failing) for n in range(8)]
+    for each in pool:
+        each.homes = Homes([*each.homes.pool, *gone])
+    assert await asyncio.gather(*(read_all(each, store) for each in pool[:4])) == 4 * [store.parts]
     assert Counter(store.reads) == Counter(list(store.objects))
 
 

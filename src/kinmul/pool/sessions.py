@@ -230,7 +230,7 @@ class Pool:
         sizes = Counter(map(self.topology.domain, usable))
         self.bearable_losses = max(0, sizes.total() - max(sizes.values(), default=0) - 1)
         self._machines_apart = list({each.machine: each.name for each in current}.values())[:2]
-        if self._membership.update(addresses := list(map(_address, current))):
+        if self._membership.update(addresses := [each.address for each in current]):
             self.homes, self._sides_changed = Homes(addresses), True
 
     def ban(self, name: str) -> None:
@@ -403,7 +403,7 @@ class Pool:
         if self._shunned is None:
             names = dict.fromkeys([*self.health.unwell(now), *self._absent])
             sessions = filter(None, map(self.sessions.get, names))
-            self._shunned = tuple(_address(each.member) for each in itertools.islice(sessions, MOST_ABSENT))
+            self._shunned = tuple(each.member.address for each in itertools.islice(sessions, MOST_ABSENT))
         return self._shunned
 
     def _update_liveness(self, session: WorkerSession) -> None:
@@ -439,7 +439,3 @@ class Pool:
             call.cancel()
         for tenant in list(session.tenants.values()):
             tenant.worker_changed(session.member.name, up=False, for_good=True)
-
-
-def _address(member: Member) -> Address:
-    return Address(member.name, member.host, member.port)

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from kinmul.planning.topology import rack_of
 from kinmul.protocol.tasks import PROTOCOL, Address, Message
 
 
@@ -23,6 +24,10 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     # Only the ledger's record counts for these two, never the worker's own.
     quarantined: str | None = None  # the reason
     draining: bool = False
+
+    @property
+    def address(self) -> Address:
+        return Address(self.name, self.host, self.port, rack_of(self))
 
     @property
     def compatible(self) -> bool:

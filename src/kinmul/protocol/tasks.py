@@ -151,6 +151,7 @@ class Address(Message, frozen=True):
     name: str
     host: str
     port: int
+    rack: str = ""  # only in the list of the pool, where it spreads each chunk's homes
 
 
 class JobAssignment(Message, frozen=True):
@@ -173,7 +174,7 @@ class Assignment(Message, frozen=True):
     jobs: tuple[JobAssignment, ...]
     releases: tuple[Release, ...] = ()  # if these are lost, the tiles go when the whole table is archived
     pool: bytes = b""  # encoded `PoolChanges`, if this worker's list is behind; it decides chunks' homes
-    absent: tuple[Address, ...] = ()  # workers that do not answer, which are not asked for inputs
+    absent: tuple[Address, ...] = ()  # workers that are down or unwell, which are asked last for inputs
 
 
 class Load(Message, frozen=True):

@@ -327,7 +327,8 @@ def _server(
     uploads: confirming.Confirmations,
     steps: StepJobs,
 ) -> http.HttpServer:
-    routes = peers.routes(equipment.inputs.answer, partial(gathering.own_answer, equipment), equipment.store)
+    inputs, pieces = equipment.inputs, partial(gathering.own_answer, equipment)
+    routes = peers.routes(inputs.answer, pieces, equipment.store, inputs.has)
     routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes()
     for_all, for_calls = tls.server_context(config), tls.control_context(config, server=True)
     return http.HttpServer(config.secrets.pool_key, for_all, routes, {calls.ROUTE: answerer.serve}, for_calls)

@@ -94,7 +94,7 @@ class Inputs:
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
         self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
         self._peers = peers
-        self._fetcher = Fetcher(peers, store)
+        self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
         self._drill = Drill()
         self._threads = Threads(3, niceness=0)
         self._transfers = Gate(TRANSFERS)
@@ -111,17 +111,17 @@ class Inputs:
 
     async def prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
         """Brings chunks to this machine. Those of a more urgent task go first, and then of an earlier one."""
-        absent = [index for index in indices if not self._has(source.digests[index])]
+        absent = [index for index in indices if not self.has(source.digests[index])]
         random.shuffle(absent)  # or everybody would be at the same few homes at once
 
         latest = time.monotonic() + GIVE_WAY_S
 
         async def bring(index: int) -> None:
             cohort, digest = source.cohort.stored_under(index), source.digests[index]
-            while not (digest in self._arriving or self._has(digest)):
+            while not (digest in self._arriving or self.has(digest)):
                 await self._demand.give_way(effort.rank, latest - time.monotonic())
                 async with self._transfers.turn(effort.rank, size=1 / 2):  # so an urgent job need not wait
-                    if digest in self._arriving or self._has(digest):
+                    if digest in self._arriving or self.has(digest):
                         break
                     if time.monotonic() >= latest or not self._demand.holds_back(effort.rank):
                         await self._get(cohort, digest, source.routes)
@@ -242,7 +242,7 @@ class Inputs:
 
     async def answer(self, cohort: str, digest: str, wait_s: float) -> Bytes | None:
         """A chunk for another worker, as it is stored, or None while it is on its way here."""
-        if self._has(digest) and (stored := await asyncio.to_thread(self._read_stored, digest)):
+        if self.has(digest) and (stored := await asyncio.to_thread(self._read_stored, digest)):
             return stored
         self._fetch(cohort, digest, self.homes.above(self._name, digest), use=False, serve=True)
         arrival = self._arriving[digest]
@@ -266,7 +266,7 @@ class Inputs:
         )
         return np.frombuffer(data, np.uint8).reshape(-1, chunks.row_bytes(source.cohort.markers))
 
-    def _has(self, digest: str) -> bool:
+    def has(self, digest: str) -> bool:
         return self._disk.has(digest) or bool(self.memory.get(digest)) or self._disk.has(stored_name(digest))
 
     def _read(self, digest: str) -> Bytes | None:
@@ -290,9 +290,7 @@ class Inputs:
         return known.data if known else None
 
     async def _get(self, cohort: str, digest: str, routes: Routes) -> Bytes:
-        if data := self._recall(digest) or (
-            self._has(digest) and await asyncio.to_thread(self._read, digest)
-        ):
+        if data := self._recall(digest) or (self.has(digest) and await asyncio.to_thread(self._read, digest)):
             return data
         self._fetch(cohort, digest, routes.to(digest), use=True, serve=routes.is_home(digest))
         # Shielded, since other tasks and other workers may be waiting for the same chunk.
