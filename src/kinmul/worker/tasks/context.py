@@ -2,8 +2,8 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -24,6 +24,7 @@ from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.inputs.rows import Input, Inputs
 from kinmul.worker.peers import Peers
+from kinmul.worker.resources import ceiling
 from kinmul.worker.resources.heap import Heap
 from kinmul.worker.resources.room import Room
 from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
@@ -140,12 +141,19 @@ class JobContext:
         return self.totals[key]
 
     def product_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
-        size = product_bytes(self.plan) / self.equipment.budget.one_product
-        return self.equipment.product_gate.turn(effort.rank, size)
+        own = self.equipment
+        return self._turn(own.product_gate, effort, product_bytes(self.plan), own.budget.one_product)
 
     def tile_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
-        size = tile_task_bytes(self.plan) / self.equipment.budget.one_tile_task
-        return self.equipment.tile_gate.turn(effort.rank, size)
+        own = self.equipment
+        return self._turn(own.tile_gate, effort, tile_task_bytes(self.plan), own.budget.one_tile_task)
+
+    @asynccontextmanager
+    async def _turn(self, gate: Gate, effort: Effort, size: int, place: int) -> AsyncIterator[None]:
+        """For a task of `size` bytes, at a gate whose places each have `place` bytes."""
+        with ceiling.using(self.equipment.name, size):
+            async with gate.turn(effort.rank, size / place):
+                yield
 
     def tag(self, stripe: int, tile: int, point: int, task: int) -> Tag:
         whole = self.plan.systematic and point != DECODED
