@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +12,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.net.proof import PROOF_HEADER
 from kinmul.protocol import models
 from tests.buckets.mock import serving
+from tests.cluster import wait_until
 
 
 def sender_to(gateway, timeout_s=20):
@@ -68,3 +70,31 @@ def test_closing_ends_a_chunk_that_is_under_way():
         assert heard.wait(30)
         sender.close()
         assert isinstance(putting.exception(30), InterruptedError)
+
+
+def test_threads_that_wait_for_one_signing_share_its_failure():
+    """Or an upload would wait one timeout for each of its threads."""
+
+    class Counting:
+        def __init__(self):
+            self.lock, self.came = threading.Lock(), []
+
+        def __enter__(self):
+            self.came.append(1)
+            self.lock.acquire()
+
+        def __exit__(self, *_):
+            self.lock.release()
+
+    def call(*_):
+        wait_until(lambda: len(sender._signing.came) == 8, "all threads to wait")
+        raise Unavailable("no coordinator answered")
+
+    service = ServiceConnection("http://127.0.0.1:1", "token", ca=None, timeout_s=20)
+    service.call = Mock(side_effect=call)
+    sender = Sender(service, models.Upload(id="c-1", chunks=8, staged=[]))
+    sender._signing = Counting()
+    with ThreadPoolExecutor(8) as threads:
+        puts = [threads.submit(sender.put, number, b"chunk", "digest") for number in range(8)]
+    assert all(isinstance(each.exception(), Unavailable) for each in puts)
+    assert service.call.call_count == 1
