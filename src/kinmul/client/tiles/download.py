@@ -148,7 +148,7 @@ class Download:
 
     def _wait_for(self, number: int, digest: str) -> bytes:
         """Goes on past the timeout only while the service says that it is computing lost tiles again."""
-        was_repairing = False
+        was_repairing = self._is_being_repaired()  # the repair may end just before the first timeout
         while True:
             try:
                 return self._transfer.get(number, digest)
