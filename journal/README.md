@@ -71,6 +71,8 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Every ledger call is one message](one-message-transactions.md)
 - [What a tiny job costs, and what was taken off it](what-a-tiny-job-costs.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
+- [Quick failovers](quick-failovers.md)
+- [A host with less memory than it declared](a-host-short-of-memory.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)
 - [Any two etcd nodes can start a new cluster](two-etcd-nodes-start-anew.md)
 - [When a restarted standby counts](a-restarted-standby.md)

@@ -16,6 +16,7 @@ import kinmul
 from kinmul.client.cohorts.sending import Sender
 from kinmul.data.chunks import chunk_count, digest
 from kinmul.store import keys
+from kinmul.store.client import Store
 from tests import matrices
 from tests.api.caller import packed_chunks
 from tests.client.relay import relay

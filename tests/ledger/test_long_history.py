@@ -166,6 +166,8 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.ownership.renew("one", {done: 1, failed: 1}, 600)
     await ledger.ownership.commit(done, 1, TILES, JobProgress(), finished=True)
     await ledger.ownership.lapsed(lease_s=600, has_workers=True)
+    await ledger.pulses.beat("one")
+    await ledger.pulses.end_leases({"another": 1})
     await ledger.archive.digests_held(done, 1, ["maker"])
     await ledger.ownership.owner_failed(failed, 1, "a bug")
     await ledger.ownership.fail(failed, 1, "no room")

@@ -38,7 +38,7 @@ log = logging.getLogger(__name__)
 
 
 async def relay_endings(service: Service) -> float:
-    async for job_id, state in service.ledger.jobs.endings():
+    async for job_id, state in service.ledger.jobs.endings(service.runner.endings.announce_all):
         service.runner.endings.announce(job_id)
         if state != "archived":
             service.metrics.endings.labels(state).inc()

@@ -17,6 +17,7 @@ from kinmul.coordinator.cohorts.confirming import Confirmer
 from kinmul.coordinator.cohorts.deriving import Deriver
 from kinmul.coordinator.jobs.endings import Endings
 from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.jobs.pulse import Pulse
 from kinmul.coordinator.jobs.stepped import SteppedJob
 from kinmul.coordinator.jobs.watchdog import Crash, Watchdog
 from kinmul.coordinator.results.archiver import Archiver
@@ -100,6 +101,17 @@ class Runner:
             group.create_task(_repeat(self._release_leftovers, lambda: LEFTOVERS_EVERY_S))
             group.create_task(_repeat(self._release_archived, lambda: ARCHIVED_EVERY_S))
             group.create_task(self._archive())
+
+    async def relieve_the_silent(self, pulse: Pulse) -> None:
+        """Takes a silent coordinator's young jobs before their leases end, and those that it left queued."""
+
+        async def relieve() -> None:
+            silent_s = await pulse.silence()
+            if self._has_workers and any(each < LEASE_S + NOTICE_S for each in silent_s.values()):
+                await self._ledger.pulses.end_leases(silent_s)
+                self.wake()
+
+        await _repeat(relieve, lambda: 0)
 
     @property
     def ready(self) -> bool:

@@ -16,6 +16,7 @@ from kinmul.ledger.records.garbage import Garbage
 from kinmul.ledger.records.jobs import Jobs
 from kinmul.ledger.records.members import Members, known_machines
 from kinmul.ledger.records.ownership import Ownership
+from kinmul.ledger.records.pulses import Pulses
 from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
 from kinmul.ledger.records.upload_chunks import UploadChunks
@@ -41,6 +42,7 @@ class Ledger:
         self.archive = Archive(self._requests)
         self.figures = Figures(self._requests, room.configured_bytes(config))
         self.members = Members(self._running)
+        self.pulses = Pulses(self._running)
         self._sequels = {"097_machines.sql": known_machines(config)}
 
     async def migrate(self) -> None:

@@ -7,7 +7,7 @@ import secrets
 import threading
 import time
 
-from kinmul.bundled.postgres import patroni
+from kinmul.bundled.postgres import patroni, silence
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.server import Server
 from kinmul.errors import Unavailable
@@ -39,6 +39,8 @@ class Lease:
         self.expired = threading.Event()  # so the others may have taken this node for dead
         self._server, self._etcd, self._name = server, etcd, server.node.name
         threading.Thread(target=self._keep, daemon=True).start()
+        watch = silence.Watch(server.config, self._name, etcd)
+        threading.Thread(target=watch.run, args=(self._depose_if_expired,), daemon=True).start()
 
     def all_are_empty(self) -> bool:
         """Whether no other node holds data either, or none did at some moment of this run.
@@ -72,8 +74,11 @@ class Lease:
                 if (value := f"{self._disk()} {self.run}") != written:
                     self._etcd.put(PREFIX + self._name, value, lease)
                     self.value = written = value
-                if time.monotonic() - granted > _LEASE_S:  # in a new etcd, the others need time to get theirs
-                    self._depose_expired_leader()
+                if (leader := patroni.leader(self._etcd)) == self._name:
+                    silence.beat(self._etcd, self._name, lease)
+                # In a new etcd, the others need time to get their leases.
+                if leader and time.monotonic() - granted > _LEASE_S:
+                    self._depose_if_expired(leader)
             time.sleep(0.4)
 
     def _disk(self) -> str:
@@ -82,7 +87,6 @@ class Lease:
             return "data"
         return "emptied" if history.held_data(server.config, server.node, server.directory) else "new"
 
-    def _depose_expired_leader(self) -> None:
-        key, leader = patroni.LEADER_KEY, patroni.leader(self._etcd)
-        if leader and self._etcd.swap({key: leader, PREFIX + leader: None}, {key: None}):
-            log.warning("%s has been silent for %d s, and is deposed", leader, _LEASE_S)
+    def _depose_if_expired(self, leader: str) -> None:
+        if patroni.depose(self._etcd, leader, unless=PREFIX + leader):
+            log.warning("%s has fallen silent, and is deposed", leader)

@@ -86,11 +86,14 @@ class Sender:
                     ) from None
                 raise
 
-        gateways = [address(url) for url in self._urls(chunk)]
+        gateways = [*map(address, signed := self._urls(chunk))]
         first = chunk % len(gateways)
         # Each is listed twice, since a second attempt may reach another of its processes.
         connections.uploads.call_blocking(
-            2 * (gateways[first:] + gateways[:first]), send, timeout_s=timeout_s
+            2 * (gateways[first:] + gateways[:first]),
+            send,
+            timeout_s=timeout_s,
+            frozen_at=connections.watching_gateways(signed),
         )
         connections.uploaded_bytes += len(data)
         seconds = time.monotonic() - began

@@ -6,9 +6,9 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
 from typing import Any, TypeVar, cast
 from urllib.parse import quote, urlsplit
 from urllib.request import getproxies
@@ -17,6 +17,7 @@ import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from kinmul.client.transport.bulk import BulkTransport
+from kinmul.client.transport.lookout import Lookout
 from kinmul.errors import Refused
 from kinmul.net.policy import Attempt, Busy, Policy, TryAgain, Unreachable
 from kinmul.net.proof import ROOT, ChallengingClient, NotACoordinator
@@ -88,14 +89,23 @@ class Connections:
             "coordinator", min_delay_s=MIN_HEDGE_DELAY_S, burst=10, cool_down_s=math.inf, in_flight=1024
         )
         self.chunks = Policy(
-            "gateway or endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30
+            "gateway or endpoint of the store",
+            min_delay_s=MIN_HEDGE_DELAY_S,
+            cool_down_s=30,
+            ask_all_first=True,
         )
-        self.sending = _bulk(
-            trust
-        )  # apart from downloads, since each connection is challenged before its use
-        self.uploads = Policy("gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, in_flight=128)
+        self.sending = _bulk(trust)  # apart from downloads, since each connection is challenged first
+        self.uploads = Policy(
+            "gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, ask_all_first=True, in_flight=128
+        )
         self.uploaded_bytes = 0  # which shows the rate; an update that a thread loses does no harm
         self._by_authority = {"": _bulk(trust)}
+        self.lookout = Lookout(self._by_authority[""])
+
+    def watching_gateways(self, urls: list[str]) -> Callable[[Attempt], float]:
+        """The `frozen_at` of a request that has these signed URLs. A gateway refuses its probe at once."""
+        probes = {each.netloc: f"{each.scheme}://{each.netloc}/healthz" for each in map(urlsplit, urls)}
+        return partial(self.lookout.frozen_at, probes)
 
     def trusting(self, authority: str) -> httpx.Client:
         """For signed URLs. A CA that the service names is trusted for these alone, never with the token."""
@@ -120,6 +130,7 @@ class ServiceConnection:
         self._trust = _trust(ca)
         self._connections = Connections(self._trust)
         self._urls = _coordinators(url)
+        self._probes = {each: f"{each}/healthz" for each in self._urls}
         self._token, self._ca = token, ca
         self._was_reached = False
         if not (token and token.isascii() and token.isprintable() and " " not in token):
@@ -177,7 +188,11 @@ class ServiceConnection:
             return found
 
         timeout_s = min(timeout_s, self.timeout_s + 4 * work_s)
-        return self.connections.calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s)
+        calls, lookout = self.connections.calls, self.connections.lookout
+        if "wait" not in options["params"]:
+            lookout.note_activity()
+        frozen_at = partial(lookout.frozen_at, self._probes)
+        return calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s, frozen_at=frozen_at)
 
     def _request(
         self, method: str, url: str, path: str, options: dict[str, Any], possible: set[str]

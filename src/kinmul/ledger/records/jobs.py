@@ -1,7 +1,7 @@
 """Accepting jobs, and what their users may see of them and do to them."""
 
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from datetime import datetime
 from typing import Any
 
@@ -397,9 +397,9 @@ class Jobs:
         sql = "SELECT state, sum(jobs)::bigint AS count FROM totals WHERE state IS NOT NULL GROUP BY state"
         return {row["state"]: row["count"] for row in await self._database.run(sql, confirm=False)}
 
-    async def endings(self) -> AsyncIterator[tuple[str, str]]:
+    async def endings(self, begun: Callable[[], None] = lambda: None) -> AsyncIterator[tuple[str, str]]:
         """The ID and state of each job as it ends or is 'archived', until the connection is lost."""
-        async for payload in self._database.listen("ended"):
+        async for payload in self._database.listen("ended", begun):
             job_id, _, state = payload.partition(" ")
             yield job_id, state
 
