@@ -56,10 +56,10 @@ class Biobank:
         """A row for each: four calls to a byte from the low bits up, with 3 for no call and as filler."""
         people, (_, segment_bytes) = np.asarray(people, np.int64), self._haplotypes.shape
         own, width = self._hash(people), -(-self.markers // 4)
-        draws = own[:, None, None] * self._factors
+        draws = self._draws(own)
         if len(at := np.flatnonzero(people % EVERY == EVERY - 1)):
             share = COPIED[people[at] // EVERY % len(COPIED), :, None]
-            originals = self._hash(original_of(people[at]))[:, None, None] * self._factors
+            originals = self._draws(self._hash(original_of(people[at])))
             draws[at] = np.where((draws[at] >> 40) % 256 < 256 * share, originals, draws[at])
         draws >>= 64 - HAPLOTYPE_BITS
         chosen = draws.view(np.int64) + (np.arange(draws.shape[2]) << HAPLOTYPE_BITS)
@@ -106,6 +106,14 @@ class Biobank:
         bits = (bits ^ bits >> 27) * 0x94D049BB133111EB
         return bits ^ bits >> 31
 
+    def _draws(self, hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
+        """For each person, haplotype and segment, a number whose highest bits choose among the haplotypes."""
+        return hashes[:, None, None] * self._factors
+
+    def _limits(self, random: np.random.Generator, markers: int) -> list[NDArray[np.uint8]]:
+        """For each haplotype, 256 times its allele frequencies."""
+        return [np.rint(256 * random.uniform(0.05, 0.95, markers)).astype(np.uint8)] * (1 << HAPLOTYPE_BITS)
+
     @cached_property
     def _factors(self) -> NDArray[np.uint64]:
         """For each of a person's two haplotypes and each segment, what their hash is multiplied by."""
@@ -118,9 +126,9 @@ class Biobank:
         random, width = np.random.default_rng(self.markers), -(-self.markers // 4)
         segment_bytes = min(256, max(8, 1 << (width // 256).bit_length()))
         padded = 4 * segment_bytes * -(-width // segment_bytes)
-        limits = np.rint(256 * random.uniform(0.05, 0.95, padded)).astype(np.uint8)
+        limits = self._limits(random, padded)
         drawn = (np.frombuffer(random.bytes(padded), np.uint8) for _ in range(1 << HAPLOTYPE_BITS))
-        rows = [_pack(each < limits).reshape(-1, segment_bytes) for each in drawn]
+        rows = [_pack(each < own).reshape(-1, segment_bytes) for each, own in zip(drawn, limits, strict=True)]
         return np.stack(rows, axis=1).reshape(-1, segment_bytes)
 
     @cached_property

@@ -20,7 +20,10 @@ from kinmul.analyses.terms import Counts, RealTerms, Rounding
 from kinmul.arithmetic.kernel.operand import Entries, GenotypeCoding
 from kinmul.errors import Refused
 
-Kind = Literal["table", "above", "kinship", "grm", "pca", "projection"]
+Kind = Literal[
+    "table", "above", "kinship", "grm", "pca", "projection",
+    "ancestry", "regression", "pc-relate", "pc-relate-grm",
+]  # fmt: skip
 
 # How much a sparse answer will hold is not known in advance. This is room for about a hundred relatives each.
 SPARSE_BYTES_PER_SAMPLE = 1000
@@ -46,6 +49,7 @@ class ExactTile:
     # If the reducer has a `least_entry`, perhaps in place of the product: the row and column in this tile and
     # the value of each entry that reaches it, in any order.
     large: NDArray[np.int32] | None = None
+    scores: NDArray[np.float32] | None = None  # on PC-Relate's diagonal: its samples' part of the model
 
     @property
     def unpadded(self) -> list[Entries]:

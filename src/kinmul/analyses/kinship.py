@@ -148,11 +148,15 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
 def coefficients(pairs: NDArray[np.void]) -> NDArray[np.float64]:
     """The kinship of each PAIR record: the same number that `reduce` compared with the minimum."""
+    if _is_adjusted(pairs):
+        return np.asarray(pairs["kinship"], np.float64)
     return _coefficient(4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"]))
 
 
 def six_digits(pairs: NDArray[np.void]) -> NDArray[np.float64]:
     """The kinship as plink2 prints it: within 5e-9 of a tie in the last digit, it takes the even one."""
+    if _is_adjusted(pairs):
+        return coefficients(pairs)
     value = _rounded_twice(4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"]))
     with np.errstate(divide="ignore", invalid="ignore"):
         scale = 10.0 ** (5 - np.floor(np.log10(np.abs(value))))
@@ -178,7 +182,7 @@ def degree_numbers(pairs: NDArray[np.void]) -> tuple[list[str], NDArray[np.intp]
         )
     first_degree = (value >= FIRST_DEGREE) & (value < DUPLICATE)
     tests = {
-        "unknown": ~supported | (first_degree & (fewer_het < FIRST_DEGREE_HET)),
+        "unknown": ~supported | np.isnan(value) | (first_degree & (fewer_het < FIRST_DEGREE_HET)),
         "duplicate": value >= DUPLICATE,
         "parent-child": (value >= FIRST_DEGREE) & (pairs["ibs0"] < PARENT_CHILD_IBS0 * fewer_het),
         "siblings": value >= FIRST_DEGREE,
@@ -199,12 +203,14 @@ def poorly_called(calls: NDArray[np.void], markers: int, threshold: float | None
     return np.unique(poor) if len(poor) else poor  # the first call of `unique` takes 30 ms
 
 
-def expand(data: bytes, *, within: bool, turned: bool) -> tuple[NDArray[np.void], NDArray[np.void]]:
+def expand(
+    data: bytes, record: np.dtype[np.void] = PAIR, *, within: bool, turned: bool
+) -> tuple[NDArray[np.void], NDArray[np.void]]:
     """A stored tile's PAIR and CALLS records, `turned` for a job that is the stored one's transpose.
 
     Within one cohort, every sample is given as a row.
     """
-    pairs, calls = storage.expand_lists(data, PAIR, CALLS)
+    pairs, calls = storage.expand_lists(data, record, CALLS)
     return as_asked(pairs, calls, within=within, turned=turned)
 
 
@@ -222,6 +228,11 @@ def transposed(pairs: NDArray[np.void]) -> NDArray[np.void]:
     for field, other in ("row", "column"), ("het1", "het2"):
         turned[field], turned[other] = pairs[other], pairs[field]
     return turned
+
+
+def _is_adjusted(pairs: NDArray[np.void]) -> bool:
+    """Whether these are PC-Relate's records, whose kinship does not follow from their counts."""
+    return "kinship" in (pairs.dtype.names or ())
 
 
 def _ibs1(pairs: NDArray[np.void]) -> NDArray[np.int32]:

@@ -59,6 +59,9 @@ class Terminal(Monitor):
             " and ".join(f"{verb} {Path(each.name).name}" for verb, each in zip(doing, sources, strict=True))
         )
 
+    def follow(self, job: Job[StoredResult]) -> None:
+        follow(job)
+
     def note(self, text: str) -> None:
         remark(f"Note: {text}")
 

@@ -1,19 +1,21 @@
 """`kinmul kinship` finds the related pairs of samples."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
-from kinmul.cli import options
+from kinmul.cli import options, relating
 from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.jobs import show_dry_run
 from kinmul.client.connection import connect
 from kinmul.client.export.destinations import check_apart, check_text, sidecar
 from kinmul.client.export.kin0 import check_unrelated, save
+from kinmul.client.export.pcs import beside, has_model
 from kinmul.client.job import Job
-from kinmul.client.requests import Computing, request_kinship
+from kinmul.client.pc_relate import request_pairs
+from kinmul.client.requests import Computing
 from kinmul.client.results.pairs import Pairs, describe_poorly_called, reviewer_of, unrelated_rows
 from kinmul.data.cohorts.reading import Reading
 
@@ -21,6 +23,7 @@ _OUT = typer.Option("--out", "-o", help="The .kin0 file to write. Its provenance
 _MIN = typer.Option(
     "--min", help="Keep only pairs of at least this kinship: 0.0442 reaches the third degree."
 )
+_METHOD = typer.Option(help="king is KING-robust. pc-relate allows for mixed ancestry, within one cohort.")
 _UNRELATED = typer.Option(
     help="Also write a set of samples in which no pair is above --min (by default 0.0442), for --keep."
 )
@@ -32,6 +35,9 @@ def kinship(
     out: Annotated[Path | None, _OUT] = None,
     minimum: Annotated[float | None, _MIN] = None,
     unrelated: Annotated[Path | None, _UNRELATED] = None,
+    method: Annotated[Literal["king", "pc-relate"], _METHOD] = "king",
+    pcs: relating.Pcs = None,
+    train: relating.Train = None,
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
     reading: Reading = options.READING,
@@ -42,7 +48,7 @@ def kinship(
     scheme: options.Scheme = "polynomial",
     json: options.Json = False,
 ) -> None:
-    """Compute KING-robust kinship and its counts, within A or between A and B."""
+    """Compute kinship and its counts, by KING-robust or PC-Relate, within A or between A and B."""
     if out:
         check_text(out)
     elif not dry_run:
@@ -52,10 +58,12 @@ def kinship(
         check_unrelated(unrelated, one_cohort=b is None)
         if unrelated == out:
             raise typer.BadParameter("it names the same file as --out", param_hint="--unrelated")
-    check_apart([out, out and sidecar(out), unrelated], [a, b, *reading.list_files])
+    how = relating.adjusting(method, pcs, train, dry_run=dry_run)
+    written = [out, sidecar(out), *[beside(out)] * (method == "pc-relate")] if out else []
+    check_apart([*written, unrelated], [a, b, how.pcs, train, *reading.list_files])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
-    request = request_kinship(
-        connect(), a, b, reading, computing, Terminal(), minimum=minimum, all_chromosomes=all_chromosomes
+    request = request_pairs(
+        connect(), a, b, reading, computing, Terminal(), how, minimum=minimum, all_chromosomes=all_chromosomes
     )
     if out and not dry_run:
         download_pairs(request.submit(), out, json, unrelated)
@@ -72,7 +80,12 @@ def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | Non
     with bar(f"fetch {out.name}") as progress:
         count, review = save(pairs, pairs.tiles(progress), out, poor, reviewer_of(pairs), lists)
     answer = {**job.info.model_dump(), "out": out, "pairs": count, "poorly_called": poor, "review": review}
-    told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, exact and checked."
+    told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, "
+    told += (
+        f"by PC-Relate, checked.{relating.describe_model(pairs)}"
+        if has_model(pairs)
+        else "exact and checked."
+    )
     if unrelated:
         answer["unrelated"] = kept = len(lists[unrelated])
         told += f"\nWrote {unrelated}: {kept:,} of {pairs.shape[0]:,} samples, "

@@ -5,7 +5,8 @@ from typing import Annotated, cast
 
 import typer
 
-from kinmul.analyses.kinds import OF_SEVERAL_STEPS
+from kinmul.analyses.kinds import OF_RELATIONSHIPS, OF_SEVERAL_STEPS
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, confirm, follow
@@ -65,11 +66,11 @@ def multiply(
 def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json = False) -> None:
     """Wait for a job, and download its table, its pairs as .kin0, its matrix or its components."""
     job = connect().job(job_id)
-    if job.info.reducer == "kinship":
+    if job.info.reducer in PAIRS_OF:
         download_pairs(cast(Job[Pairs], job), out, json)
     elif job.info.reducer in OF_SEVERAL_STEPS:
         download_components(cast(Job[Scores], job), out, json)
-    elif job.info.reducer == "grm":
+    elif job.info.reducer in OF_RELATIONSHIPS:
         download_matrix(cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, "gcta", json)
     else:
         (destinations.check_destination if job.info.reducer == "table" else destinations.check_text)(out)

@@ -2,19 +2,19 @@
 
 import os
 from pathlib import Path
-from typing import Unpack, overload
+from typing import Literal, Unpack, overload
 
 from kinmul.analyses.grm import Method
 from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client, connect
 from kinmul.client.export.destinations import check_apart
 from kinmul.client.export.kin0 import check_unrelated
+from kinmul.client.pc_relate import Adjusting, Pcs, request_matrix, request_pairs
+from kinmul.client.pca import Training
 from kinmul.client.requests import (
     Computing,
     Monitor,
     request_above,
-    request_grm,
-    request_kinship,
     request_table,
 )
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
@@ -109,6 +109,9 @@ def kinship(
     missing: Missing | None = None,
     client: Client | None = None,
     *,
+    method: Literal["king", "pc-relate"] = "king",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
     unrelated: str | os.PathLike[str] | None = None,
     align: bool = False,
     all_chromosomes: bool = False,
@@ -119,7 +122,7 @@ def kinship(
     reuse: bool = True,
     **options: Unpack[ReadingOptions],
 ) -> Pairs:
-    """KING-robust kinship over the autosomes. `.to_pandas()` gives the columns of a .kin0 file.
+    """Kinship over the autosomes. `.to_pandas()` gives the columns of a .kin0 file.
 
     Args:
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
@@ -127,6 +130,11 @@ def kinship(
         b: The second cohort. With it, the pairs are those between A and B, and otherwise those within A.
         min: Keeps only the pairs of at least this kinship. 0.0442 reaches the third degree.
         client: By default `kinmul.connect()`.
+        method: "king" is KING-robust. "pc-relate" allows for mixed ancestry, within one cohort.
+        pcs: For PC-Relate, a number of principal components, or the components: an .eigenvec file, what
+            `kinmul.pca` returned, or an array. By default it takes those that stand out from the noise.
+        train: For PC-Relate, unrelated samples that cover all ancestries, as `keep` takes them, or True or
+            False for each. By default KING chooses them.
         unrelated: A file to which to write a set of samples with no pair above `min`, or above 0.0442.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
         p: The number of blocks into which the code cuts A. By default the planner chooses.
@@ -140,8 +148,16 @@ def kinship(
         check_unrelated(Path(unrelated), one_cohort=b is None)
         check_apart([Path(unrelated)], [a, *reading.list_files])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
-    request = request_kinship(
-        client or connect(), a, b, reading, computing, Monitor(), minimum=min, all_chromosomes=all_chromosomes
+    request = request_pairs(
+        client or connect(),
+        a,
+        b,
+        reading,
+        computing,
+        Monitor(),
+        Adjusting(method, pcs, train),
+        minimum=min,
+        all_chromosomes=all_chromosomes,
     )
     pairs = request.submit().result()
     if unrelated:
@@ -154,7 +170,9 @@ def grm(
     a: Input,
     client: Client | None = None,
     *,
-    method: Method = "gcta",
+    method: Method | Literal["pc-relate"] = "gcta",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
     sparse: None = None,
     missing: Missing | None = None,
     all_chromosomes: bool = False,
@@ -172,7 +190,9 @@ def grm(
     a: Input,
     client: Client | None = None,
     *,
-    method: Method = "gcta",
+    method: Method | Literal["pc-relate"] = "gcta",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
     sparse: float,
     missing: Missing | None = None,
     all_chromosomes: bool = False,
@@ -190,7 +210,9 @@ def grm(
     a: Input,
     client: Client | None = None,
     *,
-    method: Method = "gcta",
+    method: Method | Literal["pc-relate"] = "gcta",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
     sparse: float | None = None,
     missing: Missing | None = None,
     all_chromosomes: bool = False,
@@ -210,6 +232,11 @@ def grm(
         method: "gcta" standardises each marker by its own variance, and leaves out markers with one allele,
             as GCTA does. "plink2" counts those in the number of markers, as plink2 does.
             "vanraden" divides all by their mean variance, which gives VanRaden's first matrix.
+            "pc-relate" is twice the kinship that ancestry does not explain, and needs `sparse`.
+        pcs: For PC-Relate, a number of principal components, or the components: an .eigenvec file, what
+            `kinmul.pca` returned, or an array. By default it takes those that stand out from the noise.
+        train: For PC-Relate, unrelated samples that cover all ancestries, as `keep` takes them, or True or
+            False for each. By default KING chooses them.
         sparse: Keeps only the diagonal and the entries of at least this value.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
         p: The number of blocks into which the code cuts the rows. By default the planner chooses.
@@ -220,13 +247,13 @@ def grm(
     """
     reading = Reading(missing=missing or Reading.missing, **options)
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
-    request = request_grm(
+    request = request_matrix(
         client or connect(),
         a,
         reading,
         computing,
         Monitor(),
-        method=method,
+        Adjusting(method, pcs, train),
         cutoff=sparse,
         all_chromosomes=all_chromosomes,
     )

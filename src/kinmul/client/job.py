@@ -12,7 +12,7 @@ from kinmul.analyses import storage
 from kinmul.analyses.interface import Kind
 from kinmul.client import facts
 from kinmul.client.records import JobReport
-from kinmul.client.results.components import Components, Projections
+from kinmul.client.results.components import Components, Projections, Scores
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix, open_matrix
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
@@ -37,6 +37,10 @@ _READERS: dict[Kind, Callable[[ServiceConnection, models.Manifest], StoredResult
     "grm": open_matrix,
     "pca": Components,
     "projection": Projections,
+    "ancestry": Scores,
+    "regression": Scores,
+    "pc-relate": Pairs,
+    "pc-relate-grm": open_matrix,
 }
 
 ResultT = TypeVar(

@@ -1,6 +1,6 @@
 """The plain dictionaries that the Python interface returns. They hold only what JSON can hold."""
 
-from typing import TypedDict
+from typing import NotRequired, TypedDict
 
 from kinmul.analyses.interface import Kind
 from kinmul.planning.plan import Scheme
@@ -116,6 +116,7 @@ class Provenance(TypedDict):
     computed_at: str
     transposed: bool  # the result is the transpose of what that job computed
     inputs: list[InputRecord]
+    model: NotRequired[InputRecord]  # PC-Relate's model of ancestry. Its steps record each choice
     plan: dict[str, object]
     primes: list[int]
     check: dict[str, object]

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
-from typing import Generic, cast
+from typing import Any, Generic, cast
 
 from kinmul.analyses.above import least_above
 from kinmul.analyses.grm import Method
@@ -50,6 +50,9 @@ class Monitor:
 
     def uploading(self, *sources: Source) -> AbstractContextManager[Progress | None]:
         return nullcontext()
+
+    def follow(self, job: Job[Any]) -> None:
+        """May show a job that must end before the request can be made."""
 
     def note(self, text: str) -> None:
         warnings.warn(text, stacklevel=6)  # at the user's call of `multiply`, `kinship` or `grm`

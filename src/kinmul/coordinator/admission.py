@@ -13,9 +13,10 @@ import numpy as np
 import kinmul
 from kinmul.analyses import terms
 from kinmul.analyses.centring import Centring
-from kinmul.analyses.kinds import BY_KIND, AnyReducer
+from kinmul.analyses.kinds import BY_KIND, WITH_NUMBERS, AnyReducer
+from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.steps.interface import Analysis
-from kinmul.coordinator import steps
+from kinmul.coordinator import relating, steps
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
@@ -53,6 +54,8 @@ class ResolvedSubmission:
 
     @cached_property
     def reducer(self) -> AnyReducer:
+        if part := relating.reducer_for(self.asked, self.a.facts, self.b.facts):
+            return part
         if analysis := steps.analysis_for(self.asked, self.a.facts, self.b.facts):
             return analysis
         one_cohort = self.a.facts.id == self.b.facts.id
@@ -84,7 +87,8 @@ class ResolvedSubmission:
         code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis", "prime_bits"})
         split_both = split_both or self.asked.split_both
         reducer = self._as_planned(self.reducer)
-        return Request(a=self.a.facts, b=self.b.facts, reducer=reducer, split_both=split_both, **code)
+        b = self.a if isinstance(reducer, PcRelate) else self.b  # whose second cohort is its model
+        return Request(a=self.a.facts, b=b.facts, reducer=reducer, split_both=split_both, **code)
 
     def reusable(self, stored: list[StoredTable]) -> StoredTable | None:
         """A stored table that was computed with whatever the submission says about its code."""
@@ -95,7 +99,7 @@ class ResolvedSubmission:
         fitting = [table for table in fitting if table.plan.reducer == self._as_planned(self.reducer)]
         if self.asked.split_both:
             fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
-        if isinstance(self.reducer, Analysis):  # its answer has no transpose
+        if isinstance(self.reducer, Analysis | PcRelate):  # its answer has no transpose
             fitting = [table for table in fitting if table.content == self.contents[0]]
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
 
@@ -175,6 +179,10 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     request, counts = await _request(service, resolved)
     pool = service.runner.census()
     plan, cost = await _planned(service, request, pool)
+    if isinstance(plan.reducer, PcRelate):
+        plan = msgspec.structs.replace(plan, model=resolved.b.facts)
+    if plan.protocol:
+        await _require_upgraded(service, pool, plan.protocol)
     if plan.marker_counts:
         await _store_counts(service, keys.cohort_chunk(plan.a.id, plan.marker_counts), counts)
     rate = pool.rate
@@ -200,6 +208,17 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     service.plans.accepted()
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
+
+
+async def _require_upgraded(service: Service, pool: Census, protocol: int) -> None:
+    live = {worker.name for worker in pool.live}
+    old = [each.name for each in await service.ledger.members.all() if each.protocol < protocol]
+    if old := sorted(live.intersection(old)):
+        raise Refused(
+            "too-few-workers",
+            f"{len(old):,} workers, such as {old[0]}, run a version of kinmul that does not know this kind "
+            "of job; submit it again once they are upgraded",
+        )
 
 
 async def _store_counts(service: Service, key: str, counts: bytes) -> None:
@@ -273,7 +292,7 @@ async def _resolve(service: Service, user: str, asked: models.Submission) -> Res
     for reference in references:
         if reference not in found:
             raise not_found("cohort", reference)
-        is_numbers = asked.reducer == "projection" and reference != asked.a  # whose digits use all four codes
+        is_numbers = asked.reducer in WITH_NUMBERS and reference != asked.a  # whose digits use all codes
         if asked.missing == "refuse" and not is_numbers:
             _refuse_missing(reference, found[reference].facts)
     resolved = ResolvedSubmission(user, asked, found[references[0]], found[references[1]])

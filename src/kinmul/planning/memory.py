@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 
+from kinmul.analyses.pc_relate import PcRelate
 from kinmul.check.freivalds import TRIALS
 from kinmul.data.chunks import chunk_rows, row_bytes
 from kinmul.planning.costs import LONGEST_BATCH, piece_bytes
@@ -79,7 +80,7 @@ def tile_task_bytes(plan: Plan) -> int:
     if plan.screened or plan.splits_markers:  # a recount holds the tile's rows, and so does reading a span
         made += _rows_bytes(plan, sum(plan.tile_shape) if plan.screened else max(plan.tile_shape))
     sketches = 3 * 4 * TRIALS * plan.held_markers
-    return 2 * plan.needed * piece_bytes(plan) + made + sketches + terms_bytes(plan)
+    return 2 * plan.needed * piece_bytes(plan) + made + sketches + terms_bytes(plan) + relating_bytes(plan)
 
 
 def product_bytes(plan: Plan) -> int:
@@ -89,7 +90,7 @@ def product_bytes(plan: Plan) -> int:
     rows = own_rows + 4 * chunk_rows(plan.markers)
     reduced = 32 * (plan.systematic and not plan.reducer.stores_product)
     reduced += plan.entry_type.itemsize * plan.systematic * (plan.most_products - len(plan.products))
-    inputs = _rows_bytes(plan, own_rows) + terms_bytes(plan)
+    inputs = _rows_bytes(plan, own_rows) + terms_bytes(plan) + relating_bytes(plan)
     if plan.rounding and plan.screened:  # the kernel copies so many markers, in the order of their weights
         inputs += own_rows * row_bytes(min(plan.markers, 1 << 16) + 75_000)  # with 512 more for each weight
     # The kernel's planes of up to 1,024 rows of each block, and its table. Its counters are among the sums.
@@ -127,6 +128,15 @@ def terms_bytes(plan: Plan) -> int:
 def _rows_bytes(plan: Plan, rows: int) -> int:
     """A few input chunks are held whole: those at the ends of the bands, or those that are being read."""
     return rows * row_bytes(plan.held_markers) + 4 * chunk_rows(plan.markers) * row_bytes(plan.markers)
+
+
+def relating_bytes(plan: Plan) -> int:
+    """What PC-Relate adds to a task if every pair passes its screen."""
+    if not isinstance(plan.reducer, PcRelate):
+        return 0
+    rows = (sum(plan.tile_shape) + 4 * chunk_rows(plan.markers)) * row_bytes(plan.markers)
+    lists, factors = 110 * math.prod(plan.tile_shape), 8192 * sum(plan.tile_shape)
+    return rows + lists + factors + 8 * (plan.reducer.components + 3) * plan.markers
 
 
 def _reply_bytes(plan: Plan) -> int:

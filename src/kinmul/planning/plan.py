@@ -136,6 +136,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     counts_checksum: int | None = None  # as in `Request`. Plans of commit fe26d86 and earlier have none
     # Tasks hold their rows for one span of the markers at a time. That changes no reply.
     splits_markers: bool | msgspec.UnsetType = msgspec.UNSET
+    # PC-Relate's model of ancestry. It is the job's second cohort in the ledger, and `b` is then `a`.
+    model: CohortFacts | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if self.scheme == "uncoded" and self.stripe_bands != (1, 1):  # as commit 3f03ce4 planned it
@@ -154,6 +156,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         if self.scheme != "polynomial":
             return Code("grid", 1, 1, 1, self.primes)
         return Code(self.basis, self.p, self.q, self.workers, self.primes)
+
+    @property
+    def protocol(self) -> int:
+        """The least that a node must speak to take part."""
+        return 18 if self.model or self.reducer.kind in ("ancestry", "regression") else 0
 
     @property
     def systematic(self) -> bool:

@@ -5,17 +5,18 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import PAIR, degree_numbers, six_digits
 from kinmul.analyses.review import Review, Reviewer
-from kinmul.client.export import lines
+from kinmul.client.export import lines, pcs
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
 from kinmul.client.export.lines import Column, Names
 from kinmul.client.tiles import records
-from kinmul.client.tiles.stored import Described
+from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
@@ -33,8 +34,10 @@ def save(
     """Writes the pairs, with their provenance and any `lists` of samples. Returns their number and review."""
     for each in (path, *lists):
         check_text(each)
-    count = 0
-    with together(path, *lists, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
+    count, model = 0, [pcs.beside(path)] * pcs.has_model(pairs)
+    with together(path, *lists, *model, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
+        if model:
+            pcs.write(cast(StoredResult, pairs), others.pop())
         for other, samples in zip(others, lists.values(), strict=True):
             with open_text(other) as listed:
                 listed.writelines(_sample_lines(pairs, samples))
@@ -91,7 +94,7 @@ def _sample_lines(pairs: Described, rows: list[int]) -> Iterator[str]:
 
 
 def in_order(tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
-    return records.in_order(np.concatenate([np.empty(0, PAIR), *tiles]))
+    return records.in_order(np.concatenate(list(tiles) or [np.empty(0, PAIR)]))
 
 
 def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:

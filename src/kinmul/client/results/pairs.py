@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses import kinship, unrelated
 from kinmul.analyses.kinship import CALLS, THIRD_DEGREE, coefficients, degrees
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.analyses.review import Review, Reviewer
 from kinmul.client import facts
 from kinmul.client.export import kin0
@@ -52,7 +53,7 @@ class Pairs(StoredResult):
 
     def read(self) -> NDArray[np.void]:
         """Downloads all pairs, ordered by row and column."""
-        return kin0.in_order(self)
+        return kin0.in_order([np.empty(0, PAIRS_OF[self.outline.reducer]), *self])
 
     def to_pandas(self) -> "pandas.DataFrame":
         """The columns of a .kin0 file, with the kinship not rounded. It needs pandas."""
@@ -143,7 +144,7 @@ class Pairs(StoredResult):
     def _parts(self, progress: Progress | None = None) -> Iterator[tuple[NDArray[np.void], NDArray[np.void]]]:
         """Some PAIR and CALLS records at a time."""
         how = {"within": self.outline.within, "turned": self.outline.transposed}
-        parts = self._each_part(kinship.PAIR, CALLS, progress=progress)
+        parts = self._each_part(PAIRS_OF[self.outline.reducer], CALLS, progress=progress)
         return (kinship.as_asked(pairs, calls, **how) for pairs, calls in parts)
 
     @cached_property
@@ -155,7 +156,12 @@ class Pairs(StoredResult):
             return [calls for _, calls in self._parts()]
         tiles, across = stored_tiles(self.outline), self.outline.grid[1]
         edges = tiles[(tiles < across) | (tiles % across == 0)].tolist()
-        expand = partial(kinship.expand, within=self.outline.within, turned=self.outline.transposed)
+        expand = partial(
+            kinship.expand,
+            record=PAIRS_OF[self.outline.reducer],
+            within=self.outline.within,
+            turned=self.outline.transposed,
+        )
         return list(self.each_tile(edges, lambda _, data: expand(data)[1]))
 
 

@@ -6,6 +6,7 @@ from typing import cast
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.client.records import Provenance
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection
 from kinmul.errors import Corrupt
@@ -51,7 +52,7 @@ def stored_tiles(outline: models.Outline) -> NDArray[np.intp]:
 
 
 def may_have_empty_tiles(outline: models.Outline) -> bool:
-    return outline.minimum is not None or outline.reducer == "kinship"
+    return outline.minimum is not None or outline.reducer in PAIRS_OF
 
 
 def _fetch(

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress
-from kinmul.client.verify import recount
+from kinmul.client.verify import ancestry, recount
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
 
@@ -61,6 +61,59 @@ def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progre
         for row, column, fault in _faults(listed, counts, wanted, top, left, excused_above):
             raise _wrong(path, a, b, top + row, left + column, fault)
     return len(lines)
+
+
+def verify_adjusted(
+    path: Path, a: Source, minimum: float | None, progress: Progress | None
+) -> tuple[int, float]:
+    """For PC-Relate. Returns the number of pairs, and within how much their kinships agree.
+
+    A pair that lies within the stated bound of the minimum may be listed or not.
+    """
+    lines, least, worst = _read(path, a, a, _LINE), -np.inf if minimum is None else minimum, 0.0
+    model = ancestry.Model(a, path.with_name(f"{path.name}.pcs"))
+    lines["row"], lines["column"] = np.sort([lines["row"], lines["column"]], axis=0)
+    for top, left, listed in _by_block(lines, a, a, progress, triangle=True):
+        exact, bound = model.kinships(range(top, top + SIDE), range(left, left + SIDE))
+        at, times = (listed["row"] - top, listed["column"] - left), np.zeros(exact.shape, int)
+        np.add.at(times, at, 1)
+        apart = np.triu(np.ones(exact.shape, bool), top - left + 1)
+        faults = {
+            "are listed twice, or are one sample": times > apart,
+            "are left out, although their kinship is {:.6g}": (times < apart)
+            & ((exact - bound >= least) | (minimum is None)),
+            "are listed, although their kinship of {:.6g} is below the minimum": (times > 0)
+            & (minimum is not None)
+            & ~(exact + bound >= least),
+        }
+        gaps = np.abs(listed["KINSHIP"] - exact[at])
+        right = (gaps <= bound[at] + 5e-6 * np.abs(exact[at])) | (
+            np.isnan(listed["KINSHIP"]) & np.isnan(exact[at])
+        )
+        for name, agrees in {"KINSHIP": right, **_adjusted_columns(a, listed, top, left)}.items():
+            faults[f"have a wrong {name}, with a kinship of {{:.6g}}"] = wrong = np.zeros(exact.shape, bool)
+            wrong[at] = ~agrees
+        for fault, where in faults.items():
+            for row, column in np.argwhere(where):
+                raise _wrong(path, a, a, top + row, left + column, fault.format(exact[row, column]))
+        worst = np.nan_to_num(gaps).max(initial=worst)
+    return len(lines), ancestry.rounded_up(worst)
+
+
+def _adjusted_columns(
+    a: Source, listed: NDArray[np.void], top: int, left: int
+) -> dict[str, NDArray[np.bool_]]:
+    """Whether each line of one block has the right counts, and the degree that goes with its kinship."""
+    if not len(listed):
+        return {}
+    (rows, first), (columns, second) = (
+        np.unique(listed[side], return_inverse=True) for side in ("row", "column")
+    )
+    packed = a.packed(top, top + SIDE)[rows - top], a.packed(left, left + SIDE)[columns - left]
+    counts = recount.Counts(*(each[first, second] for each in recount.count(*packed, a.markers)))
+    either = [counts.degree(listed["KINSHIP"] * each).astype("S") for each in (1 - 5e-6, 1 + 5e-6)]
+    right = {name: listed[name] == each for name, each in zip(_COUNTS, counts, strict=False)}
+    return right | {"DEGREE": (listed["DEGREE"] == either[0]) | (listed["DEGREE"] == either[1])}
 
 
 def verify_entries(path: Path, a: Source, b: Source, minimum: float | None, progress: Progress | None) -> int:

@@ -17,7 +17,7 @@ from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import grm_verification, pca_verification, recheck
-from kinmul.client.verify.pair_verification import listed_in, verify_entries, verify_pairs
+from kinmul.client.verify.pair_verification import listed_in, verify_adjusted, verify_entries, verify_pairs
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
@@ -83,7 +83,7 @@ def verify(
 
     Args:
         path: The .zarr or .npy table, a list of its large entries, a .kin0 file, or a matrix's .grm.bin,
-            .grm.sp or .grm.txt file, or the .eigenvec file of `kinmul.pca` or `kinmul.project`.
+            .grm.sp, .grm.mtx or .grm.txt file, or the .eigenvec file of `kinmul.pca` or `kinmul.project`.
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray.
         b: The second cohort. Without it, the table must be A·Aᵀ.
         progress: Is called with the number of the table's blocks that are checked, and their total.
@@ -140,6 +140,9 @@ def _verify_list(
             _compare_digests(recorded[1], b, b_digest)
         except (ValueError, LookupError, TypeError) as error:
             raise Corrupt(f"the provenance in {sidecar(path)} is damaged ({error!r})") from None
+    if compared and "model" in provenance:
+        pairs, tolerance = verify_adjusted(path, a, minimum, progress)
+        return Verified((a.samples, a.samples), (a_digest, a_digest), compared, None, pairs, tolerance)
     pairs = verify_lines(path, a, b, minimum, progress)
     return Verified((a.samples, b.samples), (a_digest, b_digest), compared, None, pairs)
 
@@ -155,9 +158,9 @@ def _verify_matrix(path: Path, source: Source, cutoff: float | None, progress: P
         _compare_ids(f"the IDs beside {path}", *ids, source, recorded)
     elif notes and source.labels.samples:
         raise Refused("bad-input", f"the .grm.id that was written with {path} is absent; fetch it again")
-    grm_verification.compare(path, notes, source, cutoff, progress)
+    tolerance = grm_verification.compare(path, notes, source, cutoff, progress)
     shape = source.samples, source.samples
-    return Verified(shape, (digest, digest), bool(notes), None, tolerance=grm_verification.TOLERANCE)
+    return Verified(shape, (digest, digest), bool(notes), None, tolerance=tolerance)
 
 
 def _verify_components(

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses import grm, kinship, storage
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.client.export import kin0
 from kinmul.client.results.grm import sparse_text
 from kinmul.client.results.pairs import poorly_called
@@ -44,7 +45,9 @@ def closest_pairs(
 
     def wanted() -> Iterator[NDArray[np.void]]:
         for tile in tiles:
-            pairs, listed = kinship.expand(tile, within=manifest.within, turned=manifest.transposed)
+            pairs, listed = kinship.expand(
+                tile, PAIRS_OF[manifest.reducer], within=manifest.within, turned=manifest.transposed
+            )
             calls.append(listed)
             for at in range(0, len(pairs), SORTED_PAIRS):
                 some = pairs[at : at + SORTED_PAIRS]
@@ -94,9 +97,12 @@ def too_long(job_id: str) -> Refused:
 
 def _text(result: Described, tiles: list[bytes]) -> Iterator[bytes]:
     manifest = result.labelled
-    if manifest.reducer == "kinship":
+    if manifest.reducer in PAIRS_OF:
         pairs = (
-            kinship.expand(tile, within=manifest.within, turned=manifest.transposed)[0] for tile in tiles
+            kinship.expand(
+                tile, PAIRS_OF[manifest.reducer], within=manifest.within, turned=manifest.transposed
+            )[0]
+            for tile in tiles
         )
         return (part for _, part in kin0.text(result, pairs))
     records = np.concatenate([storage.expand_records(tile, grm.RELATIONSHIP) for tile in tiles])
@@ -107,10 +113,10 @@ def _closest(parts: Iterable[NDArray[np.void]], limit: int) -> NDArray[np.void]:
     """The closest pairs, found without holding all. A tile of equal samples expands 200-fold."""
 
     def best(held: list[NDArray[np.void]]) -> NDArray[np.void]:
-        pairs = np.concatenate(held)
+        pairs = np.concatenate(held or [np.empty(0, kinship.PAIR)])
         return pairs[np.lexsort((pairs["column"], pairs["row"], -kinship.coefficients(pairs)))[:limit]]
 
-    kept, unsorted = [np.empty(0, kinship.PAIR)], 0
+    kept, unsorted = list[NDArray[np.void]](), 0
     for some in parts:
         kept.append(some)
         if (unsorted := unsorted + len(some)) >= SORTED_PAIRS:

@@ -13,6 +13,8 @@ from fastapi import APIRouter, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from kinmul.analyses import storage
+from kinmul.analyses.kinds import OF_RELATIONSHIPS
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.config import MIB
 from kinmul.coordinator.api import listing
 from kinmul.coordinator.api.tables import find_table, gzip_response, locate_tiles
@@ -72,7 +74,7 @@ async def related_pairs(
 ) -> Response:
     """Returns a kinship job's closest pairs with their IDs. With `sample`, only those of that IID."""
     table = await find_table(service, user.name, job_id)
-    if table.plan.reducer.kind != "kinship":
+    if table.plan.reducer.kind not in PAIRS_OF:
         raise Refused("bad-input", f"job {job_id} has the reducer {table.plan.reducer.kind!r}, and no pairs")
     tiles = await _read_all(service, user, job_id, table, request)
     size = _work_bytes(table, tiles)
@@ -85,7 +87,7 @@ async def text_file(job_id: Reference, user: Caller, service: Served, request: R
     """Returns the .kin0 or .grm.sp file that `kinmul fetch` writes, if it has up to two million lines."""
     table = await find_table(service, user.name, job_id)
     reducer = table.plan.reducer
-    if reducer.kind != "kinship" and (reducer.kind != "grm" or reducer.minimum is None):
+    if reducer.kind not in PAIRS_OF and (reducer.kind not in OF_RELATIONSHIPS or reducer.minimum is None):
         raise Refused("bad-input", f"job {job_id} has neither pairs nor a sparse relationship matrix")
     tiles = await _read_all(service, user, job_id, table, request)
     if sum(map(storage.expanded_bytes, tiles)) > MOST_TEXT_RECORD_BYTES:

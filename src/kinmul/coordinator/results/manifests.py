@@ -42,6 +42,9 @@ def head(job_id: str, table: TableRecord, compact: bool = False) -> bytes:
     packed = table.row_labels, table.column_labels
     read = {each: msgspec.json.decode(zlib.decompress(each), type=_Labels) for each in set(packed) if each}
     rows, columns = (read[each] if each else _Labels() for each in packed)
+    made = provenance(job_id, table, rows.notes, columns.notes)
+    if table.plan.model:  # which is its second cohort
+        columns, table = rows, msgspec.structs.replace(table, column_digest=table.row_digest)
     ids = {
         "row_samples": rows.samples,
         "row_families": rows.families,
@@ -67,7 +70,7 @@ def head(job_id: str, table: TableRecord, compact: bool = False) -> bytes:
     rest = {
         "row_digest": table.row_digest,
         "column_digest": table.column_digest,
-        "provenance": provenance(job_id, table, rows.notes, columns.notes),
+        "provenance": made,
         "same_as": same_as,
         "ids_omitted": not all(packed),
     }

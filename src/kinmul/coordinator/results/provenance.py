@@ -18,6 +18,12 @@ _FILTERS = {
     "hwe": "an exact Hardy-Weinberg P below {}",
     "maf": "a minor allele frequency below {}",
 }
+_OF_MODEL = {
+    "unrelated": "The {0.samples:,} training samples had no pair with a KING-robust kinship above {0.value}.",
+    "train": "The {0.samples:,} training samples were given.",
+    "pca": "Their principal components were computed, and the other samples were projected onto them.",
+    "ancestry": "Those of their principal components were used that stood out from the noise.",
+}
 _SCREENED = (
     "Pairs were screened by one product, with a bound that loses none, and the remaining pairs were counted "
     "exactly from their genotypes."
@@ -32,7 +38,11 @@ def provenance(
     a, b = (plan.b, plan.a) if table.transposed else (plan.a, plan.b)
     stepped = isinstance(plan.reducer, Analysis)
     bound, unit = (thin.ERROR_BOUND_LOG2, "step") if stepped else (ERROR_BOUND_LOG2, "chunk")
-    inputs = [_input(table.a, table.a_digest, a, rows), _input(table.b, table.b_digest, b, columns)]
+    inputs = [
+        _input(table.a, table.a_digest, a, rows),
+        _input(table.b, table.b_digest, plan.model or b, columns),
+    ]
+    model, inputs = ({"model": inputs[1]}, inputs[:1] * 2) if plan.model else ({}, inputs)
     markers = _as_aligned(*inputs) or _as_aligned(*inputs[::-1]) or plan.markers
     return {
         "job": job_id,
@@ -40,6 +50,7 @@ def provenance(
         "computed_at": table.computed_at.isoformat(),
         "transposed": table.transposed,
         "inputs": inputs,
+        **model,
         "markers_compared": markers,
         "plan": msgspec.to_builtins(plan) | {"digest": plan.digest},
         "primes": list(plan.primes),
@@ -102,6 +113,7 @@ def _inputs(*sides: models.Labels) -> str:
     sentences += [f"Markers with {' or '.join(filters)} were left out."] if filters else []
     if any((step.step, step.value) == ("absent", "ref") for side in sides for step in side.steps):
         sentences.append("Sites absent from a file of variant calls were taken as homozygous reference.")
+    sentences += [_OF_MODEL[step.step].format(step) for step in sides[-1].steps if step.step in _OF_MODEL]
     if any(side.alignment for side in sides):
         sentences.append("The provenance record lists the markers that were dropped or corrected on input.")
     return " ".join(sentences)

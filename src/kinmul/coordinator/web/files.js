@@ -96,14 +96,14 @@ async function kin0Notes(manifest, options) {
 // Each file's ending, with the function that makes its parts.
 export function filesOf(manifest) {
   const { reducer, minimum, provenance, row_samples, row_families, column_samples, column_families } = manifest;
-  if (reducer === "kinship") {
+  if (reducer === "kinship" || reducer === "pc-relate") {
     return { ".kin0": (options) => kin0(manifest, options), ".kin0.json": (options) => kin0Notes(manifest, options) };
   }
   if (reducer === "table") {
     const notes = { row_samples, row_families, column_samples, column_families, provenance };
     return { ".npy": (options) => npy(manifest, options), ".npy.json": () => json(notes) };
   }
-  if (reducer !== "grm") return {};
+  if (!reducer.endsWith("grm")) return {};
   const whole = {
     ".grm.bin": (options) => triangle(manifest, 0, options),
     ".grm.N.bin": (options) => triangle(manifest, 1, options),

@@ -7,11 +7,12 @@ import { integers, records } from "./tiles.js";
 export function kinshipOf(manifest, options) {
   const sides = manifest.transposed ? ["column", "row"] : ["row", "column"];
   const kinds = [integers(...sides, "nsnp", "hethet", "ibs0", "het1", "het2"), integers("side", "sample", "called", "het")];
+  if (manifest.reducer === "pc-relate") kinds[0].adjusted = Float64Array;
   return records(manifest, kinds, options);
 }
 
 function degree(kinship, ibs0, fewerHet) {
-  if (!(kinship >= 0.0442)) return fewerHet >= 256 ? "unrelated" : "unknown";
+  if (!(kinship >= 0.0442)) return fewerHet >= 256 && !Number.isNaN(kinship) ? "unrelated" : "unknown";
   if (fewerHet * (kinship * kinship) < 4) return "unknown";
   if (kinship >= 0.354) return "duplicate";
   if (kinship < 0.177) return kinship >= 0.0884 ? "second" : "third";
@@ -19,10 +20,10 @@ function degree(kinship, ibs0, fewerHet) {
   return ibs0 < 0.01 * fewerHet ? "parent-child" : "siblings";
 }
 
-export function relatedness({ hethet, ibs0, het1, het2 }) {
+export function relatedness({ hethet, ibs0, het1, het2, adjusted }) {
   const fewerHet = Math.min(het1, het2);
   const distance = 4 * ibs0 + het1 + het2 - 2 * hethet;
-  const kinship = (2 * fewerHet - distance) / (4 * fewerHet);
+  const kinship = adjusted ?? (2 * fewerHet - distance) / (4 * fewerHet);
   return { kinship, degree: degree(kinship, ibs0, fewerHet) };
 }
 

@@ -226,7 +226,10 @@ RETURNING id AS job_id, attempt, user_name AS user, epoch, rank, forecast_s, own
         || coalesce((SELECT jsonb_build_object('b', facts) FROM cohorts WHERE id = repair_b), '{{}}')
         || CASE WHEN rounded_twice
             THEN jsonb_build_object('reducer', (plan::jsonb -> 'reducer') || '{{"rounded_twice": true}}')
-            ELSE '{{}}' END AS plan
+            ELSE '{{}}' END
+        || coalesce((SELECT jsonb_build_object('b', own.facts, 'model', model.facts)
+            FROM cohorts own, cohorts model
+            WHERE plan -> 'model' IS NOT NULL AND own.id = repair_a AND model.id = repair_b), '{{}}') AS plan
 """
 
 

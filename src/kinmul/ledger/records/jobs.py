@@ -232,9 +232,10 @@ _WITHDRAW = f"{_LOCK_ATTEMPT} INSERT INTO idempotency_keys SELECT {_ATTEMPT} ON 
 _ACCEPT = f"""
 {_LOCK_ATTEMPT}
 {ONE_AT_A_TIME}
-INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses)
+INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses, protocol)
 SELECT {_REQUESTED}, %(id)s, false, %(plan)s, %(grid_rows)s, %(grid_columns)s, %(triangle)s, %(stripes)s,
-    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s, %(bearable)s
+    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s, %(bearable)s,
+    %(protocol)s
 WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
     AND {TABLE_CAN_FIT} AND NOT EXISTS (SELECT FROM tombstones WHERE prefix = 'tables/' || %(id)s)
     AND NOT {_WITHDRAWN}
@@ -326,6 +327,7 @@ class Jobs:
             "size_class": work.size_class,
             "rank": work.rank,
             "forecast_s": work.forecast_s,
+            "protocol": plan.protocol,
             "bearable": work.bearable_losses,
             "size": work.table_bytes,
             "quota": self._policy.quota_bytes,

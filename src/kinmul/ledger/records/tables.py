@@ -89,9 +89,10 @@ def _repair_input(side: str) -> str:
     private cohort will not do, since the repair would reveal that it exists. If there is none, the table
     keeps the one that it has pinned.
     """
+    planned = "t.plan -> 'a'" if side == "a" else "coalesce(t.plan -> 'model', t.plan -> 'b')"
     return f"""coalesce(
         (SELECT id FROM cohorts c
-         WHERE state = 'ready' AND facts ->> 'digest' = t.plan -> '{side}' ->> 'digest'
+         WHERE state = 'ready' AND facts ->> 'digest' = {planned} ->> 'digest'
             AND (user_name = t.user_name OR shared OR {is_shared("c.id", "t.user_name")}
                 OR EXISTS (SELECT FROM jobs WHERE table_id = t.id AND c.id IN (a, b)))
          ORDER BY damage IS NOT NULL, touched_at DESC, id LIMIT 1 FOR SHARE),

@@ -17,6 +17,8 @@ from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts, screening, sketching
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.packing import Products
+from kinmul.worker.tasks.relating.checking import Checker
+from kinmul.worker.tasks.relating.making import Maker
 
 
 async def make(
@@ -26,6 +28,10 @@ async def make(
 
     Any further counting runs on `threads`, which a task names if it has a product's turn.
     """
+    if context.plan.model:
+        exact = await _exact(context, tile, products, effort)
+        exact = await Maker(context, effort).finish(exact, threads)
+        return products, await _lay_out(context, exact, effort)
     if not context.plan.screened:
         return products, await reduce(context, tile, products, effort)
     exact, threads = await _exact(context, tile, products, effort), threads or context.equipment.tile_threads
@@ -39,7 +45,9 @@ async def reduce(context: JobContext, tile: int, products: Products, effort: Eff
     if context.plan.reducer.stores_product:
         return np.ascontiguousarray(products[0])
     exact = await _exact(context, tile, products, effort)
-    if len(products) < context.plan.most_products:
+    if context.plan.model:
+        exact = await Checker(context, effort).finish(exact, tile)
+    elif len(products) < context.plan.most_products:
         exact = replace(
             exact, recounted=await sketching.recount(context, tile, products[0], exact.counts, effort)
         )
