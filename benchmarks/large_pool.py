@@ -23,9 +23,11 @@ from benchmarks.results import percentile
 from benchmarks.workload import MARKERS, USERS, JobRequest, Source
 from kinmul.config import Config, load
 from kinmul.coordinator.cohorts import labels
+from kinmul.coordinator.jobs.deputies import MOST_DEPUTIES
 from kinmul.engine.messages import driver_urls
 from kinmul.ledger import Ledger
 from kinmul.net import tls
+from kinmul.net.calls import HANDSHAKE_S
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import models
 
@@ -172,8 +174,9 @@ async def measure(service: Kinmul, config: Config, asked: argparse.Namespace) ->
         for source in {source for each in requests for source in each.pair}:
             await users.add(ledger, source)
         ledger.close()
-        while sum(each.state == "live" for each in service.administrator.workers()) < asked.stand_ins:
+        while sum(each.state != "down" for each in service.administrator.workers()) < asked.stand_ins:
             await asyncio.sleep(0.5)
+        await asyncio.sleep(2 + MOST_DEPUTIES * HANDSHAKE_S * asked.stand_ins)
         print("seconds: median, p90, worst")
         for part in asked.parts:
             await play(part, users, service, counts, asked)

@@ -155,6 +155,8 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     split_both: bool = False
     running_jobs: Annotated[int, Range(1, _MOST_AT_ONCE)] = 64  # for each coordinator
     running_jobs_per_user: Annotated[int, Range(1, _MOST_AT_ONCE)] = 12
+    # On a pool of so many workers, further processes run a coordinator's jobs.
+    deputies_from_workers: Annotated[int, Range(1, _MOST_AT_ONCE)] = 64
     queued_jobs_per_user: Annotated[int, Range(1, _MOST_AT_ONCE)] = 2000
     # Stored for each user; 0 is no limit. It keeps one user from filling the store, a gain that was not
     # measured. It is off since no figure suits every site. Set it when users compete for room. See

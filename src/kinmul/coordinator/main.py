@@ -84,6 +84,7 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
                     await runner.report(crash)
                 service.migrated.set()
                 service.offload.prepare(MIB, completion.read)  # or the first upload would wait a second
+                tasks.create_task(runner.deputies.run(node, folder))
                 tasks.create_task(runner.run())
                 if len(witnesses) > 1:
                     tasks.create_task(pulse.run())
