@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import DUPLICATE, THIRD_DEGREE, coefficients, degrees
+from kinmul.data import id_blocks
 from kinmul.data.labels import SourceLabels
 
 LISTED = 10_000  # entries of each list. Identical samples could make millions
@@ -89,6 +90,8 @@ class Reviewer:
         np.add.at(self._relatives[0], related["row"], 1)
         np.add.at(self._relatives[-1], related["column"], 1)
         alike = ~(values < DUPLICATE)
+        for side, field in (self._sides[0], "row"), (self._sides[-1], "column"):
+            id_blocks.prefetch(side.samples, pairs[field])
         for pair, degree in zip(pairs[alike][["row", "column"]].tolist(), named[alike], strict=True):
             if pair in self._namesakes:
                 self._confirmed.add(pair)
@@ -146,13 +149,13 @@ def _namesakes(sides: Sequence[SourceLabels]) -> set[tuple[int, int]]:
     A sample is paired only with the first that has its ID, so that the pairs stay as few as the samples.
     """
     short, long = sorted((sides[0].samples or [], sides[-1].samples or []), key=len)
-    if sides[1:]:
-        shared = set(short).intersection(long)  # a lookup makes no set of the panel's IDs
-    else:
-        shared = {iid for iid, count in Counter(long).items() if count > 1}
-    if not shared:
+    wanted = set(short) if sides[1:] else id_blocks.repeated(long)
+    if not (
+        shared := {long[row] for row in id_blocks.find(long, wanted)}
+    ):  # a lookup reads few of a panel's IDs
         return set()
-    found = [[(row, iid) for row, iid in enumerate(side.samples or ()) if iid in shared] for side in sides]
+    lists = [side.samples or [] for side in sides]
+    found = [[(row, iids[row]) for row in id_blocks.find(iids, shared)] for iids in lists]
     repeated = {iid for own in found for iid, count in Counter(map(itemgetter(1), own)).items() if count > 1}
 
     def key(side: SourceLabels, row: int, iid: str) -> tuple[str, str]:

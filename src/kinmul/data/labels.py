@@ -7,6 +7,7 @@ from functools import cache, partial
 from itertools import chain
 from typing import NamedTuple
 
+from kinmul.data.id_blocks import take
 from kinmul.errors import Refused
 
 UNKNOWN_ALLELE = "."
@@ -63,13 +64,17 @@ class Marker(NamedTuple):
 class SourceLabels:
     """The labels that a source has. A field is None if the format does not record it."""
 
-    samples: list[str] | None = None
-    families: list[str] | None = None
+    samples: Sequence[str] | None = None  # a list, or those of a stored cohort that has them in blocks
+    families: Sequence[str] | None = None
     markers: list[Marker] | None = None
     pedigree: str | None = None  # a letter for each sample, unless all would be U
 
+    def iid(self, row: int) -> str:
+        """A sample without an ID goes by its row."""
+        return self.samples[row] if self.samples else str(row)
+
     def of_samples(self, rows: Sequence[int]) -> "SourceLabels":
-        samples, families = (ids and [ids[row] for row in rows] for ids in (self.samples, self.families))
+        samples, families = (ids and take(ids, rows) for ids in (self.samples, self.families))
         pedigree = self.pedigree and pedigree_of(map(self.pedigree.__getitem__, rows))
         return SourceLabels(samples, families, self.markers, pedigree)
 

@@ -13,6 +13,7 @@ from kinmul.ledger.records.cohorts import Cohorts
 from kinmul.ledger.records.erasure import Erasure
 from kinmul.ledger.records.figures import Figures
 from kinmul.ledger.records.garbage import Garbage
+from kinmul.ledger.records.id_blocks import IdBlocks
 from kinmul.ledger.records.jobs import Jobs
 from kinmul.ledger.records.members import Members, known_machines
 from kinmul.ledger.records.ownership import Ownership
@@ -34,6 +35,7 @@ class Ledger:
         self.erasure = Erasure(self._requests)
         self.cohorts = Cohorts(self._requests, config.policy, room.configured_bytes(config))
         self.upload_chunks = UploadChunks(self._requests, config)
+        self.id_blocks = IdBlocks(self._requests, config.policy)
         self.ownership = Ownership(self._running, config)
         self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config))
         self.tables = Tables(self._requests)

@@ -1,14 +1,24 @@
 """The digests of a cohort's labels. The ledger keeps them from the upload on, and readers check them."""
 
+from collections.abc import Iterable
+
 import msgspec
+from blake3 import blake3
 
 from kinmul.data.chunks import digest
+from kinmul.data.id_blocks import MOST_IN_ONE_PIECE, in_parts
 from kinmul.protocol import models
 
 
-def of_ids(samples: list[str] | None, families: list[str] | None) -> str:
+def of_ids(samples: Iterable[str] | None, families: Iterable[str] | None) -> str:
     """The hash of the two lists as compact JSON. The web page computes it too."""
-    return digest(msgspec.json.encode([samples, families]))
+    hashed = blake3(b"[")
+    for ids, ending in (samples, b","), (families, b"]"):
+        hashed.update(b"null" if ids is None else b"[")
+        for number, part in enumerate(in_parts(ids or (), MOST_IN_ONE_PIECE)):
+            hashed.update(b"," * bool(number) + msgspec.json.encode(part)[1:-1])
+        hashed.update(b"]" * (ids is not None) + ending)
+    return hashed.hexdigest()
 
 
 def of_labels(labels: models.Labels) -> dict[str, str]:

@@ -212,6 +212,7 @@ SEND_AGAIN = "send them again"  # likewise, of chunks
 class Completion(RequestBody):
     digests: list[Digest] = Field(fail_fast=True)  # of every chunk, in order
     labels: Labels = Labels()
+    ids: Digest | None = None  # of sample IDs that were sent in blocks instead; see `protocol/ids.py`
     name: CohortName | None = None  # if another of your cohorts has this name, it loses it
     shared: bool = False
     earlier: Name | None = None  # a cohort of your own, from which to copy the chunks that you did not send
@@ -552,6 +553,9 @@ class Manifest(Outline):
     row_digest: str | None = None  # of the rows' IDs, from when they were uploaded
     column_digest: str | None = None
     same_as: dict[str, str] = {}  # in a compact manifest: for each list of IDs that is left out, an equal one
+    in_blocks: list[
+        str
+    ] = []  # lists of IDs that were left out on request, since they can be fetched in blocks
     ids_omitted: bool = False  # on request. The provenance then lacks the cohorts' files and filters
 
     def expanded(self) -> "Manifest":

@@ -5,34 +5,32 @@ into a new cohort, which is stored as an upload is.
 """
 
 import uuid
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from kinmul.client.cohorts.upload import (
-    CONFIRMED_BYTES_S,
-    abandon,
-    has_labels,
-    has_markers,
-    labels_of,
-    with_labels,
-)
+from kinmul.client.cohorts.upload import CONFIRMED_BYTES_S, abandon, has_markers, labels_of, with_labels
+from kinmul.client.transport import ids
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing
 from kinmul.data.cohorts.source import refuse_missing
 from kinmul.data.cohorts.view import View
+from kinmul.data.id_blocks import IdList
 from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
 from kinmul.data.packing import MISSING
 from kinmul.data.tallies import SKIPPED, WEIGHT_BITS, Weights
 from kinmul.errors import Corrupt, Refused
-from kinmul.protocol import count_sums, models, numbers, receipts
+from kinmul.protocol import count_sums, label_digests, models, numbers, receipts
 from kinmul.protocol.numbers import Numbers
 
 BATCH = 64  # chunks in one request. It is all that is done again if a coordinator fails
 WEIGHTS_BYTES = 5 << 19  # in one request, whose 4 MiB also hold its rows. That is about 500,000 markers
 TRIES = 3  # at an upload whose staged chunks turn out to be lost or damaged
+
+Ids = tuple[Sequence[str] | None, Sequence[str] | None]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -66,21 +64,35 @@ class _Counted:
         )
 
 
-def fetch_labels(
-    service: ServiceConnection, cohort: models.CohortInfo, *, omit_ids: bool = False
-) -> models.Labels:
-    path, query = f"/cohorts/{cohort.id}/labels", {"omit_ids": omit_ids or None}
+def fetch_labels(service: ServiceConnection, cohort: models.CohortInfo) -> models.Labels:
+    labels, (samples, families) = _fetch_labels(service, cohort)
+    return labels.model_copy(
+        update={"samples": samples and list(samples), "families": families and list(families)}
+    )
+
+
+def _fetch_labels(
+    service: ServiceConnection, cohort: models.CohortInfo, omit_ids: bool = False
+) -> tuple[models.Labels, Ids]:
+    """The labels, and apart from them the IIDs and FIDs. Those that lie in blocks are fetched as needed."""
+    path, query = f"/cohorts/{cohort.id}", {"omit_ids" if omit_ids else "omit_id_blocks": True}
     for _ in range(TRIES):
-        labels = service.call(models.Labels, "GET", path, query=query, work_s=1)
-        if has_markers(cohort, labels) if omit_ids else has_labels(cohort, labels):
-            return labels
+        labels = service.call(models.Labels, "GET", f"{path}/labels", query=query, work_s=1)
+        if omit_ids and has_markers(cohort, labels):
+            return labels, (None, None)
+        if (digests := label_digests.of_labels(labels)) == cohort.label_digests:
+            return labels, (labels.samples, labels.families)
+        digest = cohort.label_digests.get("samples", "")
+        if "samples" not in labels.model_fields_set and digests | {"samples": digest} == cohort.label_digests:
+            blocks = ids.open_blocks(service, path, cohort.samples, digest)
+            return labels, (IdList(blocks), IdList(blocks, families=True) if blocks.have_families() else None)
     raise Corrupt(f"the labels of cohort {cohort.id} are not those that were uploaded; {FAULTY_COORDINATOR}")
 
 
 def open_stored(
     service: ServiceConnection, cohort: models.CohortInfo, missing: Missing, *, omit_ids: bool = False
 ) -> StoredSource:
-    labels = fetch_labels(service, cohort, omit_ids=omit_ids)
+    labels, (samples, families) = _fetch_labels(service, cohort, omit_ids)
     earlier = (Step(**dict(step)) for step in labels.steps)
     stored = Step("stored", f"{cohort.id} (BLAKE3 {cohort.digest})", cohort.samples, cohort.markers, {})
     return StoredSource.of(
@@ -88,9 +100,7 @@ def open_stored(
         np.arange(cohort.samples),
         name=f"cohort {cohort.name or cohort.id!r}",
         missing=missing,
-        labels=SourceLabels(
-            labels.samples, labels.families, _markers(labels.markers, cohort.markers), labels.pedigree
-        ),
+        labels=SourceLabels(samples, families, _markers(labels.markers, cohort.markers), labels.pedigree),
         files=tuple(labels.sources),
         report={what: count for what, count in (labels.alignment or {}).items() if isinstance(count, int)},
         steps=(*earlier, stored),
@@ -156,7 +166,8 @@ def derive(
     An unnamed one is made once, and found again until it is given a name.
     """
     refuse_stored_missing(source)
-    completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    completion, id_blocks = ids.set_apart(whole)
     request = models.NewUpload(
         key=uuid.uuid4().hex if name or shared else _key(source, completion),
         samples=source.samples,
@@ -169,6 +180,7 @@ def derive(
     while not (cohort := (upload := service.call(models.Upload, "POST", "/uploads", request)).cohort):
         tries += 1
         try:
+            ids.send(service, upload.id, completion.ids, id_blocks)
             digests = _make_chunks(service, source, upload, progress)
             body = completion.model_copy(update={"digests": digests, "namings": upload.namings})
             work_s = 2 + source.samples * chunks.row_bytes(source.markers) / CONFIRMED_BYTES_S
@@ -185,7 +197,7 @@ def derive(
         except Corrupt:
             abandon(service, upload)
             raise
-    return with_labels(service, cohort, completion.labels, is_own=bool(name or shared))
+    return with_labels(service, cohort, whole.labels, is_own=bool(name or shared))
 
 
 def _make_chunks(

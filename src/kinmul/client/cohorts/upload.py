@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from kinmul.client.cohorts.sending import Sender
+from kinmul.client.transport import ids
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
@@ -38,14 +39,15 @@ def upload(
     service: ServiceConnection, source: Source, *, name: str | None, shared: bool, progress: Progress | None
 ) -> models.CohortInfo:
     # Made first, so that a bad name or too many labels are refused before any chunk is sent.
-    completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    completion, id_blocks = ids.set_apart(whole)
     label_limits.refuse_too_large(completion.labels)
     is_long = chunks.chunk_count(source.samples, source.markers) >= WORTH_RESUMING
     with remembered_key(source, completion) if is_long else nullcontext(uuid.uuid4().hex) as key:
         first = chunks.digest(source.packed(*next(source.spans())).ravel().data)
         request = models.NewUpload(key=key, samples=source.samples, markers=source.markers, first_chunk=first)
-        cohort = Uploader(service, source, request).run(completion, progress)
-    return with_labels(service, cohort, completion.labels, is_own=True)
+        cohort = Uploader(service, source, request, id_blocks).run(completion, progress)
+    return with_labels(service, cohort, whole.labels, is_own=True)
 
 
 def has_labels(cohort: models.CohortInfo, labels: models.Labels) -> bool:
@@ -107,9 +109,15 @@ class _Arrivals:
 
 
 class Uploader:
-    def __init__(self, service: ServiceConnection, source: Source, request: models.NewUpload) -> None:
+    def __init__(
+        self,
+        service: ServiceConnection,
+        source: Source,
+        request: models.NewUpload,
+        id_blocks: Sequence[bytes] = (),
+    ) -> None:
         self._service, self._source, self._request = service, source, request
-        self._spans = list(source.spans())
+        self._spans, self._id_blocks = list(source.spans()), id_blocks
         self.digests = [""] * len(self._spans)
         self._compresses = True  # until a chunk turns out not to be worth it
 
@@ -126,6 +134,7 @@ class Uploader:
         self, upload: models.Upload, completion: models.Completion, progress: Progress | None
     ) -> models.CohortInfo:
         try:
+            ids.send(self._service, upload.id, completion.ids, self._id_blocks)
             self._send_all(upload, progress)
             return self._complete(upload, completion)
         except Refused:
@@ -259,8 +268,8 @@ def labels_of(source: Source) -> models.Labels:
         markers = validated(models.Markers, **lists)
     return validated(
         models.Labels,
-        samples=labels.samples,
-        families=labels.families,
+        samples=labels.samples and list(labels.samples),
+        families=labels.families and list(labels.families),
         pedigree=needed_pedigree(source),
         markers=markers,
         alignment=source.report or None,

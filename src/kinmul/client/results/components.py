@@ -66,7 +66,7 @@ class Scores(StoredResult):
         return paths
 
     def _ids(self) -> dict[str, list[str]]:
-        ids = self.identities()[0]
+        ids = self.identities(columns=[])[0]
         return {"FID": ids.get("FID1") or ["0"] * self.shape[0], "IID": ids["IID1"]}
 
     @cached_property

@@ -21,7 +21,7 @@ from kinmul.client.export import kin0
 from kinmul.client.tiles.manifests import stored_tiles
 from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.labels import SourceLabels
+from kinmul.data.id_blocks import prefetch
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
@@ -61,9 +61,14 @@ class Pairs(StoredResult):
 
         pairs = self.read()
         _warn(self.poorly_called())
+        named, places = zip(
+            *(np.unique(pairs[side], return_inverse=True) for side in ("row", "column")), strict=True
+        )
         who = {
-            heading: np.array(ids, object)[pairs[side]]
-            for side, columns in zip(("row", "column"), self.identities(), strict=True)
+            heading: np.array(ids, object)[place]
+            for place, columns in zip(
+                places, self.identities(*(rows.tolist() for rows in named)), strict=True
+            )
             for heading, ids in columns.items()
         }
         counts = {name.upper(): pairs[name] for name in ("nsnp", "hethet", "ibs0")}
@@ -169,25 +174,19 @@ def poorly_called(
     pairs: Described, calls: Iterable[NDArray[np.void]], threshold: float | None
 ) -> list[PoorlyCalled]:
     """Names the poorly called samples among the tiles' CALLS records."""
-    manifest = pairs.labelled
-    ids = (manifest.row_families, manifest.row_samples), (manifest.column_families, manifest.column_samples)
-    markers = cast(int, pairs.provenance.get("markers_compared", manifest.markers))
+    markers = cast(int, pairs.provenance.get("markers_compared", pairs.outline.markers))
     found = kinship.poorly_called(np.concatenate([np.empty(0, CALLS), *calls]), markers, threshold)
     named = []
-    for side, row, called, _ in found.tolist():
-        families, samples = ids[side]
-        fid, iid = families[row] if families else None, samples[row] if samples else str(row)
-        named.append(PoorlyCalled(cohort=side + 1, row=row, fid=fid, iid=iid, calls=called))
+    for side, ids in enumerate(pairs.ids if len(found) else ()):
+        prefetch(ids.samples, (own := found[found["side"] == side])["sample"])
+        for _, row, called, _ in own.tolist():
+            fid = ids.families[row] if ids.families else None
+            named.append(PoorlyCalled(cohort=side + 1, row=row, fid=fid, iid=ids.iid(row), calls=called))
     return named
 
 
 def reviewer_of(pairs: Described) -> Reviewer:
-    ids = pairs.labelled
-    sides = (
-        SourceLabels(ids.row_samples, ids.row_families),
-        SourceLabels(ids.column_samples, ids.column_families),
-    )
-    return Reviewer(sides[: 1 if ids.within else 2], pairs.shape, ids.minimum)
+    return Reviewer(pairs.ids[: 1 if pairs.outline.within else 2], pairs.shape, pairs.outline.minimum)
 
 
 def unrelated_rows(pairs: Pairs, threshold: float) -> list[int]:

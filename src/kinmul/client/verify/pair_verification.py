@@ -256,7 +256,7 @@ def _row_numbers(source: Source, with_families: bool) -> dict[tuple[str, ...], i
 
 
 def _sample_ids(source: Source) -> list[str]:
-    return source.labels.samples or [str(row) for row in range(source.samples)]
+    return list(source.labels.samples or map(str, range(source.samples)))
 
 
 def _open(path: Path) -> TextIO:

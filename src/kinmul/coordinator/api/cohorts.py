@@ -5,9 +5,13 @@ import base64
 import contextlib
 import time
 from collections.abc import Iterable
+from dataclasses import replace
+from itertools import chain
 
 from fastapi import APIRouter, Request, Response
+from fastapi.responses import StreamingResponse
 
+from kinmul.coordinator import ids
 from kinmul.coordinator.api import completion
 from kinmul.coordinator.cohorts import growing, joining, labels
 from kinmul.coordinator.cohorts.confirming import requests_for, stored_digests
@@ -151,7 +155,9 @@ async def complete_upload(
         raise Refused("bad-input", "a batch gets its cohort's name and shares; leave out name and shared")
     digests = dict(enumerate(asked.digests))
     if upload.state == "staging" and await _reserve(service, user.name, upload, digests):
-        cohort = await _confirm(service, user.name, upload, asked)
+        cohort = await _confirm(
+            service, user.name, upload, await _with_ids(service, user.name, upload, asked)
+        )
     else:
         cohort = await find_cohort(service, user.name, upload.id)
     sent = _batch_digest(asked) if upload.base else cohort_digest(*shape, asked.digests)
@@ -179,13 +185,22 @@ async def get_cohort(reference: Reference, user: Caller, service: Served) -> mod
 
 
 @router.get("/cohorts/{reference}/labels", response_model=models.Labels)
-async def get_labels(reference: Reference, user: Caller, service: Served, omit_ids: bool = False) -> Response:
-    """With `omit_ids`, all that is listed for each sample is left out."""
+async def get_labels(
+    reference: Reference, user: Caller, service: Served, omit_ids: bool = False, omit_id_blocks: bool = False
+) -> Response:
+    """With `omit_ids`, all that is listed for each sample is left out.
+
+    With `omit_id_blocks`, the sample IDs are if they can be fetched in blocks.
+    """
     cohort = await find_cohort(service, user.name, reference)
     if packed := await service.ledger.cohorts.labels(user.name, cohort.facts.id):
         size = labels.json_bytes(packed.sample_labels, packed.marker_labels)
         body = await service.offload.run(user.name, size, labels.as_json, packed, omit_ids)
-        return Response(body, media_type="application/json")
+        if omit_ids or omit_id_blocks or not (lists := ids.in_blocks(packed.sample_labels)):
+            return Response(body, media_type="application/json")
+        blocks = await ids.load(service.ledger.id_blocks, ids.of_cohort(cohort))
+        parts = chain([body[:-1]], ids.as_fields(dict.fromkeys(lists, blocks)), [b"}"])
+        return StreamingResponse(parts, media_type="application/json")  # which draws them on a thread
     raise not_found("cohort", reference)
 
 
@@ -347,6 +362,21 @@ async def _arrived(service: Service, upload: UploadRecord) -> list[int]:
     return sorted(numbers.union(int(key.rpartition("/")[2]) for key in derived))
 
 
+async def _with_ids(
+    service: Service, user: str, upload: UploadRecord, asked: completion.CheckedCompletion
+) -> completion.CheckedCompletion:
+    """Its labels name the sample IDs that were sent in blocks, if any."""
+    if not asked.ids:
+        return asked
+    if upload.base:
+        raise Refused("bad-input", "a batch gives its sample IDs among its labels, and not in blocks")
+    families = await ids.have_families(
+        service.ledger.id_blocks, ids.Stored(upload.id, asked.ids, upload.samples)
+    )
+    work = labels.json_bytes(asked.labels.sample_labels), labels.with_ids_in_blocks
+    return replace(asked, labels=await service.offload.run(user, *work, asked.labels, asked.ids, families))
+
+
 async def _confirm(
     service: Service, user: str, upload: UploadRecord, asked: completion.CheckedCompletion
 ) -> CohortRecord:
@@ -386,8 +416,15 @@ async def _append(
         size = labels.json_bytes(
             of_base.sample_labels, asked.labels.sample_labels, asked.labels.marker_labels
         )
-        joined = await service.offload.run(
-            user, size, joining.join, base, of_base, added, asked.labels, asked.allow_duplicate_ids
+        base_ids = None
+        if ids.in_blocks(of_base.sample_labels):
+            stored = ids.Stored(base.id, of_base.label_digests["samples"], base.samples)
+            base_ids, size = await ids.load(service.ledger.id_blocks, stored), size + 10 * base.samples
+        joined, blocks = await service.offload.run(
+            user, size, joining.join, base, of_base, base_ids, added, asked.labels, asked.allow_duplicate_ids
+        )
+        await service.ledger.id_blocks.add(
+            user, upload.id, joined.label_digests["samples"], dict(enumerate(blocks))
         )
         facts = await growing.grow(service.store, base, upload, asked.digests)
         await marks.mark(service.ledger.marks, service.store)

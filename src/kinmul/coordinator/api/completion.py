@@ -26,6 +26,7 @@ class CheckedCompletion:
     source: str | None
     namings: int | None
     allow_duplicate_ids: bool = False
+    ids: str | None = None  # the digest of sample IDs that were sent in blocks
 
 
 # These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
@@ -51,6 +52,7 @@ class _Labels(msgspec.Struct, forbid_unknown_fields=True):
 class _Outline(msgspec.Struct, forbid_unknown_fields=True):
     digests: list[str]
     labels: _Labels = msgspec.field(default_factory=_Labels)
+    ids: str | None = None
     name: str | None = None
     shared: bool = False
     earlier: str | None = None
@@ -69,6 +71,8 @@ def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int
         raise Refused("bad-input", models.describe_faults(error.errors(include_input=False))) from None
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Refused("bad-input", f"the request's body cannot be read: {error!s:.300}") from None
+    if asked.ids and (asked.labels.samples, asked.labels.families) != (None, None):
+        raise Refused("bad-input", "the sample IDs are given both in blocks and among the labels")
     if len(asked.digests) != (chunks := chunk_count(samples, markers)):
         raise Refused(
             "bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests were sent"
@@ -86,6 +90,7 @@ def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int
         source,
         asked.namings,
         asked.allow_duplicate_ids,
+        asked.ids,
     )
 
 

@@ -1,12 +1,16 @@
 """The labels of a grown cohort: those of its base, and then those of the batch."""
 
 import zlib
-from itertools import compress
+from collections.abc import Iterator
+from itertools import chain, compress, count, repeat
 
 import msgspec
 
+from kinmul.coordinator import ids
 from kinmul.coordinator.cohorts import labels
+from kinmul.data import id_blocks
 from kinmul.data.cohorts.duplicates import refuse_duplicate_ids
+from kinmul.data.id_blocks import BlockedIds, IdList
 from kinmul.data.labels import SourceLabels, pedigree_of
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.records.cohorts import PackedLabels
@@ -17,13 +21,18 @@ MOST_NOTES = 500  # files, and steps, that the provenance names. It leaves room 
 
 
 def join(
-    base: CohortFacts, of_base: PackedLabels, added: int, of_batch: PackedLabels, allow_duplicate_ids: bool
-) -> PackedLabels:
-    """They have the digests that an upload of all the samples would have."""
+    base: CohortFacts,
+    of_base: PackedLabels,
+    base_ids: BlockedIds | None,
+    added: int,
+    of_batch: PackedLabels,
+    allow_duplicate_ids: bool,
+) -> tuple[PackedLabels, list[bytes]]:
+    """The labels, with the digests that an upload of all the samples would have, and any blocks of IDs."""
     digests = {side.label_digests.get("markers") for side in (of_base, of_batch)}
     if None not in digests and len(digests) > 1 and (why := labels.differences(of_base, of_batch)):
         raise Refused("bad-input", f"the cohort and its batch: {why}")
-    old, new = _read(of_base), _read(of_batch)
+    old, new = _read(of_base, base_ids), _read(of_batch)
     if (old.samples is None) != (new.samples is None):
         named, bare = ("cohort", "batch") if old.samples else ("batch", "cohort")
         raise Refused(
@@ -31,9 +40,15 @@ def join(
         )
     if not allow_duplicate_ids:
         _refuse_repeated(old, new)
-    families = None
-    if old.families or new.families:  # PLINK writes 0 for no family
-        families = (old.families or ["0"] * base.samples) + (new.families or ["0"] * added)
+    has_families = bool(old.families or new.families)
+
+    def all_ids() -> tuple[Iterator[str], Iterator[str] | None]:
+        """PLINK writes 0 for no family."""
+        families = chain(old.families or repeat("0", base.samples), new.families or repeat("0", added))
+        return chain(old.samples or (), new.samples or ()), families if has_families else None
+
+    is_apart = bool(base_ids or (old.samples and base.samples + added > id_blocks.MOST_IN_ONE_PIECE))
+    samples, families = (None, None) if is_apart else (list(each or ()) or None for each in all_ids())
     step = models.Step(
         step="append",
         value=next((step.value for step in new.steps if step.step == "read"), None),
@@ -42,7 +57,7 @@ def join(
         counts={what: count for what, count in (new.alignment or {}).items() if isinstance(count, int)},
     )
     fields = {
-        "samples": old.samples and old.samples + (new.samples or []),
+        "samples": samples,
         "families": families,
         "pedigree": pedigree_of([old.pedigree or "U" * base.samples, new.pedigree or "U" * added]),
         "sources": (old.sources + new.sources)[: max(MOST_NOTES, len(old.sources))],
@@ -57,12 +72,22 @@ def join(
     label_limits.refuse_above(
         label_limits.PACKED_BYTES, len(packed) + len(of_base.marker_labels), "compressed"
     )
-    return PackedLabels(
+    whole = PackedLabels(
         of_base.label_digests | label_digests.of_samples(joined), packed, of_base.marker_labels
     )
+    if not is_apart:
+        return whole, []
+    digest = label_digests.of_ids(*all_ids())
+    return labels.with_ids_in_blocks(whole, digest, has_families), id_blocks.pack(*all_ids(), digest)
 
 
-def _read(packed: PackedLabels) -> models.Labels:
+def _read(packed: PackedLabels, blocks: BlockedIds | None = None) -> models.Labels:
+    if blocks:  # each of which is checked as it is read
+        lists = {
+            kind: IdList(blocks, families=kind == "families") for kind in ids.in_blocks(packed.sample_labels)
+        }
+        rest = msgspec.json.decode(zlib.decompress(packed.sample_labels)) | dict.fromkeys(lists)
+        return models.Labels.model_validate(rest).model_copy(update=lists)
     found = models.Labels.model_validate_json(zlib.decompress(packed.sample_labels))
     if label_digests.of_samples(found)["samples"] != packed.label_digests["samples"]:
         raise Unavailable("sample IDs have changed while a coordinator read them; append again")
@@ -73,9 +98,9 @@ def _refuse_repeated(old: models.Labels, new: models.Labels) -> None:
     """Duplicates among the old samples were allowed before. If one side has no families, IIDs alone count."""
     if not (old.samples and new.samples):
         return
-    rows = list(compress(range(len(old.samples)), map(set(new.samples).__contains__, old.samples)))
+    rows = list(compress(count(), map(set(new.samples).__contains__, old.samples)))
     alike = SourceLabels(old.samples, old.families).of_samples(rows)
-    families = (alike.families or []) + new.families if old.families and new.families else None
+    families = [*(alike.families or ()), *new.families] if old.families and new.families else None
     refuse_duplicate_ids(
-        "with this batch, the cohort", SourceLabels((alike.samples or []) + new.samples, families)
+        "with this batch, the cohort", SourceLabels([*(alike.samples or ()), *new.samples], families)
     )

@@ -9,6 +9,7 @@ import msgspec
 from pydantic_core import PydanticSerializationError
 
 from kinmul.config import MIB
+from kinmul.coordinator import ids
 from kinmul.coordinator.offload import INLINE_BYTES
 from kinmul.data import species
 from kinmul.data.labels import (
@@ -74,6 +75,13 @@ def pack(
     return packed
 
 
+def with_ids_in_blocks(packed: PackedLabels, digest: str, families: bool) -> PackedLabels:
+    """From labels that have no sample IDs."""
+    text = ids.marked(zlib.decompress(packed.sample_labels), families=families)
+    digests = packed.label_digests | {"samples": digest}
+    return PackedLabels(digests, zlib.compress(text, label_limits.LEVEL), packed.marker_labels)
+
+
 def _as_json(part: models.Labels | models.Markers, **chosen: Any) -> bytes:
     try:
         return part.model_dump_json(**chosen).encode()
@@ -93,12 +101,13 @@ def json_bytes(*compressed: bytes) -> int:
 
 
 def as_json(packed: PackedLabels, omit_ids: bool = False) -> bytes:
-    """Joins the two parts as text, so that no ID becomes an object."""
+    """Joins the two parts as text, so that no ID becomes an object. Lists that lie in blocks are left out."""
     fields = msgspec.json.decode(zlib.decompress(packed.sample_labels), type=dict[str, msgspec.Raw])
     fields = {name: value for name, value in fields.items() if name in _NOTES or not omit_ids}
     markers = msgspec.Raw(zlib.decompress(packed.marker_labels))
     blank = models.Labels().model_dump()  # for the fields that the first versions did not store
-    return msgspec.json.encode(blank | fields | {"markers": markers})
+    apart, whole = ids.in_blocks(packed.sample_labels), blank | fields | {"markers": markers}
+    return msgspec.json.encode({name: value for name, value in whole.items() if name not in apart})
 
 
 def differences(a: PackedLabels, b: PackedLabels) -> str | None:

@@ -48,7 +48,7 @@ def settle_calls(source: Source, reading: Reading) -> Source:
     if reading.absent is None:
         who = ""
         if not lacking.all() and source.labels.samples:
-            who = f" for {gaps.sum():,} of its samples, such as {source.labels.samples[gaps.argmax()]}"
+            who = f" for {gaps.sum():,} of its samples, such as {source.labels.samples[int(gaps.argmax())]}"
         raise _ambiguous(f"{source.name} has next to no 0/0 calls{who}", with_gaps=bool(gaps.any()))
     report = {} if lacking.all() else {_SOME: int(gaps.sum())}
     if reading.absent == "missing" or not gaps.any():

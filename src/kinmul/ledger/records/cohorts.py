@@ -181,7 +181,8 @@ _APPENDED = f"""state = 'ready', facts = %(facts)s, batch_digest = %(batch)s,
         {_OF_BASE}),
     samples = %(total)s, shared_samples = %(total)s - samples,
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
-    chunk_bytes = size_bytes, size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
+    chunk_bytes = size_bytes - id_bytes,
+    size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
 # By this very transaction, so that a late copy of the call moves no name.
 _JUST_GROWN = f"""EXISTS (
     SELECT FROM cohorts WHERE {OWN} AND state = 'ready' AND xmin = pg_current_xact_id()::xid)"""
