@@ -8,7 +8,7 @@ import typer
 from kinmul.analyses.grm import Method
 from kinmul.cli import options, relating
 from kinmul.cli.display import Terminal, bar, confirm, follow
-from kinmul.cli.jobs import show_dry_run
+from kinmul.cli.jobs import check_detaching, show_detached, show_dry_run
 from kinmul.client.connection import connect
 from kinmul.client.export.destinations import check_apart
 from kinmul.client.job import Job
@@ -42,6 +42,7 @@ def grm(
     sparse: Annotated[float | None, _SPARSE] = None,
     format: Annotated[Format, _FORMAT] = "gcta",
     reuse: options.Reuse = True,
+    detach: options.Detach = False,
     dry_run: options.DryRun = False,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
@@ -53,7 +54,9 @@ def grm(
 ) -> None:
     """Compute the genomic relationship matrix, and write it as GCTA, GEMMA or SAIGE takes it."""
     paths = matrices.files(out, sparse=sparse is not None, format=format, method=method) if out else []
-    if not (out or dry_run):
+    if detach:
+        check_detaching(out=out, format=format != "gcta", dry_run=dry_run)
+    elif not (out or dry_run):
         raise typer.BadParameter("give the prefix of the files to write", param_hint="--out")
     how = relating.adjusting(method, pcs, train, dry_run=dry_run)
     check_apart(paths, [files, how.pcs, train, *reading.list_files])
@@ -78,6 +81,8 @@ def grm(
             with deleted_if_refused(request.uploaded):
                 matrices.check_prefix(paths, cohort.info.digest, method, ids)
         download_matrix(request.submit(), out, format, json)
+    elif detach:
+        show_detached(request.submit(), json)
     else:
         show_dry_run(request.dry_run(), json)
 

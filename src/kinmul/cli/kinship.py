@@ -8,7 +8,7 @@ import typer
 from kinmul.cli import options, relating
 from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, confirm, follow
-from kinmul.cli.jobs import show_dry_run
+from kinmul.cli.jobs import check_detaching, show_detached, show_dry_run
 from kinmul.client.connection import connect
 from kinmul.client.export.destinations import check_apart, check_text, sidecar
 from kinmul.client.export.kin0 import check_unrelated, save
@@ -39,6 +39,7 @@ def kinship(
     pcs: relating.Pcs = None,
     train: relating.Train = None,
     reuse: options.Reuse = True,
+    detach: options.Detach = False,
     dry_run: options.DryRun = False,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
@@ -49,7 +50,9 @@ def kinship(
     json: options.Json = False,
 ) -> None:
     """Compute kinship and its counts, by KING-robust or PC-Relate, within A or between A and B."""
-    if out:
+    if detach:
+        check_detaching(out=out, unrelated=unrelated, dry_run=dry_run)
+    elif out:
         check_text(out)
     elif not dry_run:
         raise typer.BadParameter("give the .kin0 file to write", param_hint="--out")
@@ -67,12 +70,17 @@ def kinship(
     )
     if out and not dry_run:
         download_pairs(request.submit(), out, json, unrelated)
+    elif detach:
+        show_detached(request.submit(), json)
     else:
         show_dry_run(request.dry_run(), json)
 
 
 def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | None = None) -> None:
     check_text(out)
+    if unrelated:
+        check_text(unrelated)
+        check_apart([out, sidecar(out), unrelated], [])
     follow(job)
     pairs = job.result()
     lists = {unrelated: unrelated_rows(pairs, pairs.cutoff())} if unrelated else {}

@@ -20,13 +20,16 @@ from kinmul.client.export import destinations
 from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_above, request_table
 from kinmul.client.results.components import Scores
-from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.data.cohorts.reading import Reading
 
 _OUT = typer.Option("--out", "-o", help="The .zarr or .npy to write. The labels of a .npy go to FILE.json.")
+_FETCHED = typer.Option("--out", "-o", help="The file or prefix to write, as for the job's own command.")
+_UNRELATED = typer.Option(help="For kinship: also write a set of samples of which no two are related.")
+_FORMAT = typer.Option(help="For a relationship matrix, as in `kinmul grm`.")
 _ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
 _MIN = typer.Option(
     "--min", help="The least value that belongs in a list or a .grm.sp. By default its provenance says."
@@ -63,15 +66,26 @@ def multiply(
         show_dry_run(request.dry_run(), json)
 
 
-def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json = False) -> None:
+def fetch(
+    job_id: options.JobId,
+    out: Annotated[Path, _FETCHED],
+    unrelated: Annotated[Path | None, _UNRELATED] = None,
+    format: Annotated[Format | None, _FORMAT] = None,
+    json: options.Json = False,
+) -> None:
     """Wait for a job, and download its table, its pairs as .kin0, its matrix or its components."""
     job = connect().job(job_id)
+    for option, given, kinds in ("--unrelated", unrelated, PAIRS_OF), ("--format", format, OF_RELATIONSHIPS):
+        if given and job.info.reducer not in kinds:
+            raise typer.BadParameter(f"job {job.id} has a {job.info.reducer!r} result", param_hint=option)
     if job.info.reducer in PAIRS_OF:
-        download_pairs(cast(Job[Pairs], job), out, json)
+        download_pairs(cast(Job[Pairs], job), out, json, unrelated)
     elif job.info.reducer in OF_SEVERAL_STEPS:
         download_components(cast(Job[Scores], job), out, json)
     elif job.info.reducer in OF_RELATIONSHIPS:
-        download_matrix(cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, "gcta", json)
+        download_matrix(
+            cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, format or "gcta", json
+        )
     else:
         (destinations.check_destination if job.info.reducer == "table" else destinations.check_text)(out)
         _download(cast(Job[Table | SparseTable], job), out, json)
