@@ -81,7 +81,13 @@ def test_the_closest_of_many_pairs_are_found_in_the_memory_of_a_few(transposed: 
     tiles = [storage.compress(storage.lay_out(some)) for some in np.array_split(pairs, 10)]
     unnamed = dict.fromkeys(["row_samples", "row_families", "column_samples", "column_families", "minimum"])
     manifest = models.Manifest.model_construct(
-        shape=(1500, 2000), markers=1, within=False, transposed=transposed, **unnamed
+        shape=(1500, 2000),
+        markers=1,
+        within=False,
+        transposed=transposed,
+        provenance={},
+        reducer="kinship",
+        **unnamed,
     )
     tracemalloc.start()
     try:

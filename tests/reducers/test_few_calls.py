@@ -76,6 +76,7 @@ def test_ids_that_no_text_file_could_hold_are_still_listed_as_json():
         transposed=False,
         row_samples=ids,
         column_samples=ids,
+        provenance={},
     )
     [pair] = listing.closest_pairs(Described(manifest), [storage.compress(tile)], 5, "c").pairs
     assert [pair.iid1, pair.iid2] == ids

@@ -31,7 +31,9 @@ MOST_TEXT_BYTES = 500_000_000  # as much as a browser keeps
 def named_blocks(table: TableRecord, tiles: list[bytes]) -> dict[str | None, list[int]]:
     """The blocks of IDs that a kinship job's tiles refer to, by the digest of their cohort's IDs."""
     named = defaultdict[str | None, set[int]](set)
-    for pairs, calls in _records(tiles, table.plan.reducer.kind, within=table.plan.reducer.within, turned=table.transposed):
+    for pairs, calls in _records(
+        tiles, table.plan.reducer.kind, within=table.plan.reducer.within, turned=table.transposed
+    ):
         for side, (field, digest) in enumerate((("row", table.row_digest), ("column", table.column_digest))):
             rows = np.concatenate([pairs[field], calls["sample"][calls["side"] == side]])
             named[digest].update(id_blocks.blocks_of(rows))
@@ -58,7 +60,9 @@ def closest_pairs(
     degrees, calls = Counter[str](), []
 
     def wanted() -> Iterator[NDArray[np.void]]:
-        for pairs, listed in _records(tiles, manifest.reducer, within=manifest.within, turned=manifest.transposed):
+        for pairs, listed in _records(
+            tiles, manifest.reducer, within=manifest.within, turned=manifest.transposed
+        ):
             calls.append(listed)
             for at in range(0, len(pairs), SORTED_PAIRS):
                 some = pairs[at : at + SORTED_PAIRS]
@@ -114,7 +118,12 @@ def too_long(job_id: str) -> Refused:
 def _text(result: Described, tiles: list[bytes]) -> Iterator[bytes]:
     manifest = result.outline
     if manifest.reducer in PAIRS_OF:
-        pairs = (some for some, _ in _records(tiles, manifest.reducer, within=manifest.within, turned=manifest.transposed))
+        pairs = (
+            some
+            for some, _ in _records(
+                tiles, manifest.reducer, within=manifest.within, turned=manifest.transposed
+            )
+        )
         return (part for _, part in kin0.text(result, pairs))
     found = np.concatenate([storage.expand_records(tile, grm.RELATIONSHIP) for tile in tiles])
     return sparse_text([records.in_order(found)])
