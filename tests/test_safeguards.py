@@ -56,7 +56,7 @@ SAFEGUARDS = {
     ),
     "leaders on two machines agree": Sabotage(
         "scheduling/steps.py",
-        "if len({self._domain(each.worker) for each in agreed}) > 1:",
+        "if self._topology().spans_two(each.worker for each in agreed):",
         "if len(agreed) > 1:",
         "steps/test_asking.py -k one_witness",
         "assert ",
@@ -69,9 +69,9 @@ SAFEGUARDS = {
         "a wrong tile passed",
     ),
     "two machines derive a cohort": Sabotage(
-        "coordinator/cohorts/deriving.py",
-        "self._pool.topology.spans_two(answers[answer])",
-        "len(answers[answer]) > 1",
+        "pool/agreement.py",
+        "if verdicts.add(member, finding):",
+        "if verdicts.add(member, finding) or len(verdicts.sides[finding]) > 1:",
         "coordinator/test_agreeing.py::test_one_machines_word_is_never_enough_while_the_pool_has_another",
         "DID NOT RAISE",
     ),

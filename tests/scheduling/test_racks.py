@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.scheduling import placement
+from kinmul.scheduling.steps import crew_order
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.timed import Timed
 
@@ -50,6 +51,12 @@ def test_a_job_outlasts_a_rack_even_if_only_one_is_left(racks):
     for worker in run.workers.values():
         worker.stalled_at = healthy_s / 2 if worker.view.rack == "r0" else math.inf
     assert run.run() < 2 * healthy_s + 2
+
+
+def test_the_racks_take_turns_in_the_crew_of_a_job_of_several_steps():
+    crew = crew_order(sorted(in_racks(96, 3, per_machine=8), key=lambda each: each.rack))
+    assert [each.rack for each in crew] == ["r0", "r1", "r2"] * 32
+    assert len({each.machine for each in crew[:12]}) == 12
 
 
 def test_one_rack_costs_the_schedule_nothing():

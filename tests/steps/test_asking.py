@@ -10,6 +10,7 @@ from kinmul.planning.census import Census
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import bands, plan_steps
+from kinmul.planning.topology import Topology
 from kinmul.protocol.steps import Ask, Crew, Led, Prepare, ShareName
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
@@ -136,7 +137,7 @@ def answer(digest, **more):
 
 
 def called(workers):
-    leaders = Leaders(plan(facts(), workers), lambda worker: worker.machine)
+    leaders = Leaders(plan(facts(), workers), Topology)
     return leaders, leaders.call(workers, leaders.lacking(bool, 0), bool, 0)
 
 

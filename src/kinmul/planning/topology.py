@@ -4,9 +4,10 @@ The workers of a *machine* may be wrong together, so the machine decides who may
 *rack* may be lost together, so the rack decides where copies and points go.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 
 class Located(Protocol):
@@ -18,9 +19,24 @@ class Located(Protocol):
     def rack(self) -> str: ...
 
 
+W = TypeVar("W", bound=Located)
+
+
 def rack_of(worker: Located) -> str:
     """A machine that names no rack is a rack of its own."""
     return worker.rack or worker.machine
+
+
+def spread(workers: Iterable[W]) -> list[W]:
+    """A worker of each machine comes before the second of any, and in each round the racks take turns."""
+    of_machine, of_rack = Counter[str](), Counter[tuple[int, str]]()
+
+    def place(worker: W) -> tuple[int, int]:
+        of_machine[worker.machine] += 1
+        of_rack[turn := (of_machine[worker.machine], rack_of(worker))] += 1
+        return of_machine[worker.machine], of_rack[turn]
+
+    return sorted(workers, key=place)
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import LEADERS, LEADING_SHARE, leader_bytes
+from kinmul.planning.topology import Topology, spread
 from kinmul.protocol.steps import Led
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.scheduling.fairness import NOTICEABLE_S
@@ -24,15 +25,10 @@ FATAL_ERRORS = 3  # on each of two machines
 
 
 def crew_order(workers: Sequence[WorkerView]) -> list[WorkerView]:
-    """The live workers, the best first. Neighbours are on different machines, as far as there are any."""
-    seen: Counter[tuple[bool, str]] = Counter()
-
-    def place(worker: WorkerView) -> tuple[bool, int]:
-        avoided = worker.slow or worker.backlog_s > NOTICEABLE_S
-        seen[avoided, worker.machine] += 1
-        return avoided, seen[avoided, worker.machine]
-
-    return sorted((each for each in workers if each.live), key=place)
+    """The live workers, the best first. Neighbours are on different machines and in different racks."""
+    avoided = {each for each in workers if each.slow or each.backlog_s > NOTICEABLE_S}
+    tiers = ([each for each in workers if each.live and (each in avoided) == last] for last in (False, True))
+    return [each for tier in tiers for each in spread(tier)]
 
 
 @dataclass(frozen=True)
@@ -75,16 +71,16 @@ class Leader:
 
 
 class Leaders:
-    """One job under one owner. `domain` gives workers that may be wrong together the same name."""
+    """One job under one owner. `topology` gives the pool's as it is now."""
 
-    def __init__(self, plan: Plan, domain: Callable[[WorkerView], str]) -> None:
+    def __init__(self, plan: Plan, topology: Callable[[], Topology]) -> None:
         self.called: dict[str, Leader] = {}
         self.segments: list[VerifiedTile] | None = None  # once two have agreed on them
         self.failure: str | None = None
         self.quarantined: dict[str, str] = {}
         self.trouble = ""  # the latest
         self._least_memory = leader_bytes(plan) / LEADING_SHARE
-        self._domain = domain
+        self._topology = topology
         self._troubles: Counter[str] = Counter()
         self._rests_until: dict[str, float] = {}
         self._errors: Counter[str] = Counter()  # by domain
@@ -128,7 +124,7 @@ class Leaders:
         for accused in said.accused:
             if leader.worker not in (accusers := self._accusers[accused]):
                 accusers.append(leader.worker)
-            if len(set(map(self._domain, accusers))) > 1:
+            if self._topology().spans_two(accusers):
                 self.quarantined.setdefault(accused, "sent a wrong product, as leaders on two machines found")
         if said.trouble:
             self._note_trouble(self.called.pop(name), now)
@@ -143,6 +139,9 @@ class Leaders:
     def disputed(self) -> bool:
         return len({each.verdict for each in self.called.values()} - {None}) > 1
 
+    def _domain(self, worker: WorkerView) -> str:
+        return self._topology().domain(worker)
+
     def _note_trouble(self, leader: Leader, now: float) -> None:
         name, self.trouble = leader.worker.name, leader.said.trouble
         self._troubles[name] += 1
@@ -154,7 +153,7 @@ class Leaders:
     def _judge(self, leader: Leader, now: float) -> None:
         ended = [each for each in self.called.values() if each.verdict is not None]
         agreed = [each for each in ended if each.verdict == leader.verdict]
-        if len({self._domain(each.worker) for each in agreed}) > 1:
+        if self._topology().spans_two(each.worker for each in agreed):
             for each in ended:
                 if each not in agreed:
                     self.quarantined.setdefault(each.worker.name, "gave another answer than two machines did")

@@ -42,7 +42,7 @@ class SteppedJob:
         self.claim = claim
         self._pool, self._ledger, self._engine = pool, ledger, engine
         self._confirm_failure = confirm_failure  # it raises, unless the reason holds
-        self._leaders = Leaders(claim.plan, lambda worker: pool.topology.domain(worker))
+        self._leaders = Leaders(claim.plan, lambda: pool.topology)
         self._crew: Crew | None = None  # until there is a worker for it
         self._polls: dict[str, asyncio.Task[None]] = {}
         self._recorded: set[str] = set()  # quarantines
