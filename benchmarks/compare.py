@@ -72,8 +72,8 @@ def against_healthy(run: Run, healthy: Sequence[Run]) -> Iterator[str]:
     """Each p99 beside the mean of the healthy phases' p99, and each job beside its own healthy times."""
     yield f"{'÷ healthy':<14}{'p99 until read':>20}{'p99 after upload':>20}   each job: median, p90, worst"
     for name, jobs in groups(run).items():
-        due = {job.at for job in jobs}
-        twins = [[job for job in other.jobs if job.at in due] for other in healthy]
+        due = {(job.at, job.rows, job.columns) for job in jobs}
+        twins = [[job for job in other.jobs if (job.at, job.rows, job.columns) in due] for other in healthy]
         if any(len(each) != len(jobs) for each in twins):
             continue
         line = f"{name:<14}"

@@ -96,7 +96,7 @@ class Replay:
                 options=options.for_submit(system),
                 timeout_s=asked.timeout,
                 archived=asked.archived,
-                record=records and records / f"{request.at:07.3f}.json",
+                record=records and records / f"{request.at:07.3f}-{len(started)}.json",
                 slow=asked.slow,
             )
             shape = a.cohort.samples, b.cohort.samples
