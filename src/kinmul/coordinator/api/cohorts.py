@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import logging
 import time
 from collections.abc import Iterable
 from dataclasses import replace
@@ -39,6 +40,7 @@ INDEX_S = 2.0  # for reading an earlier cohort's index; without it the client on
 ARCHIVE_FIRST_S = 5.0  # after which the cohort is hidden all the same, and erased later
 
 router = APIRouter(prefix="/v1", tags=["cohorts"])
+log = logging.getLogger(__name__)
 
 
 @router.post("/uploads")
@@ -380,7 +382,9 @@ async def _with_ids(
 async def _confirm(
     service: Service, user: str, upload: UploadRecord, asked: completion.CheckedCompletion
 ) -> CohortRecord:
+    began = time.monotonic()
     await bucket.claim(service.ledger, service.store)
+    compared_s = time.monotonic() - began
     shape, earlier = (upload.samples, upload.markers), await _own(service, user, asked.earlier)
     noted = await service.ledger.upload_chunks.noted(upload.id)
     try:
@@ -392,7 +396,12 @@ async def _confirm(
         raise
     if upload.base:
         return await _append(service, user, upload.base, facts, asked)
+    confirmed_s = time.monotonic() - began
     await marks.mark(service.ledger.marks, service.store)
+    stages = compared_s, confirmed_s, time.monotonic() - began
+    log.info(
+        "upload %s: bucket checked after %.3f s, chunks after %.3f, marked after %.3f", upload.id, *stages
+    )
     described = asked.labels, asked.name, asked.shared, asked.digests[0], asked.source
     # Resuming must not renew the default: that request may have arrived late too.
     namings = upload.namings_seen if asked.namings is None else asked.namings
