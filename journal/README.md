@@ -114,6 +114,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Damaged genotype files](damaged-genotype-files.md)
 - [VCF and BCF on all cores, and patterns without quotes](vcf-on-all-cores.md)
 - [Cohorts that grow](cohorts-that-grow.md)
+- [Reusing an earlier result](reusing-an-earlier-result.md)
 - [Filters on stored cohorts](filters-on-stored-cohorts.md)
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Files that list only variant sites](absent-sites.md)

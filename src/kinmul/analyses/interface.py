@@ -65,6 +65,7 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     # True if `reduce` returns the only product unchanged, so that Freivalds' test covers all that is stored.
     stores_product: ClassVar[bool] = False
     needs_counts: ClassVar[bool] = False
+    is_pairwise: ClassVar[bool] = False  # no other sample changes a pair's value, so tiles outlast a batch
     has_terms: ClassVar[bool] = False  # it weights each marker, by `terms`
     needs_autosomes: ClassVar[bool] = False  # markers on X, Y or MT would bias it
     quantity: ClassVar[str]  # what it computes, as the plural subject of a methods section
@@ -77,6 +78,11 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     def with_method(self, method: str) -> Self:
         """The same reducer, if it has several methods and a submission has named one."""
         raise Refused("bad-input", f'the reducer "{self.kind}" has no methods; leave out method')
+
+    @property
+    def newcomers(self) -> tuple[int, int]:
+        """It keeps only the pairs from this row on, and those from this column on."""
+        return 0, 0
 
     def as_planned(self, *, has_missing: bool) -> Self:
         """The reducer as a new plan holds it. A stored answer whose reducer this changes is not reused."""

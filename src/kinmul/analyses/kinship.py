@@ -47,7 +47,9 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
     rounded_twice: bool | UnsetType = UNSET
     # Whether tiles may end in CALLS records. New plans say so if calls are missing, and earlier ones do not.
     lists_calls: bool | UnsetType = UNSET
+    new_from: tuple[int, int] | UnsetType = UNSET  # see `newcomers`
 
+    is_pairwise = True
     needs_counts = True
     needs_autosomes = True
     quantity = "KING-robust kinship coefficients (Manichaikul et al. 2010)"
@@ -55,6 +57,10 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
     @classmethod
     def asked(cls, minimum: float | None, *, one_cohort: bool) -> Self:
         return cls(minimum, within=one_cohort)
+
+    @property
+    def newcomers(self) -> tuple[int, int]:
+        return self.new_from or (0, 0)
 
     def as_planned(self, *, has_missing: bool) -> Self:
         return replace(self, lists_calls=True) if has_missing else self
@@ -88,6 +94,8 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
     def laid_out(self, tile: ExactTile) -> NDArray[np.generic]:
         pairs = self.reduce(tile)
+        if self.new_from:
+            pairs = pairs[(pairs["row"] >= self.new_from[0]) | (pairs["column"] >= self.new_from[1])]
         if self.lists_calls is True and len(calls := self._calls(tile, pairs)):
             return np.concatenate([storage.lay_out(pairs), storage.lay_out(calls)])
         return storage.lay_out(pairs)
@@ -104,7 +112,8 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
     def describe_reduction(self) -> str:
         kept = "" if self.minimum is None else f", keeping pairs of at least {self.minimum:g}"
-        return f"Two workers derived the coefficients' counts independently and agreed{kept}."
+        only = " Only pairs with a sample of the latest batch were computed." if self.new_from else ""
+        return f"Two workers derived the coefficients' counts independently and agreed{kept}.{only}"
 
     def _calls(self, tile: ExactTile, pairs: NDArray[np.void]) -> NDArray[np.void]:
         """CALLS records of the samples that a reader cannot judge by their pairs alone.
@@ -117,6 +126,7 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
         for side, (field, span) in enumerate((("row", tile.rows), ("column", tile.columns))):
             called, het = tile.counts[side][:, :3].sum(axis=1), tile.counts[side][:, 1]
             listed = (2 * called <= tile.markers) & at_edge[side]
+            listed[: max(0, self.newcomers[side] - span.start)] = False
             listed[duplicates[field] - span.start] = True
             found += [(side, span[at], called[at], het[at]) for at in np.flatnonzero(listed)]
         return np.array(found, CALLS)

@@ -30,6 +30,7 @@ class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
     components: int = 0
 
     has_diagonal: ClassVar[bool] = False
+    is_pairwise = False
     quantity = "PC-Relate kinship coefficients (Conomos et al. 2016)"
 
     @property

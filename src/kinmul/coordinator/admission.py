@@ -2,6 +2,7 @@
 
 import logging
 import math
+import operator
 import time
 from bisect import bisect
 from dataclasses import dataclass, replace
@@ -18,6 +19,7 @@ from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.coordinator import relating, steps
 from kinmul.coordinator.cohorts import labels
+from kinmul.coordinator.earlier import content_hash, plan_around
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
 from kinmul.data.chunks import compress, digest
@@ -25,6 +27,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import bucket
 from kinmul.ledger.records.cohorts import CohortRecord
 from kinmul.ledger.records.jobs import JobRecord, JobRequest, StoredTable, Work, key_spent, too_many
+from kinmul.planning import growth
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Forecast, predict, tile_count
 from kinmul.planning.plan import CohortFacts, Plan, Request
@@ -54,19 +57,29 @@ class ResolvedSubmission:
 
     @cached_property
     def reducer(self) -> AnyReducer:
+        if self.asked.new_from and self.asked.reducer != "kinship":
+            raise Refused("bad-input", "only KING's kinship can be limited to the new pairs")
         if part := relating.reducer_for(self.asked, self.a.facts, self.b.facts):
             return part
         if analysis := steps.analysis_for(self.asked, self.a.facts, self.b.facts):
             return analysis
         one_cohort = self.a.facts.id == self.b.facts.id
         reducer = BY_KIND[self.asked.reducer].asked(self.asked.minimum, one_cohort=one_cohort)
+        if new_from := self.asked.new_from:
+            sizes = [self.a.facts.samples, self.b.facts.samples][: 1 if one_cohort else 2]
+            if len(new_from) != len(sizes) or new_from == sizes or any(map(operator.gt, new_from, sizes)):
+                raise Refused(
+                    "bad-input",
+                    f"new_from needs a number for each cohort, up to {sizes}, and must leave a new sample",
+                )
+            reducer = msgspec.structs.replace(reducer, new_from=(new_from[0], new_from[-1]))
         return reducer.with_method(self.asked.method) if self.asked.method else reducer
 
     @cached_property
     def contents(self) -> list[str]:
         """What names this table, and then its transpose."""
         sides = self.a.facts.digest, self.b.facts.digest
-        return [_digest_of(*sides, self.reducer), _digest_of(*reversed(sides), self.reducer)]
+        return [content_hash(*sides, self.reducer), content_hash(*sides[::-1], self.reducer)]
 
     @cached_property
     def job_request(self) -> JobRequest:
@@ -99,7 +112,7 @@ class ResolvedSubmission:
         fitting = [table for table in fitting if table.plan.reducer == self._as_planned(self.reducer)]
         if self.asked.split_both:
             fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
-        if isinstance(self.reducer, Analysis | PcRelate):  # its answer has no transpose
+        if isinstance(self.reducer, Analysis | PcRelate) or self.asked.new_from:  # it has no transpose
             fitting = [table for table in fitting if table.content == self.contents[0]]
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
 
@@ -147,7 +160,7 @@ async def dry_run(service: Service, user: str, asked: models.Submission) -> mode
         plan, cost = stored.plan, Forecast(0, 0, 0, stored.table_bytes, 0)
     else:
         request, _ = await _request(service, resolved)
-        plan, cost = await _planned(service, request, service.runner.census())
+        (plan, cost), _ = await _plan_what_is_new(service, resolved, request, service.runner.census())
     return models.DryRun(
         plan=plan_info(plan, service.runner.bearable_losses),
         shape=(resolved.a.facts.samples, resolved.b.facts.samples),
@@ -178,7 +191,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         raise too_many(len(before.unfinished))
     request, counts = await _request(service, resolved)
     pool = service.runner.census()
-    plan, cost = await _planned(service, request, pool)
+    (plan, cost), adopted_bytes = await _plan_what_is_new(service, resolved, request, pool)
     if isinstance(plan.reducer, PcRelate):
         plan = msgspec.structs.replace(plan, model=resolved.b.facts)
     if plan.protocol:
@@ -189,7 +202,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     work = Work(
         plan=plan,
         effort=cost.effort,
-        table_bytes=room_for(plan),
+        table_bytes=max(room_for(plan), adopted_bytes),
         size_class=bisect(SIZE_CLASSES_S, cost.effort / rate),
         forecast_s=cost.cold_seconds,
         bearable_losses=service.runner.bearable_losses,
@@ -269,6 +282,18 @@ def room_for(plan: Plan) -> int:
     if plan.reducer.minimum is None and not plan.reducer.within:  # a symmetric table is stored by half
         size = size * tile_count(plan) // math.prod(plan.grid)
     return max(1, size)
+
+
+async def _plan_what_is_new(
+    service: Service, resolved: ResolvedSubmission, request: Request, pool: Census
+) -> tuple[tuple[Plan, Forecast], int]:
+    """Also the bytes of the earlier result whose tiles the job is to adopt, if there is one."""
+    fresh = await _planned(service, request, pool)
+    if resolved.asked.new_from:
+        return await service.aside(growth.for_new_pairs, fresh[0], pool.capacity), 0
+    if not resolved.asked.reuse:
+        return fresh, 0
+    return await plan_around(service, resolved.user, (resolved.a, resolved.b), resolved.reducer, fresh)
 
 
 async def _planned(service: Service, request: Request, pool: Census) -> tuple[Plan, Forecast]:

@@ -230,8 +230,9 @@ async def _reopen_the_unlisted(service: Service, table_id: str) -> None:
     segments = await service.ledger.tables.segments(table_id)  # first, so that all were stored before
     archived = [each for each in segments if each.good and each.is_archived]
     async with asyncio.timeout(LISTING_S):
-        held = set(await service.store.keys(table_tile(table_id, "")))
-        if unlisted := [each.tile for each in archived if table_tile(table_id, each.object) not in held]:
+        prefixes = {table_tile(each.place[0], "") for each in archived}
+        held = {key for prefix in prefixes for key in await service.store.keys(prefix)}
+        if unlisted := [each.tile for each in archived if table_tile(*each.place) not in held]:
             await bucket.require_own(service.ledger, service.store)  # an old disk may have given the listing
     if unlisted:
         await service.ledger.tables.reopen_archived(table_id, unlisted)

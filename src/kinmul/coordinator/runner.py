@@ -13,6 +13,7 @@ from kinmul.analyses.steps.interface import Analysis
 from kinmul.config import Config
 from kinmul.coordinator.cohorts.confirming import Confirmer
 from kinmul.coordinator.cohorts.deriving import Deriver
+from kinmul.coordinator.jobs import adopting
 from kinmul.coordinator.jobs.deputies import DelegatedJob, Deputies, Offer
 from kinmul.coordinator.jobs.endings import Endings
 from kinmul.coordinator.jobs.link import describe
@@ -29,7 +30,7 @@ from kinmul.errors import Unavailable
 from kinmul.gateway.packing import OwnGateway
 from kinmul.integrity import bucket
 from kinmul.ledger import Ledger
-from kinmul.ledger.records.ownership import Claim
+from kinmul.ledger.records.ownership import Claim, Fenced
 from kinmul.planning.census import Census
 from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.pool import WorkerView
@@ -273,7 +274,11 @@ class Runner:
             "running at epoch %d, %d tiles done", claim.epoch, len(claim.done), extra={"job": claim.job_id}
         )
         try:
+            if claim.plan.old_tiles:
+                job.claim = await adopting.adopt(self._ledger, claim, self.archiver.hurry)
             await (job.run() if isinstance(job, SteppedJob | DelegatedJob) else self._tender.see_through(job))
+        except Fenced:
+            log.info("the job is no longer ours", extra={"job": claim.job_id})
         except bucket.NotLost as error:
             log.warning("the job is tried again, since %s", error, extra={"job": claim.job_id})
             await self.report(Crash(claim.job_id, claim.epoch, str(error)))

@@ -54,7 +54,8 @@ WHERE state IN ('ready', 'inherited') OR (state = 'deleted' AND id IN (SELECT id
 # A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
 # A tile that was given up for lost counts: the store may have it again, or an earlier backup the last copy.
 _TILES = """
-SELECT DISTINCT job_id || attempt, coalesce(pack, digest) FROM segments WHERE size_bytes > 0 AND job_id IN (
+SELECT DISTINCT coalesce(source, job_id || attempt), coalesce(pack, digest) FROM segments
+WHERE size_bytes > 0 AND job_id IN (
     SELECT table_id FROM jobs WHERE NOT deleted AND state NOT IN ('failed', 'cancelled'))
     AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)
 """
@@ -86,7 +87,7 @@ UPDATE cohorts SET damage = 'a part of it was missing from the backup'
 WHERE state = 'ready' AND ARRAY(SELECT json_array_elements(facts -> 'earlier') ->> 0) || id && %s::text[]
 """
 _GIVEN_UP = """
-SELECT job_id, tile, job_id || segments.attempt || '/' || coalesce(pack, digest)
+SELECT job_id, tile, coalesce(source, job_id || segments.attempt) || '/' || coalesce(pack, digest)
 FROM segments JOIN jobs ON id = job_id
 WHERE NOT good AND state = 'done' AND NOT repairing
     AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)

@@ -8,6 +8,7 @@ from kinmul.ledger.access.users import Users
 from kinmul.ledger.database import Database
 from kinmul.ledger.marks import Marks
 from kinmul.ledger.records import room
+from kinmul.ledger.records.adoption import Adoption
 from kinmul.ledger.records.archive import Archive
 from kinmul.ledger.records.cohorts import Cohorts
 from kinmul.ledger.records.erasure import Erasure
@@ -37,6 +38,7 @@ class Ledger:
         self.upload_chunks = UploadChunks(self._requests, config)
         self.id_blocks = IdBlocks(self._requests, config.policy)
         self.ownership = Ownership(self._running, config)
+        self.adoption = Adoption(self._running)
         self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config))
         self.tables = Tables(self._requests)
         self.segments = Segments(self._requests)

@@ -106,6 +106,17 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     crowded: bool = False  # jobs come so fast that each one's messages hold up the others
 
 
+class Earlier(msgspec.Struct, frozen=True, kw_only=True):
+    """A result for earlier versions of a plan's cohorts, which has the same tile shape."""
+
+    job: str
+    samples: tuple[int, int]  # the first of A, and of B, that it has too
+    across: int  # its bands of B
+    same_code: bool  # so each of its segments is still the work of one point
+    same_lists: bool  # its tiles are to the byte what this plan would make, and not only in their pairs
+    saves_s: float  # it is worth waiting so long until the store has it
+
+
 @dataclass(frozen=True)
 class Stripe:
     rows: range  # bands of A
@@ -131,6 +142,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     groups: int = msgspec.field(default=1, name="teams")  # coding groups, each of `workers` workers
     symmetric: bool = False  # tiles below the diagonal are left out; a table's mirror those above
     pinned: bool = False  # the researcher named the code
+    earlier: Earlier | msgspec.UnsetType = msgspec.UNSET
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # as in `Request`. Plans of commit fe26d86 and earlier have none
@@ -160,7 +172,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def protocol(self) -> int:
         """The least that a node must speak to take part."""
-        return 18 if self.model or self.reducer.kind in ("ancestry", "regression") else 0
+        has_grown = self.a.earlier or self.b.earlier or self.earlier or any(self.reducer.newcomers)
+        return 18 if has_grown or self.model or self.reducer.kind in ("ancestry", "regression") else 0
 
     @property
     def systematic(self) -> bool:
@@ -278,6 +291,21 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         """Bands of A and of B. Tiles are numbered along the rows of this grid."""
         height, width = self.tile_shape
         return -(-self.a.samples // height), -(-self.b.samples // width)
+
+    @property
+    def old_bands(self) -> tuple[int, int]:
+        """The first bands of A and of B that have no newcomer. Where they cross, nothing is computed."""
+        old = self.earlier.samples if self.earlier else self.reducer.newcomers
+        down, across = (
+            self.grid[side] if old[side] == cohort.samples else old[side] // self.tile_shape[side]
+            for side, cohort in enumerate((self.a, self.b))
+        )
+        return down, across
+
+    @property
+    def old_tiles(self) -> int:
+        down, across = self.old_bands
+        return down * (down + 1) // 2 if self.symmetric else down * across
 
     def bands_of(self, tile: int) -> tuple[int, int]:
         return divmod(tile, self.grid[1])

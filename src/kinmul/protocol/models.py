@@ -414,6 +414,12 @@ class Submission(RequestBody):
     pcs: int | None = Field(default=None, ge=1, le=MOST_COMPONENTS, description="For PCA; by default 10.")
     train: NumberList | None = None  # for PCA: the samples that define the components; by default all
     max_passes: int | None = Field(default=None, ge=1, le=10_000, description="For PCA; by default 500.")
+    new_from: list[Index] | None = Field(
+        default=None,
+        min_length=1,
+        max_length=2,
+        description="For kinship: each cohort's first new sample. Only pairs with a new sample are kept.",
+    )
     missing: Literal["refuse", "pairwise"] = "refuse"
     # Kinship: accept cohorts with markers on X, Y or MT, and count those. The gain was not measured. It is
     # off since they bias kinship. Turn it on if those codes are autosomes in your species. See
@@ -465,6 +471,9 @@ class TileCounts(ResponseBody):
     decoded: int  # from other replies, because their own were late
     repeated: int  # multiplied a second time
     archived: int  # in the store; the other checked tiles are on the workers' disks
+    adopted: int = Field(
+        default=0, exclude_if=lambda tiles: not tiles
+    )  # without a newcomer, and not computed
 
 
 class JobInfo(ResponseBody):

@@ -150,7 +150,10 @@ class OwnedJob:
             self._earlier_s = claim.running_s + now - self._began
             forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds
             self._outlook = Outlook(
-                self._job.state, forecast_s, costs.tile_count(claim.plan), self._earlier_s
+                self._job.state,
+                forecast_s,
+                costs.tile_count(claim.plan) - claim.plan.old_tiles,
+                self._earlier_s,
             )
         if now >= self._survey_at:
             self._survey_at = now + SURVEY_EVERY_S

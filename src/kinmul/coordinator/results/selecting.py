@@ -62,7 +62,7 @@ class Selector:
             rows, columns = ((side.start, side.stop) for side in plan.samples_of(tile))
             start, size, digest = segment.parts[tile]
             files = (segment.digest, start), (segment.object, segment.start + start)
-            places.append(TileAt(digest, rows, columns, size, *files))
+            places.append(TileAt(digest, rows, columns, size, *files, segment.source or ""))
         request = Select(segment.table_id, plan.tile_shape, plan.markers, minimum, tuple(places), receipts)
 
         async def read(reply: bytes) -> Found:

@@ -192,7 +192,7 @@ WITH locked AS (
 )
 UPDATE jobs SET attempt = '_' || left(gen_random_uuid()::text, 8), epoch = epoch + 1, restarted_at = now(),
     table_bytes = 0, committed_bytes = 0, unarchived_bytes = 0, no_room = NULL,
-    tiles_committed = 0, tiles_decoded = 0, tiles_repeated = 0, tiles_unarchived = 0
+    tiles_committed = 0, tiles_decoded = 0, tiles_repeated = 0, tiles_unarchived = 0, tiles_adopted = 0
 WHERE id = ANY (ARRAY(SELECT id FROM locked));
 """
 

@@ -397,6 +397,13 @@ class Cohorts:
         sql = f"SELECT {_RECORD} FROM cohorts WHERE id = {_newest('%(id)s')}"
         return next(iter(await self._database.read(CohortRecord, sql, {"user": user, "id": cohort_id})), None)
 
+    async def digests(self, ids: list[str]) -> dict[str, str]:
+        """Of some of a cohort's earlier versions, which may have been deleted."""
+        sql = "SELECT id, facts ->> 'digest' AS digest FROM cohorts WHERE id = ANY (%(ids)s::text[])"
+        return {
+            row["id"]: row["digest"] for row in await self._database.run(sql, {"ids": ids}, confirm=False)
+        }
+
     async def _complete(
         self, sql: str, user: str, facts: CohortFacts, labels: PackedLabels, values: dict[str, Any]
     ) -> CohortRecord | None:

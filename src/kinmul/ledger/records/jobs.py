@@ -102,6 +102,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     tiles_decoded: int
     tiles_repeated: int
     tiles_unarchived: int
+    tiles_adopted: int = 0
     no_room: str | None  # why the store refuses its tiles
     table_id: str
     computed: bool  # it waits only for the archive
@@ -148,7 +149,7 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     CASE WHEN t.triangle THEN t.grid_rows::bigint * (t.grid_rows + 1) / 2
         ELSE t.grid_rows::bigint * t.grid_columns END AS tiles_total,
     t.tiles_committed, t.tiles_decoded, t.tiles_repeated, t.tiles_unarchived, t.no_room, j.table_id,
-    j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
+    t.tiles_adopted, j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
     {STANDING} AS standing, j.workers,
     coalesce(j.active AND NOT j.computed AND j.{ABANDONED}, false) AS lapsed,
     CASE j.state WHEN 'queued' THEN ((SELECT of_job FROM places) ->> j.id)::int END AS place,
@@ -312,6 +313,13 @@ class Jobs:
         values = {"user": user, "key": key, "contents": contents}
         [row] = await self._database.run(_PRECEDENTS, values, confirm=False)
         return msgspec.convert(row, Precedents)
+
+    async def first_stored(self, user: str, contents: list[str]) -> list[StoredTable]:
+        """A table of the user's for each of the first few of these contents that have one."""
+        sql = f"""SELECT found.* FROM unnest(%(contents)s::text[]) AS wanted, LATERAL (
+            SELECT j.id, t.content, t.plan, t.table_bytes {_REUSABLE} AND j.content = wanted
+            ORDER BY j.accepted_at DESC LIMIT 1) AS found WHERE content = wanted LIMIT 4"""
+        return await self._database.read(StoredTable, sql, {"user": user, "contents": contents})
 
     async def accept(self, request: JobRequest, work: Work) -> JobRecord:
         """Stores the job with its plan, unless its key has a job already: then that one is returned."""

@@ -149,7 +149,7 @@ WITH new AS (
     FROM sound
     ON CONFLICT (job_id, tile) DO UPDATE SET good = true, digest = excluded.digest,
         size_bytes = excluded.size_bytes, entries_hash = excluded.entries_hash,
-        checked_at = excluded.checked_at, index = excluded.index, pack = NULL, start = 0
+        checked_at = excluded.checked_at, index = excluded.index, pack = NULL, start = 0, source = NULL
 ), held AS (
     INSERT INTO unarchived_segments
     SELECT %(id)s, tile, %(epoch)s, digest, size, holders,
@@ -285,7 +285,7 @@ class Ownership:
             except msgspec.ValidationError as error:
                 await self.owner_failed(row["job_id"], row["epoch"], f"its plan cannot be read: {error}")
             else:
-                claims.append(await self._with_segments(claim) if claim.epoch > 1 else claim)
+                claims.append(await self.with_segments(claim) if claim.epoch > 1 else claim)
         return claims
 
     def _limits(self) -> dict[str, Any]:
@@ -297,7 +297,7 @@ class Ownership:
             "quota": config.policy.quota_bytes,
         }
 
-    async def _with_segments(self, claim: Claim) -> Claim:
+    async def with_segments(self, claim: Claim) -> Claim:
         """Whatever changes them meanwhile raises the epoch too, so the pages need no common snapshot."""
         done, lost, page = array("i"), list[tuple[int, ...]](), {"last": -1, "found": SEGMENTS_PER_CALL}
         while page["found"] == SEGMENTS_PER_CALL:

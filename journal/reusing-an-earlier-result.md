@@ -1,0 +1,43 @@
+# Reusing an earlier result
+
+## The problem
+
+After a batch of 2.5%, 4.8% of a cohort's pairs are new. Reuse went by the hash of whole cohorts, so a job on the grown cohort computed all of them again. The floor is 5.1% of the first job's multiplying, and one reading of every row.
+
+## Keep the tile shape, and adopt the tiles
+
+The job keeps the earlier plan's tile shape. Tiles are cut from the first sample on, so every earlier tile that has no padding is a tile of the new table, with the same bytes under another number.
+The job's owner copies their rows in the ledger before it deals any task, and the scheduler sees a job that was taken over at 95%. Readers, the manifest and the archive see an ordinary table.
+
+| considered | why not |
+| --- | --- |
+| a table made of the products of pairs of batches | it computes exactly the new pairs. But the documented manifest has one regular grid, a dense tile is a Zarr chunk, and a thousand batches would make a read touch a thousand slivers |
+| copying the old segments under the new prefix | no sharing, so nothing to collect wrongly. But a dense table of 200,000 people is 52 GB, or 150 s of the store, for 2 s of new work |
+| adopting when the job is accepted | 50,000 rows in the accepting transaction, and the earlier result would have to be pinned. Adopting at the claim needs no promise: whatever is gone by then is computed |
+
+The price is the earlier table's ragged edge, which is computed again: up to one more band of tiles.
+
+## Segments that are only partly old
+
+A sparse answer is read by whole segments, so a segment with one ragged tile cannot be adopted as it is. Its index has each tile's size and digest, though, and a segment may begin anywhere in an object. So each of its
+old tiles becomes a segment of its own, and no byte is read. The same is done if the code has other p and q, since a lost segment is made again by one task at one point.
+Such a segment has no hash of its entries, like those of the first version. That hash only lets a repair notice a bug in kinmul itself.
+
+## The first missing calls
+
+Kinship over missing calls lists the calls of duplicates and of poorly called samples after a tile's pairs, and adopted tiles lack those lists. But their samples have all their calls: none is poorly called, and
+neither of two duplicates is the worse. A duplicate of a newcomer is listed in the newcomer's tile. So the pairs, the notes and the unrelated set are the same. A repair would add the lists, so such segments get no hash of their entries either.
+
+## Whose bytes
+
+An adopted segment names the prefix that has its object, and `loans` has a row for each such prefix of a table. A prefix that is on loan gets no tombstone, and gets one when its last borrower is collected.
+A loan is made while the lending job's row is held and not deleted, so the collector sees the loan before the deletion. A table that borrows from a borrower names the first prefix directly.
+
+Each table counts in full against the quota and the store's room. That counts shared bytes twice while both results exist, but a repair can always write its segment, and deleting one result changes nothing about the other.
+A prefix on loan keeps its ragged edge too. Those pairs are all in the later table, so nothing stays that a user has deleted everywhere.
+
+Only the user's own results are searched, by the hashes of their inputs, as for whole tables.
+
+## Only the new pairs
+
+`--new` uses the same path: its tiles without a newcomer are entered as empty, and the reducer drops the old pairs of the others. It needs no earlier result, and its tile shape is chosen for the strip that is left.
