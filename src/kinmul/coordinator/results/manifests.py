@@ -44,11 +44,13 @@ def head(job_id: str, table: TableRecord, compact: bool = False, blocks_follow: 
     Lists of IDs that lie in blocks are null and named in `in_blocks`, unless the caller lets them follow.
     """
     packed = table.row_labels, table.column_labels
-    read = {each: msgspec.json.decode(zlib.decompress(each), type=_Labels) for each in set(packed) if each}
+    read = {
+        each: msgspec.json.decode(zlib.decompress(each), type=_Labels)
+        for each in {*packed, table.model_labels}
+        if each
+    }
     rows, columns = (read[each] if each else _Labels() for each in packed)
-    made = provenance(job_id, table, rows.notes, columns.notes)
-    if table.plan.model:  # which is its second cohort
-        columns, table = rows, msgspec.structs.replace(table, column_digest=table.row_digest)
+    model = read[table.model_labels] if table.model_labels else _Labels()
     ids = {
         "row_samples": rows.samples,
         "row_families": rows.families,
@@ -76,7 +78,7 @@ def head(job_id: str, table: TableRecord, compact: bool = False, blocks_follow: 
     rest: dict[str, object] = {
         "row_digest": table.row_digest,
         "column_digest": table.column_digest,
-        "provenance": made,
+        "provenance": provenance(job_id, table, rows.notes, columns.notes, model.notes),
         "same_as": same_as,
         "ids_omitted": not all(packed),
     }

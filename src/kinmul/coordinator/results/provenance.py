@@ -31,7 +31,11 @@ _SCREENED = (
 
 
 def provenance(
-    job_id: str, table: TableRecord, rows: models.Labels, columns: models.Labels
+    job_id: str,
+    table: TableRecord,
+    rows: models.Labels,
+    columns: models.Labels,
+    model: models.Labels | None = None,
 ) -> dict[str, Any]:
     """`inputs` are this job's. `plan` is that of the job which computed the table."""
     plan = table.plan
@@ -40,9 +44,11 @@ def provenance(
     bound, unit = (thin.ERROR_BOUND_LOG2, "step") if stepped else (ERROR_BOUND_LOG2, "chunk")
     inputs = [
         _input(table.a, table.a_digest, a, rows),
-        _input(table.b, table.b_digest, plan.model or b, columns),
+        _input(table.b, table.b_digest, b, columns),
     ]
-    model, inputs = ({"model": inputs[1]}, inputs[:1] * 2) if plan.model else ({}, inputs)
+    adjusted = {}
+    if table.model and plan.model and model:
+        adjusted, columns = {"model": _input(table.model, None, plan.model, model)}, model
     markers = _as_aligned(*inputs) or _as_aligned(*inputs[::-1]) or plan.markers
     return {
         "job": job_id,
@@ -50,7 +56,7 @@ def provenance(
         "computed_at": table.computed_at.isoformat(),
         "transposed": table.transposed,
         "inputs": inputs,
-        **model,
+        **adjusted,
         "markers_compared": markers,
         "plan": msgspec.to_builtins(plan) | {"digest": plan.digest},
         "primes": list(plan.primes),
