@@ -4,12 +4,14 @@ import numpy as np
 import pytest
 
 import kinmul
+from kinmul.analyses import unrelated
 from kinmul.ledger.connect import short_connection
 from kinmul.protocol import models
 from tests.api.caller import in_store
 from tests.backup.test_backup import run as operate
-from tests.client.support import erase
+from tests.client.support import erase, run
 from tests.cluster import running, wait_until
+from tests.genotypes.writers import study, write
 from tests.matrices import cohort, product
 
 OLD, ALL, MARKERS = 6000, 6200, 1200
@@ -151,3 +153,42 @@ def test_only_the_new_pairs_need_no_earlier_result(client, calls):
     for fields in ({"new_from": [ALL]}, {"new_from": [1, 2]}, {"new_from": [1], "reducer": "table"}):
         with pytest.raises(kinmul.Refused, match="new"):
             client.submit_request(models.Submission(**{"a": a.id, "reducer": "kinship"} | fields))
+
+
+def test_the_command_lists_the_new_pairs_and_keeps_an_earlier_choice(client, env, tmp_path):
+    data, at = study(60, 3000), tmp_path.joinpath
+    data.calls[[1, 50, 51, 53]] = data.calls[[0, 2, 2, 52]]
+    client.upload(write(data.take(slice(50)), at("old.bed")), "york")
+    kinship = "kinship", "york", "--min", 0.2, "--out", at("pairs.kin0")
+    assert "has grown" in run(env, *kinship, "--new", status=1).stderr
+    client.append("york", write(data.take(slice(50, 60)), at("new.bed")))
+    at("gone.txt").write_text("s7\ns51\n")
+    run(env, *kinship, "--new", "--remove", at("gone.txt"))
+    header, *lines = at("pairs.kin0").read_text().splitlines(keepends=True)
+    assert [sorted(line.split()[1:4:2]) for line in lines] == [["s2", "s50"], ["s52", "s53"]]
+    everybody = write(data, at("all.bed"))
+    assert kinmul.verify(at("pairs.kin0"), everybody, remove=at("gone.txt")).pairs == 2
+    at("pairs.kin0").write_text(header + lines[1])
+    with pytest.raises(kinmul.Corrupt, match="left out"):
+        kinmul.verify(at("pairs.kin0"), everybody, remove=at("gone.txt"))
+    with pytest.raises(kinmul.Refused, match="only the new pairs"):
+        kinmul.kinship("york", min=0.2, new=True, client=client).unrelated()
+    for earlier in (["s0", "s2", "s53"], ["s1", "s51", "s52"]):
+        at("keep.txt").write_text("\n".join(earlier))
+        run(env, *kinship, "--unrelated", at("keep.txt"), "--prefer", at("keep.txt"))
+        kept = at("keep.txt").read_text().split()[1::2]
+        assert len(kept) == 56 and set(earlier) < set(kept)
+    with pytest.raises(kinmul.Refused, match="none of the 1 samples"):
+        kinmul.kinship("york", min=0.2, unrelated=at("keep.txt"), prefer=["nobody"], client=client)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_preferred_sample_gives_way_only_to_another(seed):
+    random = np.random.default_rng(seed)
+    related = [(a, b) for a, b in random.integers(60, size=(70, 2)).tolist() if a != b]
+    preferred = set(random.integers(60, size=25).tolist())
+    kept = set(unrelated.choose(60, related, preferred=preferred))
+    assert not any(kept.issuperset(pair) for pair in related)
+    for sample in set(range(60)) - kept:
+        rivals = kept & preferred if sample in preferred else kept
+        assert any(sample in pair and rivals.intersection(pair) for pair in related)

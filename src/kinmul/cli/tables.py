@@ -21,7 +21,7 @@ from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_above, request_table
 from kinmul.client.results.components import Scores
 from kinmul.client.results.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
-from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.pairs import Pairs, read_preferred
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.data.cohorts.reading import Reading
@@ -70,16 +70,17 @@ def fetch(
     job_id: options.JobId,
     out: Annotated[Path, _FETCHED],
     unrelated: Annotated[Path | None, _UNRELATED] = None,
+    prefer: options.Prefer = None,
     format: Annotated[Format | None, _FORMAT] = None,
     json: options.Json = False,
 ) -> None:
     """Wait for a job, and download its table, its pairs as .kin0, its matrix or its components."""
-    job = connect().job(job_id)
+    job, preferred = connect().job(job_id), read_preferred(prefer, unrelated=bool(unrelated))
     for option, given, kinds in ("--unrelated", unrelated, PAIRS_OF), ("--format", format, OF_RELATIONSHIPS):
         if given and job.info.reducer not in kinds:
             raise typer.BadParameter(f"job {job.id} has a {job.info.reducer!r} result", param_hint=option)
     if job.info.reducer in PAIRS_OF:
-        download_pairs(cast(Job[Pairs], job), out, json, unrelated)
+        download_pairs(cast(Job[Pairs], job), out, json, unrelated, preferred)
     elif job.info.reducer in OF_SEVERAL_STEPS:
         download_components(cast(Job[Scores], job), out, json)
     elif job.info.reducer in OF_RELATIONSHIPS:

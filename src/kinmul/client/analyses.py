@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import Literal, Unpack, overload
+from typing import Literal, Unpack, cast, overload
 
 from kinmul.analyses.grm import Method
 from kinmul.client.cohorts.inputs import Input
@@ -18,10 +18,10 @@ from kinmul.client.requests import (
     request_table,
 )
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
-from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.pairs import Pairs, read_preferred
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
-from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
+from kinmul.data.cohorts.reading import Missing, Names, Reading, ReadingOptions, with_options
 from kinmul.planning.plan import Scheme
 
 
@@ -113,6 +113,8 @@ def kinship(
     pcs: Pcs | None = None,
     train: Training | None = None,
     unrelated: str | os.PathLike[str] | None = None,
+    prefer: Names | None = None,
+    new: bool = False,
     align: bool = False,
     all_chromosomes: bool = False,
     p: int | None = None,
@@ -136,6 +138,8 @@ def kinship(
         train: For PC-Relate, unrelated samples that cover all ancestries, as `keep` takes them, or True or
             False for each. By default KING chooses them.
         unrelated: A file to which to write a set of samples with no pair above `min`, or above 0.0442.
+        prefer: Samples that this set keeps if it can, such as an earlier release's, as `keep` takes them.
+        new: Lists only the pairs with a sample of a stored cohort's latest batch.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
         p: The number of blocks into which the code cuts A. By default the planner chooses.
         q: The number of blocks into which the code cuts B.
@@ -144,6 +148,7 @@ def kinship(
         reuse: False computes afresh although the same result is stored.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, **options)
+    preferred = read_preferred(prefer, unrelated=bool(unrelated), new=new)
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
         check_apart([Path(unrelated)], [a, *reading.list_files])
@@ -158,10 +163,11 @@ def kinship(
         Adjusting(method, pcs, train),
         minimum=min,
         all_chromosomes=all_chromosomes,
+        new=new,
     )
     pairs = request.submit().result()
     if unrelated:
-        pairs.save_unrelated(unrelated)
+        pairs.save_unrelated(unrelated, prefer=cast(Names, preferred))
     return pairs
 
 

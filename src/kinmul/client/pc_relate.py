@@ -69,14 +69,25 @@ def request_pairs(
     *,
     minimum: float | None,
     all_chromosomes: bool,
+    new: bool = False,
 ) -> PreparedJob[Pairs]:
     """By either method."""
     if how.method == "king":
         return requests.request_kinship(
-            client, a, b, reading, computing, monitor, minimum=minimum, all_chromosomes=all_chromosomes
+            client,
+            a,
+            b,
+            reading,
+            computing,
+            monitor,
+            minimum=minimum,
+            all_chromosomes=all_chromosomes,
+            new=new,
         )
     if how.method != "pc-relate":
         raise Refused("bad-input", f"the method is 'king' or 'pc-relate', not {how.method!r}")
+    if new:
+        raise Refused("bad-input", "a batch changes all of PC-Relate's pairs; leave out --new")
     if b is not None:
         raise Refused("bad-input", "PC-Relate finds the pairs within one cohort; leave out B, or merge them")
     return _request(client, a, reading, computing, monitor, how, "pc-relate", minimum, all_chromosomes)

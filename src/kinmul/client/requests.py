@@ -80,6 +80,7 @@ class PreparedJob(Generic[ResultT]):
 class _Stored:
     cohorts: Sequence[Cohort]
     uploaded: Sequence[Cohort]  # without the filtered ones, which other commands may have been given too
+    new_from: Sequence[int] = ()  # each one's first sample of its latest batch, or else its end
     is_spread: bool = (
         False  # the markers that were left out are still in the panel, and uncalled in the other
     )
@@ -127,9 +128,20 @@ def request_kinship(
     *,
     minimum: float | None,
     all_chromosomes: bool,
+    new: bool = False,
 ) -> PreparedJob[Pairs]:
+    if new:
+        a, b = resolve(client, a), None if b is None else resolve(client, b)
+        if not any(isinstance(side, Cohort) and side.info.new_from for side in (a, b)):
+            raise Refused(
+                "bad-input", "--new needs a stored cohort that has grown; see `kinmul cohorts append`"
+            )
     autosomal = replace(reading, autosomes_if_known=not all_chromosomes)
     cohorts = _store(client, a, b, autosomal, monitor, either_allele=True)
+    new_from = {cohort.id: first for cohort, first in zip(cohorts.cohorts, cohorts.new_from, strict=True)}
+    if new and all(new_from[cohort.id] == cohort.shape[0] for cohort in cohorts.cohorts):
+        with deleted_if_refused(cohorts.uploaded):
+            raise Refused("bad-input", "the filters leave no sample of the latest batch, so no pair is new")
     return _request(
         client,
         cohorts,
@@ -138,6 +150,7 @@ def request_kinship(
         reducer="kinship",
         minimum=minimum,
         all_chromosomes=all_chromosomes or cohorts.is_spread,
+        new_from=list(new_from.values()) if new else None,
     )
 
 
@@ -180,13 +193,13 @@ def _store(
     a, b = resolve(client, a), None if b is None else resolve(client, b)
     given = [a] if b is None else [a, b]
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
-    lookup = None
+    lookup, new_from = None, list(map(_first_newcomer, sides))
     if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
         with monitor.reading():
             sources = read_inputs(a, b, reading)
         for note in mostly_not_found(sources, reading):
             monitor.note(note)
-        lookup = spread(sources, either_allele=either_allele)
+        lookup, new_from = spread(sources, either_allele=either_allele), list(map(_first_newcomer, sources))
         sides = [_unchanged(client, source) or source for source in lookup or sources]
     uploaded: list[Cohort] = []
     with deleted_if_refused(uploaded):
@@ -200,7 +213,15 @@ def _store(
             f"{labelled} has marker labels and {bare} has none, so their columns are paired by position. "
             "Nothing checks that they are the same markers, or that they count the same alleles."
         )
-    return _Stored(cohorts, uploaded, bool(lookup))
+    return _Stored(cohorts, uploaded, new_from, bool(lookup))
+
+
+def _first_newcomer(side: Cohort | Source) -> int:
+    if isinstance(side, Cohort):
+        return side.info.new_from or side.info.samples
+    if isinstance(side, StoredSource) and side.parent.new_from:
+        return int(side.rows.searchsorted(side.parent.new_from))
+    return side.samples
 
 
 def _unchanged(client: Client, source: Source) -> Cohort | None:

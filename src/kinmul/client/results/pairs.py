@@ -21,7 +21,10 @@ from kinmul.client.export import kin0
 from kinmul.client.tiles.manifests import stored_tiles
 from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.name_lists import find_samples, listed_in
+from kinmul.data.cohorts.reading import NameList, Names
 from kinmul.data.id_blocks import prefetch
+from kinmul.data.labels import SourceLabels
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
@@ -101,7 +104,7 @@ class Pairs(StoredResult):
             reviewer.add(pairs)
         return reviewer.review(self.poorly_called())
 
-    def unrelated(self, threshold: float | None = None) -> list[int]:
+    def unrelated(self, threshold: float | None = None, prefer: Names | None = None) -> list[int]:
         """The row numbers of a large set of samples in which no pair's kinship is above the threshold.
 
         It has no sample that is `poorly_called`, and none that has a duplicate with more calls. Of the others
@@ -109,19 +112,25 @@ class Pairs(StoredResult):
 
         Args:
             threshold: By default the job's minimum, or 0.0442 if it had none.
+            prefer: Samples to keep if possible, such as an earlier release's set, as `keep` takes them. The
+                set may then be smaller.
         """
         threshold = self.cutoff(threshold)
         _warn(self.poorly_called(threshold))
-        return unrelated_rows(self, threshold)
+        return unrelated_rows(self, threshold, listed_in(prefer))
 
-    def save_unrelated(self, path: str | os.PathLike[str], threshold: float | None = None) -> int:
+    def save_unrelated(
+        self, path: str | os.PathLike[str], threshold: float | None = None, prefer: Names | None = None
+    ) -> int:
         """Writes the samples of `unrelated` as `plink2 --keep` takes them, and returns how many there are.
 
         Args:
             path: The file to write, with FID and IID on each line.
             threshold: By default the job's minimum, or 0.0442 if it had none.
+            prefer: Samples to keep if possible, such as an earlier release's set, as `keep` takes them. The
+                set may then be smaller.
         """
-        return kin0.save_samples(self, self.unrelated(threshold), Path(path))
+        return kin0.save_samples(self, self.unrelated(threshold, prefer), Path(path))
 
     def cutoff(self, threshold: float | None = None) -> float:
         """The threshold that `unrelated` uses.
@@ -137,6 +146,8 @@ class Pairs(StoredResult):
                 "bad-input",
                 f"job {job} has the pairs between two cohorts, and an unrelated set needs those within one",
             )
+        if "new_from" in cast(dict[str, object], self.provenance["plan"]["reducer"]):
+            raise Refused("bad-input", f"job {job} has only the new pairs, and an unrelated set needs all")
         if threshold is None:
             return THIRD_DEGREE if minimum is None else minimum
         if not threshold >= (-math.inf if minimum is None else minimum):
@@ -189,7 +200,7 @@ def reviewer_of(pairs: Described) -> Reviewer:
     return Reviewer(pairs.ids[: 1 if pairs.outline.within else 2], pairs.shape, pairs.outline.minimum)
 
 
-def unrelated_rows(pairs: Pairs, threshold: float) -> list[int]:
+def unrelated_rows(pairs: Pairs, threshold: float, prefer: NameList | None = None) -> list[int]:
     """As `Pairs.unrelated`, without its warning."""
     related, duplicates, called = [], [], dict[int, int]()
     for tile, calls in pairs._parts():
@@ -199,9 +210,35 @@ def unrelated_rows(pairs: Pairs, threshold: float) -> list[int]:
         duplicates += related[-1][np.array(degrees(above), object) == "duplicate"].tolist()
         called.update(calls[["sample", "called"]].tolist())
     poor = {each.row for each in pairs.poorly_called(threshold)}
+    preferred = _rows_of(pairs, prefer) if prefer else set()
+    duplicates = [pair for pair in duplicates if len(preferred.intersection(pair)) != 1]
     worse = unrelated.worse_duplicates(duplicates, {row: called[row] for row in called.keys() - poor})
     edges = chain.from_iterable(some.tolist() for some in related)
-    return unrelated.choose(pairs.shape[0], edges, poor | worse)
+    return unrelated.choose(pairs.shape[0], edges, poor | worse, preferred)
+
+
+def read_preferred(prefer: Names | None, *, unrelated: bool, new: bool = False) -> NameList | None:
+    """Reads the list of --prefer before the job starts, and refuses options that do not go together."""
+    if prefer is not None and not unrelated:
+        raise Refused("bad-input", "--prefer chooses among the samples of --unrelated, so give that too")
+    if unrelated and new:
+        raise Refused(
+            "bad-input", "an unrelated set needs all pairs; leave out --new, and the old pairs are reused"
+        )
+    return listed_in(prefer)
+
+
+def _rows_of(pairs: Pairs, prefer: NameList) -> set[int]:
+    """Samples without IDs go by their row numbers, as in the file of an unrelated set."""
+    ids = pairs.ids[0] if pairs.ids[0].samples else SourceLabels(list(map(str, range(pairs.shape[0]))))
+    rows, _ = find_samples(prefer, ids, "prefer", prefer.file or "the list")
+    if prefer.lines and not rows:
+        raise Refused(
+            "bad-input",
+            f"none of the {len(prefer.lines):,} samples of --prefer is in job {pairs.outline.job}; check its "
+            "FIDs and IIDs",
+        )
+    return set(rows)
 
 
 def describe_poorly_called(samples: Sequence[PoorlyCalled]) -> str:

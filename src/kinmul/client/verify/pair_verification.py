@@ -3,7 +3,7 @@
 import gzip
 import json
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 from typing import Literal, TextIO
@@ -40,10 +40,18 @@ def listed_in(path: Path) -> Literal["kinship", "entries"] | None:
     return "entries" if headings[-1] == "VALUE" else "kinship"
 
 
-def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progress: Progress | None) -> int:
+def verify_pairs(
+    path: Path,
+    a: Source,
+    b: Source,
+    minimum: float | None,
+    progress: Progress | None,
+    new_from: Sequence[int] = (0, 0),
+) -> int:
     """Returns the number of pairs.
 
-    If `b` is `a`, each pair within it must be listed once, either way round.
+    If `b` is `a`, each pair within it must be listed once, either way round. A pair is not to be listed if
+    its samples both come before those of `new_from`.
     """
     lines = _read(path, a, b, _LINE)
     # Earlier versions, whose notes lack this list, named degrees by the cut-offs alone. Such a degree passes
@@ -55,8 +63,12 @@ def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progre
         if len(own := lines["row"][lines["row"] == lines["column"]]):
             raise _wrong(path, a, b, own[0], own[0], "are one sample")
     for top, left, listed in _by_block(lines, a, b, progress, triangle=a is b):
+        old = max(0, new_from[0] - top), max(0, new_from[1] - left)
+        if min(old) >= SIDE and not len(listed):
+            continue
         counts = recount.count(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
         wanted = ~(counts.kinship() < (-np.inf if minimum is None else minimum))
+        wanted[: old[0], : old[1]] = False
         wanted = np.triu(wanted, top - left + 1) if a is b else wanted
         for row, column, fault in _faults(listed, counts, wanted, top, left, excused_above):
             raise _wrong(path, a, b, top + row, left + column, fault)

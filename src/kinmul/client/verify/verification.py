@@ -4,6 +4,7 @@ import json
 import os
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import product
 from pathlib import Path
 from typing import Any, Literal, Unpack
@@ -143,6 +144,8 @@ def _verify_list(
     if compared and "model" in provenance:
         pairs, tolerance = verify_adjusted(path, a, minimum, progress)
         return Verified((a.samples, a.samples), (a_digest, a_digest), compared, None, pairs, tolerance)
+    if compared and (new_from := provenance["plan"]["reducer"].get("new_from")):
+        verify_lines = partial(verify_pairs, new_from=new_from)
     pairs = verify_lines(path, a, b, minimum, progress)
     return Verified((a.samples, b.samples), (a_digest, b_digest), compared, None, pairs)
 
