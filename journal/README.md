@@ -116,6 +116,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Cohorts that grow](cohorts-that-grow.md)
 - [Reusing an earlier result](reusing-an-earlier-result.md)
 - [Filters on stored cohorts](filters-on-stored-cohorts.md)
+- [Views](views.md)
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Files that list only variant sites](absent-sites.md)
 - [Quality control, and what stands out among pairs](quality-control.md)

@@ -41,7 +41,7 @@ class Workers:
         """A worker is probed if its answer is late, as it can be on a busy machine."""
 
     async def call(self, actor, method, payload):
-        if self.answers[actor] in msgspec.msgpack.decode(payload, type=Derive).stage_if:
+        if self.answers[actor] in msgspec.msgpack.decode(payload, type=Derive).store_if:
             self.staged = self.answers[actor]
         return self.answers[actor]
 

@@ -226,7 +226,6 @@ def test_a_complete_upload_takes_no_more_chunks_and_its_client_still_gets_the_co
         derivation = {"first_chunk": 0, "rows": rows, "columns": columns, "swapped": swapped}
         derived = api.ask("POST", f"/uploads/{upload}/derive", **derivation)
         api.ask("POST", f"/uploads/{upload}/complete", digests=derived["digests"])
-        wait_until(lambda: not site.stored(keys.STAGING), "the staged chunks to be deleted")
-        written = proxy.writes(keys.staging_of(upload))
+        assert (written := proxy.writes(keys.chunks_of(upload))) == 2
         assert api.ask("POST", f"/uploads/{upload}/derive", **derivation) == derived
-        assert proxy.writes(keys.staging_of(upload)) == written
+        assert proxy.writes(keys.chunks_of(upload)) == written

@@ -170,7 +170,8 @@ async def scrub_cohorts(service: Service) -> float:
         unread = enumerate(
             read_index(index.packed, sound_samples), sound_samples // chunk_rows(cohort.markers)
         )
-        for version, digest in dict.fromkeys((cohort.stored_under(number), each) for number, each in unread):
+        stored = dict.fromkeys((cohort.stored_under(number), each) for number, each in unread)
+        for version, digest in [(cohort.id, cohort.view.choice)] if cohort.view else stored:
             chunk = await store.get_chunk(cohort_chunk(version, digest), digest)
             await asyncio.sleep(len(chunk.packed) / SCRUB_BYTES_PER_S)
     except GivenUp as error:

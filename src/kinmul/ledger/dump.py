@@ -45,11 +45,15 @@ SELECT attname FROM pg_attribute
 WHERE attrelid = quote_ident(%s)::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 """
 
+_KEPT = "state IN ('ready', 'inherited') OR (state = 'deleted' AND id IN (SELECT id FROM pinned_cohorts))"
+# A view has no chunks of its own, so it counts as sharing them all.
 # The chunks that a version shares are listed with the earlier versions, which are all among these.
-_COHORTS = """
-SELECT id, facts->>'digest', shared_samples FROM cohorts
-WHERE state IN ('ready', 'inherited') OR (state = 'deleted' AND id IN (SELECT id FROM pinned_cohorts))
+_COHORTS = f"""
+SELECT id, facts->>'digest', CASE WHEN facts->'view' IS NULL THEN shared_samples ELSE 1::bigint << 32 END
+FROM cohorts
+WHERE {_KEPT}
 """
+_CHOICES = f"SELECT id, facts->'view'->>'choice' FROM cohorts WHERE ({_KEPT}) AND facts->'view' IS NOT NULL"
 
 # A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
 # A tile that was given up for lost counts: the store may have it again, or an earlier backup the last copy.
@@ -112,6 +116,7 @@ class Dump:
     files: list[Path]  # in the order in which to load them
     digests: dict[str, str]  # by file name, of the rows as they came from the server
     cohorts: list[tuple[str, str, int]]  # ID, the digest of its index, and the samples that it shares
+    choices: list[tuple[str, str]]  # a view's ID, and the digest of its choice
     tiles: list[tuple[str, str]]  # table's name and digest, for every one that can be read or is under way
     counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
     history: list[str]  # the snapshots that this ledger wrote or descends from, oldest first
@@ -161,6 +166,7 @@ def write(config: Config, folder: Path) -> Dump:
             files=files,
             digests=digests,
             cohorts=connection.execute(_COHORTS).fetchall(),
+            choices=connection.execute(_CHOICES).fetchall(),
             tiles=connection.execute(_TILES).fetchall(),
             counts=counts,
             history=_names(connection, "SELECT name FROM snapshots ORDER BY position"),

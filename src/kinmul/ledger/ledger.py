@@ -22,6 +22,7 @@ from kinmul.ledger.records.pulses import Pulses
 from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
 from kinmul.ledger.records.upload_chunks import UploadChunks
+from kinmul.ledger.records.views import Views
 
 
 class Ledger:
@@ -35,6 +36,7 @@ class Ledger:
         self.audit = Audit(self._requests)
         self.erasure = Erasure(self._requests)
         self.cohorts = Cohorts(self._requests, config.policy, room.configured_bytes(config))
+        self.views = Views(self._requests, config)
         self.upload_chunks = UploadChunks(self._requests, config)
         self.id_blocks = IdBlocks(self._requests, config.policy)
         self.ownership = Ownership(self._running, config)

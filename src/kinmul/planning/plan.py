@@ -45,6 +45,13 @@ class Version(NamedTuple):
     samples: int
 
 
+class ViewOf(msgspec.Struct, frozen=True):
+    """Where a view's chunks come from."""
+
+    parent: "CohortFacts"  # never a view itself
+    choice: str  # the digest of a `protocol.choices.Choice`
+
+
 class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
     """A confirmed cohort. Every figure was computed by the service from the stored chunks."""
 
@@ -55,6 +62,7 @@ class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
     max_square_norm: int  # the largest Σ genotype² of any sample
     missing: int = 0  # calls
     earlier: tuple[Version, ...] | msgspec.UnsetType = msgspec.UNSET  # oldest first, if it has grown
+    view: ViewOf | msgspec.UnsetType = msgspec.UNSET  # if the store has only its index
 
     @property
     def first_version(self) -> str:

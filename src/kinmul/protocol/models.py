@@ -159,12 +159,20 @@ class Problem(ResponseBody):
     message: str
 
 
+class NewView(RequestBody):
+    """Of the text that the completion will have as its `choice`."""
+
+    digest: Digest
+    size: Count
+
+
 class NewUpload(RequestBody):
     key: Key
     samples: Count
     markers: Count
     first_chunk: Digest | None = None  # to learn whether you have stored some of these chunks before
     parent: Name | None = None  # a stored cohort from which workers are to derive the chunks
+    view: NewView | None = None  # those chunks are not to be stored, unless the parent is a view itself
     append_to: Name | None = None  # a cohort of yours, whose newest version these samples are to follow
 
 
@@ -216,6 +224,7 @@ class Completion(RequestBody):
     name: CohortName | None = None  # if another of your cohorts has this name, it loses it
     shared: bool = False
     earlier: Name | None = None  # a cohort of your own, from which to copy the chunks that you did not send
+    choice: str = ""  # of a view: a JSON object with the `rows`, `columns` and `swapped` of all its chunks
     # From the answer to `POST /uploads`, by default the first. It is refused if the name was given since.
     namings: Annotated[int, Field(ge=0, lt=2**63)] | None = None
     # For an appended batch. It is off since a repeated ID is usually a batch sent twice. Use it for
@@ -240,6 +249,7 @@ class CohortInfo(ResponseBody):
     has_marker_labels: bool = False
     label_digests: dict[str, str] = {}  # as `protocol/label_digests.py` defines them
     parent: str | None = None  # the cohort that it was derived from
+    view: bool = False  # workers make its chunks from its parent's, until it is named or shared
     borrowed_from: str | None = None  # its original, if that is another user's; it goes with that share
     version: int = 1  # each appended batch makes a new one, whose `size_bytes` are only those that it adds
     first_version: str = ""  # its ID

@@ -227,7 +227,7 @@ class CountCalls(Message, frozen=True):
 class Derive(Message, frozen=True):
     """Make a chunk of an upload from these samples and markers of its parent.
 
-    The answer is its digest, a space, and its receipt (`protocol/receipts.py`).
+    The answer is its digest, its receipt (`protocol/receipts.py`) and its `Counts`, with spaces between them.
     """
 
     upload: str
@@ -236,7 +236,7 @@ class Derive(Message, frozen=True):
     rows: bytes
     columns: bytes
     swapped: bytes  # the places among `columns` of the markers that are to count their other allele
-    stage_if: tuple[bytes, ...] = ()  # what other workers have answered
+    store_if: tuple[bytes, ...] = msgspec.field(default=(), name="stage_if")  # what others have answered
 
 
 class Adopt(Message, frozen=True):

@@ -127,8 +127,9 @@ def neighbourhood(pool: Sequence[WorkerView]) -> int:
 
 
 def panel_of(plan: Plan) -> str:
-    """The digest of the larger cohort, which decides where the job runs."""
-    return max(plan.a, plan.b, key=lambda cohort: (cohort.samples, cohort.digest)).digest
+    """The digest of the larger cohort, or of its parent if it is a view, which decides where the job runs."""
+    panel = max(plan.a, plan.b, key=lambda cohort: (cohort.samples, cohort.digest))
+    return (panel.view.parent if panel.view else panel).digest
 
 
 def _keys(names: Iterable[str], seed: int = 0) -> NDArray[np.uint64]:

@@ -188,8 +188,9 @@ class Worker:
             return await self._derivations.count_with_checksum(
                 msgspec.msgpack.decode(payload, type=CountCalls)
             )
-        if method == "derive":
-            return await self._derivations.derive(msgspec.msgpack.decode(payload, type=Derive))
+        if method in ("derive-chunk", "derive"):  # protocol 17 uses the second, and takes no counts
+            derivation = msgspec.msgpack.decode(payload, type=Derive)
+            return await self._derivations.derive(derivation, counted=method != "derive")
         if method == "archive":
             return msgspec.msgpack.encode(
                 await self._copier.answer(msgspec.msgpack.decode(payload, type=Copy))

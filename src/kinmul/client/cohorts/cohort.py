@@ -114,8 +114,13 @@ class Cohort:
         everything = self._by_name if all_versions is None else all_versions
         self._service.delete(f"/cohorts/{self.id}", all_versions=everything or None)
 
+    @property
+    def _copying_s(self) -> float:
+        """Naming or sharing a view first stores its chunks."""
+        return 2 * deriving.counting_s(self.info) if self.info.view else 0
+
     def _change_share(self, method: str, recipient: str) -> None:
-        self._service.change(method, path_of(f"shares/{self.id}", recipient))
+        self._service.change(method, path_of(f"shares/{self.id}", recipient), work_s=self._copying_s)
         self.info = self._service.call(models.CohortInfo, "GET", f"/cohorts/{self.id}")
 
     def _open(self, missing: Missing) -> deriving.StoredSource:
@@ -126,7 +131,7 @@ class Cohort:
         self.info = self._service.call(models.CohortInfo, "GET", path)
         for _ in range(TRIES):
             change = validated(models.CohortChange, revision=self.info.revision, **fields)
-            self.info = self._service.call(models.CohortInfo, "PATCH", path, change)
+            self.info = self._service.call(models.CohortInfo, "PATCH", path, change, work_s=self._copying_s)
             if self.info.model_dump(include=set(fields)) == fields:
                 return
         raise Unavailable(f"cohort {self.id} was changed by someone else during each of {TRIES} tries")

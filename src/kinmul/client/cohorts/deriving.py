@@ -23,12 +23,12 @@ from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, St
 from kinmul.data.packing import MISSING
 from kinmul.data.tallies import SKIPPED, WEIGHT_BITS, Weights
 from kinmul.errors import Corrupt, Refused
-from kinmul.protocol import count_sums, label_digests, models, numbers, receipts
+from kinmul.protocol import choices, count_sums, label_digests, models, numbers, receipts
 from kinmul.protocol.numbers import Numbers
 
 BATCH = 64  # chunks in one request. It is all that is done again if a coordinator fails
 WEIGHTS_BYTES = 5 << 19  # in one request, whose 4 MiB also hold its rows. That is about 500,000 markers
-TRIES = 3  # at an upload whose staged chunks turn out to be lost or damaged
+TRIES = 3  # at an upload whose chunks turn out to be lost or damaged
 
 Ids = tuple[Sequence[str] | None, Sequence[str] | None]
 
@@ -163,16 +163,19 @@ def derive(
 ) -> models.CohortInfo:
     """Stores what has been chosen as a cohort of this user's.
 
-    An unnamed one is made once, and found again until it is given a name.
+    An unnamed, private one is a view. It is made once, and found again until it is given a name.
     """
     refuse_stored_missing(source)
     whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
     completion, id_blocks = ids.set_apart(whole)
+    lists = source.rows, source.columns, np.flatnonzero(source.swapped)
+    choice = b"" if name or shared else choices.encode(choices.Choice(*map(numbers.compress, lists)))
     request = models.NewUpload(
         key=uuid.uuid4().hex if name or shared else _key(source, completion),
         samples=source.samples,
         markers=source.markers,
         parent=source.parent.id,
+        view=models.NewView(digest=chunks.digest(choice), size=len(choice)) if choice else None,
     )
     # Commands with the same filters share an unnamed upload, and one that is refused gives it up.
     may_pass = ("bad-input",) if name or shared else ("bad-input", "not-found")
@@ -182,7 +185,9 @@ def derive(
         try:
             ids.send(service, upload.id, completion.ids, id_blocks)
             digests = _make_chunks(service, source, upload, progress)
-            body = completion.model_copy(update={"digests": digests, "namings": upload.namings})
+            body = completion.model_copy(
+                update={"digests": digests, "namings": upload.namings, "choice": choice.decode()}
+            )
             work_s = 2 + source.samples * chunks.row_bytes(source.markers) / CONFIRMED_BYTES_S
             path = f"/uploads/{upload.id}/complete"
             cohort = service.call(models.CohortInfo, "POST", path, body, work_s=work_s)

@@ -216,16 +216,18 @@ class ServiceConnection:
             if refusal.reason != "not-found" or self._exists(path):
                 raise
 
-    def change(self, method: str, path: str) -> None:
-        self.call_in_turn(type(None), method, path)
+    def change(self, method: str, path: str, work_s: float = 0) -> None:
+        self.call_in_turn(type(None), method, path, work_s=work_s)
 
-    def call_in_turn(self, answer: type[T], method: str, path: str, body: BaseModel | None = None) -> T:
+    def call_in_turn(
+        self, answer: type[T], method: str, path: str, body: BaseModel | None = None, work_s: float = 0
+    ) -> T:
         """Sends a change with a key of its own, so that a try which arrives late undoes no later change."""
         deadline = time.monotonic() + self.timeout_s
         while True:
             key = self.call(models.IssuedKey, "POST", "/keys").key
             try:
-                return self.call(answer, method, path, body, query={"key": key})
+                return self.call(answer, method, path, body, query={"key": key}, work_s=work_s)
             except Refused as refusal:
                 if models.OVERTAKEN not in str(refusal) or time.monotonic() > deadline:
                     raise

@@ -13,7 +13,7 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import StreamingResponse
 
 from kinmul.coordinator import ids
-from kinmul.coordinator.api import completion
+from kinmul.coordinator.api import completion, views
 from kinmul.coordinator.cohorts import growing, joining, labels
 from kinmul.coordinator.cohorts.confirming import requests_for, stored_digests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
@@ -22,6 +22,7 @@ from kinmul.data.chunks import (
     chunk_bytes,
     chunk_count,
     cohort_digest,
+    index_bytes,
     read_index,
     row_bytes,
 )
@@ -50,14 +51,13 @@ async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -
     _refuse_too_large(asked.samples + (base.samples if base else 0), asked.markers)
     samples = asked.samples + (growing.seam_rows(base) if base else 0)
     parent = await read_cohort(service, user.name, asked.parent) if asked.parent else None
-    new = (
-        asked.key,
-        samples,
-        asked.markers,
-        samples * row_bytes(asked.markers),
-        parent,
-        base.id if base else None,
-    )
+    size, choice = samples * row_bytes(asked.markers), None
+    if asked.view and not parent:
+        raise Refused("bad-input", "a view needs a parent")
+    if asked.view and parent and not parent.facts.view:
+        size = index_bytes(samples, asked.markers) + asked.view.size
+        choice = views.choice_name(asked.view.digest, asked.view.size)
+    new = asked.key, samples, asked.markers, size, parent, base.id if base else None, choice
     async with service.turns.of(user.name):
         upload = await service.ledger.cohorts.begin(user.name, *new)
         if _first_version(upload.base) != _first_version(base):
@@ -153,6 +153,8 @@ async def complete_upload(
     )
     if asked.shared:
         refuse_sharing(upload.borrowed_from)
+    if upload.choice and (asked.name or asked.shared):
+        raise Refused("bad-input", "a view cannot be named or shared as it is made; begin without `view`")
     if upload.base and (asked.name or asked.shared):
         raise Refused("bad-input", "a batch gets its cohort's name and shares; leave out name and shared")
     digests = dict(enumerate(asked.digests))
@@ -216,6 +218,8 @@ async def change_cohort(
         raise not_found("cohort", reference)
     if asked.shared:
         refuse_sharing(cohort.borrowed_from)
+    if (asked.name or asked.shared) and asked.revision in (None, cohort.revision):
+        await views.make_real(service, user.name, cohort.facts)
     change = asked.name, asked.shared, asked.revision
     changed = await service.ledger.cohorts.change(user.name, cohort.facts.id, *change)
     return _info(changed or await find_cohort(service, user.name, cohort.facts.id))
@@ -264,6 +268,7 @@ async def _base_for(service: Service, user: str, reference: str, asked: models.N
             f"cohort {reference!r} has {cohort.facts.markers:,} markers and the batch has {asked.markers:,}; "
             "both need the same markers in the same order",
         )
+    await views.make_real(service, user, cohort.facts)
     if not (newest := await service.ledger.cohorts.newest_version(user, cohort.facts.id)):
         raise not_found("cohort", reference)
     if newest.facts != cohort.facts and (name := (await find_cohort(service, user, cohort.facts.id)).name):
@@ -311,6 +316,8 @@ def _refuse_too_large(samples: int, markers: int) -> None:
 
 
 def _require_chunks(upload: UploadRecord, numbers: Iterable[int]) -> None:
+    if upload.choice:
+        raise Refused("bad-input", f"upload {upload.id} is a view, whose chunks can only be derived")
     chunks = chunk_count(upload.samples, upload.markers)
     if (last := max(numbers, default=0)) >= chunks:
         raise Refused("bad-input", f"the upload has {chunks:,} chunks, so there is no chunk {last:,}")
@@ -359,9 +366,7 @@ async def _arrived(service: Service, upload: UploadRecord) -> list[int]:
         await service.ledger.upload_chunks.noted(upload.id),
         await stored_digests(service.store, upload.id),
     )
-    derived = await service.store.keys(keys.staging_of(upload.id)) if upload.parent else []
-    numbers = {each.chunk for each in noted if each.digest in stored}
-    return sorted(numbers.union(int(key.rpartition("/")[2]) for key in derived))
+    return sorted(each.chunk for each in noted if each.digest in stored)
 
 
 async def _with_ids(
@@ -388,9 +393,15 @@ async def _confirm(
     shape, earlier = (upload.samples, upload.markers), await _own(service, user, asked.earlier)
     noted = await service.ledger.upload_chunks.noted(upload.id)
     try:
-        facts = await service.runner.confirmer.confirm(upload.id, *shape, asked.digests, user, earlier, noted)
+        if upload.choice and upload.parent:
+            parent = await find_cohort(service, user, upload.parent)
+            facts = await views.confirm(service, upload, parent.facts, asked.digests, asked.choice)
+        else:
+            facts = await service.runner.confirmer.confirm(
+                upload.id, *shape, asked.digests, user, earlier, noted
+            )
     except Refused:
-        # Another coordinator may have served a copy of this request, and then deleted the staged chunks.
+        # Another coordinator may have served a copy of this request, and then forgotten its chunks.
         if completed := (await service.ledger.cohorts.find(user, upload.id)).get(upload.id):
             return completed
         raise
@@ -402,7 +413,7 @@ async def _confirm(
     log.info(
         "upload %s: bucket checked after %.3f s, chunks after %.3f, marked after %.3f", upload.id, *stages
     )
-    described = asked.labels, asked.name, asked.shared, asked.digests[0], asked.source
+    described = asked.labels, asked.name, asked.shared, None if facts.view else asked.digests[0], asked.source
     # Resuming must not renew the default: that request may have arrived late too.
     namings = upload.namings_seen if asked.namings is None else asked.namings
     if cohort := await service.ledger.cohorts.complete(user, facts, *described, namings):
@@ -487,6 +498,7 @@ def _info(cohort: CohortRecord) -> models.CohortInfo:
         created_at=cohort.created_at,
         revision=cohort.revision,
         parent=cohort.parent,
+        view=bool(facts.view),
         borrowed_from=cohort.borrowed_from,
         has_marker_labels="markers" in cohort.label_digests,
         label_digests=cohort.label_digests,

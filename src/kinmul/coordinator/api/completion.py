@@ -27,6 +27,7 @@ class CheckedCompletion:
     namings: int | None
     allow_duplicate_ids: bool = False
     ids: str | None = None  # the digest of sample IDs that were sent in blocks
+    choice: bytes = b""
 
 
 # These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
@@ -57,6 +58,7 @@ class _Outline(msgspec.Struct, forbid_unknown_fields=True):
     shared: bool = False
     earlier: str | None = None
     namings: int | None = None
+    choice: str = ""
     allow_duplicate_ids: bool = False
 
 
@@ -91,6 +93,7 @@ def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int
         asked.namings,
         asked.allow_duplicate_ids,
         asked.ids,
+        choice=asked.choice.encode(),
     )
 
 

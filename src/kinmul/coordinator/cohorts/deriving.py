@@ -47,7 +47,7 @@ class Deriver:
         self._jury = Jury(pool, engine, members, LATE_S / 2)
         self._policies = {
             method: Policy("worker", min_delay_s=2 * LATE_S, in_flight=4 * TASKS_PER_USER)
-            for method in ("count", "derive")
+            for method in ("count", "derive-chunk")
         }
         self._user_turns: dict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(REQUESTS_PER_USER)
@@ -106,19 +106,16 @@ class Deriver:
             await self._for_each(tally_some, range(0, len(rows), step), at_once)
         return total, count_sums.total(checksums)
 
-    async def derive(self, user: str, requests: Sequence[Derive], *, stage: bool = True) -> list[str]:
-        """Stages these chunks, and returns the workers' answers. The completion checks what was staged.
-
-        An upload that is complete needs only the digests, and its staging area has been deleted.
-        """
+    async def derive(self, user: str, requests: Sequence[Derive], *, store: bool = True) -> list[str]:
+        """The workers' answers. With `store`, the second machine that makes a chunk also stores it."""
         agreed: dict[int, str] = {}
 
         async def derive_one(request: Derive) -> None:
             def with_answers(made: Iterable[bytes]) -> Derive:
-                return msgspec.structs.replace(request, stage_if=tuple(made) if stage else ())
+                return msgspec.structs.replace(request, store_if=tuple(made) if store else ())
 
             read_bytes = _read_bytes(request.parent, numbers.expand(request.rows, request.parent.samples))
-            agreed[request.index] = (await self._agreed("derive", with_answers, read_bytes)).decode()
+            agreed[request.index] = (await self._agreed("derive-chunk", with_answers, read_bytes)).decode()
 
         async with self._user_turns[user]:
             await self._for_each(derive_one, requests)

@@ -43,6 +43,7 @@ class UploadRecord(msgspec.Struct, frozen=True):
     markers: int
     parent: str | None = None
     borrowed_from: str | None = None
+    choice: str | None = None  # if it is a view
     fresh: bool = False  # made by this very call
     namings_seen: int = 0  # how often the user had given a name when it first began
     namings: int = 0  # and by now
@@ -74,7 +75,7 @@ _RECORD = f"""facts, user_name AS user, name, shared, size_bytes, label_digests,
     revision, source, parent, borrowed_from, batch_digest, {shared_with("id")}"""
 _NAMINGS = "(SELECT namings FROM users WHERE name = %(user)s)"
 _UPLOAD = f"""id, state, samples - shared_samples AS samples, markers, parent, borrowed_from, namings_seen,
-    {_NAMINGS} AS namings, (SELECT facts FROM cohorts b WHERE b.id = cohorts.base) AS base"""
+    choice, {_NAMINGS} AS namings, (SELECT facts FROM cohorts b WHERE b.id = cohorts.base) AS base"""
 # What was derived from another user's cohort is hidden from the moment that the original is.
 _NOT_WITHDRAWN = f"""(borrowed_from IS NULL OR EXISTS (
     SELECT FROM cohorts original WHERE original.id = cohorts.borrowed_from AND {readable_by("%(user)s")}
@@ -92,9 +93,9 @@ _BEGIN = f"""
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
 WITH made AS (
     INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
-        namings_seen, base)
+        namings_seen, base, choice)
     SELECT {_NEW_ID}, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s,
-        {_NAMINGS}, %(base)s
+        {_NAMINGS}, %(base)s, %(choice)s
     WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING
     RETURNING {_UPLOAD}
 )
@@ -330,11 +331,13 @@ class Cohorts:
         size: int,
         parent: CohortRecord | None = None,
         base: str | None = None,
+        choice: str | None = None,
     ) -> UploadRecord:
         """The user's upload with this key, which is made if there is none."""
         quota = self._policy.quota_bytes
         values = {"user": user, "key": key, "samples": samples, "markers": markers, "size": size}
         values |= {"quota": quota, "room": self._room, "parent": None, "borrowed_from": None, "base": base}
+        values["choice"] = choice
         if parent:
             original = parent.borrowed_from if parent.user == user else parent.facts.id
             values |= {"parent": parent.facts.id, "borrowed_from": original}

@@ -106,6 +106,12 @@ WITH deleted AS (
 ) {LOG} SELECT NULL, 'delete', id, user_name, 'its original is no longer shared' FROM deleted
 """
 
+# Or a later version has. A colleague's job may be accepted on it until `_RETURN_BORROWED` has deleted it.
+_HAS_A_VIEW = """EXISTS (
+    SELECT FROM unnest(ARRAY(SELECT id FROM cohorts WHERE lineage = c.lineage) || c.id) AS version, LATERAL (
+        SELECT facts FROM cohorts WHERE parent = version AND state IN ('staging', 'ready') OFFSET 0) AS child
+    WHERE facts -> 'view' IS NOT NULL)"""
+
 # A cohort's row stays while a job refers to it, because the job's table needs its sample IDs.
 _COLLECT_COHORTS = f"""
 WITH unused AS (
@@ -113,6 +119,7 @@ WITH unused AS (
         OR EXISTS (SELECT FROM jobs WHERE b = c.id OFFSET 0) AS referred_to
     FROM cohorts c
     WHERE state = 'deleted' AND NOT EXISTS (SELECT FROM pinned_cohorts WHERE id = c.id OFFSET 0)
+        AND NOT {_HAS_A_VIEW}
     ORDER BY touched_at {_BATCH}
 ), kept AS (
     UPDATE cohorts SET state = 'collected', marker_labels = NULL

@@ -114,6 +114,7 @@ class _Fetcher:
     async def fetch_all(self, dumped: dump.Dump, progress: Progress) -> set[str]:
         """Returns every key that the dump refers to."""
         wanted = {keys.table_tile(job_id, digest) for job_id, digest in dumped.tiles}
+        wanted |= {keys.cohort_chunk(view, digest) for view, digest in dumped.choices}
 
         async def open_index(key: str) -> None:
             wanted.add(key)

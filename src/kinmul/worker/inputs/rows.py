@@ -8,7 +8,7 @@ import threading
 import time
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
@@ -20,6 +20,7 @@ from kinmul.data.chunks import Bytes, Chunk
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes, Route, Routes
+from kinmul.protocol.numbers import Numbers
 from kinmul.protocol.tasks import Address
 from kinmul.store.client import Store
 from kinmul.worker.drills import Drill
@@ -27,6 +28,7 @@ from kinmul.worker.inputs import spans as marker_spans
 from kinmul.worker.inputs.cache import DiskCache, Recent, stored_name
 from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered
 from kinmul.worker.inputs.fetching import Fetcher
+from kinmul.worker.inputs.views import Recipe
 from kinmul.worker.peers import Peers
 from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
 
@@ -44,6 +46,7 @@ class Input:
     cohort: CohortFacts
     digests: Sequence[str]
     routes: Routes
+    made_from: "tuple[Input, Recipe] | None" = None  # if it is a view
 
     def chunks_of(self, spans: Iterable[range]) -> list[int]:
         step, samples = chunks.chunk_rows(self.cohort.markers), self.cohort.samples
@@ -100,6 +103,7 @@ class Inputs:
         self._transfers = Gate(TRANSFERS)
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
         self._reading = [threading.Lock() for _ in range(64)]  # by the digest's first digits
+        self._making = [asyncio.Lock() for _ in self._reading]
         self._wanted: set[str] = set()  # of those that are arriving, the ones that a task here will use
         self._offers: set[asyncio.Task[None]] = set()
 
@@ -107,11 +111,20 @@ class Inputs:
         count = chunks.chunk_count(cohort.samples, cohort.markers)
         index = await self._get(cohort.id, cohort.digest, Routes(self.homes, self._name, count))
         digests = chunks.read_index(index)
-        return Input(cohort, digests, Routes(self.homes, self._name, count, digests))
+        source = Input(cohort, digests, Routes(self.homes, self._name, count, digests))
+        if not (view := cohort.view):
+            return source
+        parent, choice = await self.open(view.parent), await self.whole(source, view.choice)
+        return replace(source, made_from=(parent, Recipe(cohort, view.parent, choice)))
 
     async def prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
         """Brings chunks to this machine. Those of a more urgent task go first, and then of an earlier one."""
         absent = [index for index in indices if not self.has(source.digests[index])]
+        if source.made_from:
+            parent, recipe = source.made_from
+            return await self.prefetch(
+                parent, list({i for each in absent for i in recipe.parts_of(each)}), effort
+            )
         random.shuffle(absent)  # or everybody would be at the same few homes at once
 
         latest = time.monotonic() + GIVE_WAY_S
@@ -261,10 +274,37 @@ class Inputs:
         return (await asyncio.shield(self._arriving[digest])).packed
 
     async def _chunk(self, source: Input, index: int, data: Bytes | None = None) -> Packed:
+        if source.made_from:
+            data = data or await self._make(source, index, *source.made_from)
         data = data or await self._get(
             source.cohort.stored_under(index), source.digests[index], source.routes
         )
         return np.frombuffer(data, np.uint8).reshape(-1, chunks.row_bytes(source.cohort.markers))
+
+    async def _make(self, view: Input, index: int, parent: Input, recipe: Recipe) -> Bytes:
+        """A chunk of a view. It is kept only in memory, since making it takes no longer than reading it."""
+        digest, parts = view.digests[index], list[Packed]()
+
+        def take(number: int, whole: Packed, places: Numbers) -> None:
+            self.verify(parent, {number: whole})
+            parts.append(recipe.take(whole if len(places) == len(whole) else whole[places]))
+
+        def join() -> Bytes:
+            if chunks.digest(made := b"".join(part.data for part in parts)) != digest:
+                raise KinmulError(
+                    f"view {view.cohort.id} does not follow from its parent; delete it, and filter again"
+                )
+            self.memory.remember(digest, made)
+            return made
+
+        async with self._making[int(digest[:4], 16) % len(self._making)]:
+            if data := self._recall(digest) or (
+                self.has(digest) and await asyncio.to_thread(self._read, digest)
+            ):
+                return data
+            for number, places in recipe.parts_of(index).items():
+                await asyncio.to_thread(take, number, await self._chunk(parent, number), places)
+            return await asyncio.to_thread(join)
 
     def has(self, digest: str) -> bool:
         return self._disk.has(digest) or bool(self.memory.get(digest)) or self._disk.has(stored_name(digest))
