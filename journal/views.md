@@ -33,7 +33,7 @@ holds it against the index, so a fault there cannot reach a product or a check. 
 
 | | before | after | floor |
 | --- | --- | --- | --- |
-| taking 90% of 175,000 markers, GB/s of one core: two transposes against `pext` | 0.21 | 0.8 | 9.5, a read |
+| taking 90% of 175,000 markers, GB/s of one core: two transposes against `pext` | 0.21 | 1.7 | 9.5, a read |
 | writes and reads of the store for each chunk of a copy | 2 and 1 | 1 and 0 | 1 and 0 |
 | calls to workers for each chunk | 4 | 2 | |
 

@@ -28,6 +28,15 @@ def leave_the_allocator(monkeypatch):
     monkeypatch.setattr(service, "Heap", lambda _: None)
 
 
+async def peak(work):
+    tracemalloc.start()
+    try:
+        await work
+        return tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+
 async def started(job, folder, **changes):
     rig = Rig(replace(JOBS[job], **changes), folder / "node" / "worker")
     await rig.start()
@@ -72,14 +81,6 @@ async def test_chunks_that_rot_or_vanish_on_the_disk_are_fetched_again(tmp_path,
 
 @pytest.mark.parametrize("job", ["screen parity", "grm parity"])
 async def test_tasks_take_no_more_memory_than_the_planner_allows(job, tmp_path):
-    async def peak(work):
-        tracemalloc.start()
-        try:
-            await work
-            return tracemalloc.get_traced_memory()[1]
-        finally:
-            tracemalloc.stop()
-
     rig = await started(job, tmp_path, markers=300_001, spans=True)
     await rig.make_tiles()
     for point in (0, 4):  # on the grid, and a spare
@@ -100,3 +101,17 @@ def test_genomes_get_large_tiles_for_every_thread_with_the_default_memory(cores,
     )
     assert min(plan.tile_shape) >= 248
     assert memory.product_bytes(plan) <= memory.MemoryBudget(size["memory_bytes"], cores).one_product
+
+
+@pytest.mark.parametrize("job", ["screen parity", "crowded"])
+async def test_a_raw_product_and_a_check_keep_within_their_smaller_shares(job, tmp_path):
+    rig = await started(job, tmp_path, markers=300_001)
+    await rig.make_tiles()
+    making = multiplying.compute(rig.context, Multiply(50, 0, 0), Effort(0))
+    assert await peak(making) < memory.product_bytes(rig.plan, on_grid=True)
+    assert await rig.check(0) == "done"  # so the sketches and the counts are known
+    inputs, held = rig.equipment.inputs, []
+    inputs.load = lambda *asked, load=inputs.load: held.append(len(asked[1])) or load(*asked)
+    assert await rig.check(0) == "done" and max(held, default=0) <= memory.RECOUNTED_CHUNKS
+    rig.equipment.sketches.resize(0)  # they have a share of their own
+    assert await peak(rig.check(0)) < memory.tile_task_bytes(rig.plan, only_checks=True)

@@ -1,6 +1,6 @@
 """Which samples a tile stands for, and where in a cohort's input chunks they lie."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -60,3 +60,11 @@ class Chunking:
         """As `cut`, of some markers of all the chunks that hold `span`, end to end."""
         real = range(self.samples)[span.start : span.stop]
         return real, [joined[span.start % self.height :][: len(real)]]
+
+
+def in_few_chunks(pairs: NDArray[np.intp], sides: Sequence[Chunking], most: int) -> list[NDArray[np.intp]]:
+    """The places of these pairs of samples, in groups that lie in at most so many chunks of each side."""
+    down, across = (np.unique(pairs[:, s] // sides[s].height, return_inverse=True)[1] // most for s in (0, 1))
+    groups = down * (across.max() + 1) + across
+    order = np.argsort(groups, kind="stable")
+    return np.split(order, np.flatnonzero(np.diff(groups[order])) + 1)

@@ -343,7 +343,7 @@ async def _refuse_sex_chromosomes(service: Service, user: str, cohort: CohortRec
     if (packed := await service.ledger.cohorts.labels(user, cohort.facts.id)) is None:
         raise not_found("cohort", cohort.facts.id)
     size = labels.json_bytes(packed.marker_labels, packed.sample_labels)
-    if count := await service.offload.run(user, size, labels.not_autosomal, packed):
+    if count := await service.offload.run(user, size, labels.not_autosomal, packed, user):
         raise Refused(
             "bad-input",
             f"cohort {cohort.name or cohort.facts.id!r} has {count:,} markers on X, Y or MT, which bias "

@@ -1,6 +1,7 @@
 """Cutting a table into tiles and stripes, once its code is chosen."""
 
 import math
+import sys
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -90,9 +91,13 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
         plan = replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q))
         if math.prod(shape) < largest / 100:
             return
-        if is_wide and not fits(plan, budget) and not (plan.rounding and plan.screened):
+        if (
+            is_wide
+            and not fits(plan, budget, capacity.least_memory_bytes)
+            and not (plan.rounding and plan.screened)
+        ):
             plan = replace(plan, splits_markers=True)
-        if math.prod(shape) <= most and fits(plan, budget):
+        if math.prod(shape) <= most and fits(plan, budget, capacity.least_memory_bytes):
             largest = largest or math.prod(shape)
             yield plan
 
@@ -127,11 +132,21 @@ def even_block(samples: int, blocks: int, side: int, unit: int) -> int:
     return -(-rows // unit) * unit
 
 
-def fits(plan: Plan, budget: MemoryBudget) -> bool:
-    # Terms do not shrink with the tiles, so as a last resort they may take the other place of a worker's two.
-    room = budget.one_tile_task + (budget.threads == 1) * min(terms_bytes(plan), budget.one_tile_task)
+def fits(plan: Plan, budget: MemoryBudget, least_bytes: int = sys.maxsize) -> bool:
+    """Whether every thread has room for its usual tasks.
+
+    A parity or a decode may take the room of several, but must fit a worker with `least_bytes`.
+    """
     if plan.splits_markers and plan.marker_counts and COUNTS_BYTES * plan.markers > budget.recent_inputs:
         return False
+    if plan.systematic and budget.threads > 1:
+        return (
+            tile_task_bytes(plan, only_checks=True) <= budget.one_tile_task
+            and product_bytes(plan, on_grid=True) <= budget.one_product
+            and has_room(plan, min(budget.total, least_bytes))
+        )
+    # Terms do not shrink with the tiles, so as a last resort they may take the other place of a worker's two.
+    room = budget.one_tile_task + (budget.threads == 1) * min(terms_bytes(plan), budget.one_tile_task)
     return tile_task_bytes(plan) <= room and product_bytes(plan) <= budget.one_product
 
 

@@ -13,6 +13,7 @@ from kinmul.planning.plan import TABLE_ROWS, Plan
 
 REGION_BYTES = 64 << 20  # at least, for each group. The largest lookup passes that in a quarter of a second
 BLOCK_BYTES = 100 << 20  # at most. By 512 samples that takes 0.2 s, and its sketch is small beside it
+ENTRY_BYTES = 100  # of memory, that leave any reducer room to check a tile of 512 samples by a block
 
 
 def most_groups(draft: Plan) -> int:
@@ -23,7 +24,8 @@ def cuts(draft: Plan, side: int, capacity: Capacity) -> list[Plan]:
     """For a draft with its groups, whose panel is on this side. Empty if the workers have too little room."""
     budget, (a, b) = typical_budget(capacity, capacity.threads), (draft.a.samples, draft.b.samples)
     (many, few), blocks = (a, b)[:: 1 - 2 * side], (draft.p, draft.q)[:: 1 - 2 * side]
-    rows = min(BLOCK_BYTES, budget.one_product // 6) // row_bytes(draft.markers)
+    rows = min(BLOCK_BYTES, budget.one_product // 4) // row_bytes(draft.markers)
+    rows = min(rows, budget.one_tile_task // (ENTRY_BYTES * TABLE_ROWS))
     if (longest := min(SIDES[0], rows - rows % TABLE_ROWS)) == 0:
         return []
     makers = draft.groups * (blocks[0] if draft.needed > 1 else draft.workers)
@@ -31,4 +33,4 @@ def cuts(draft: Plan, side: int, capacity: Capacity) -> list[Plan]:
     breadths = {even_block(few, blocks[1], each, 8) for each in SIDES if each * length <= LARGEST_RAW_TILE}
     shapes = ((breadth, length) if side else (length, breadth) for breadth in sorted(breadths))
     plans = (replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q)) for shape in shapes)
-    return [plan for plan in plans if fits(plan, budget)]
+    return [plan for plan in plans if fits(plan, budget, capacity.least_memory_bytes)]

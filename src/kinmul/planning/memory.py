@@ -11,6 +11,7 @@ from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 
 LARGEST_SEGMENT = 64 << 20  # as planned. It is held in memory while it is archived or scrubbed
+RECOUNTED_CHUNKS = 4  # of each side, that a check holds at a time
 OVERSIZE = 4  # times that. Nobody knows a sparse answer's size beforehand, so a task gives up only beyond it
 
 
@@ -72,20 +73,24 @@ class MemoryBudget:
         return self.total * 2 // 100
 
 
-def tile_task_bytes(plan: Plan) -> int:
+def tile_task_bytes(plan: Plan, *, only_checks: bool = False) -> int:
+    """To decode, reduce, check or audit a tile."""
     entries = math.prod(plan.tile_shape)
     made = entries * (
         plan.entry_type.itemsize * plan.most_products + (4 if plan.reducer.stores_product else 32)
     )
-    if plan.screened or plan.splits_markers:  # a recount holds the tile's rows, and so does reading a span
+    if plan.splits_markers:
         made += _rows_bytes(plan, sum(plan.tile_shape) if plan.screened else max(plan.tile_shape))
-    sketches = 3 * 4 * TRIALS * plan.held_markers
-    return 2 * plan.needed * piece_bytes(plan) + made + sketches + terms_bytes(plan) + relating_bytes(plan)
+    elif plan.screened:  # a maker's recount holds the tile's rows, and a checker's a few chunks of them
+        few = (2 * RECOUNTED_CHUNKS - 4) * chunk_rows(plan.markers)
+        made += _rows_bytes(plan, min(few, sum(plan.tile_shape)) if only_checks else sum(plan.tile_shape))
+    replies = 0 if only_checks else 2 * plan.needed * piece_bytes(plan)
+    return replies + made + 3 * 4 * TRIALS * plan.held_markers + terms_bytes(plan)
 
 
-def product_bytes(plan: Plan) -> int:
-    """For a point that reads every block of a stripe."""
-    tall, wide = plan.stripe_bands
+def product_bytes(plan: Plan, *, on_grid: bool = False) -> int:
+    """For a point that reads every block of a stripe, or for one whose reply is a tile."""
+    tall, wide = (1, 1) if on_grid else plan.stripe_bands
     own_rows = tall * plan.tile_shape[0] + wide * plan.tile_shape[1]
     rows = own_rows + 4 * chunk_rows(plan.markers)
     reduced = 32 * (plan.systematic and not plan.reducer.stores_product)

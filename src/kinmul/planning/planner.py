@@ -33,6 +33,7 @@ GROUP_COUNTS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384
 FULL_POOL_GAIN_S = 0.5  # what a job must gain to take every worker instead
 DEFAULT_SIZES = (6, 7, 8)  # of a group with 2 x 2 blocks
 BASELINE_SIZE = 3  # one to make a tile, one to take over from it and one to check, all holding its blocks
+CRAMPED = 4  # a worker with so many times less memory than the typical one may be left out
 PRIME_BITS = (8, 10, 14, 16, 20)
 
 
@@ -46,7 +47,8 @@ def plan_for(request: Request, pool: Census) -> Plan:
     if request.crowded and (whole := _as_one_task(request, pool.capacity)):
         return whole
     try:
-        return _best(request, capacity := _usable(request, pool), _codes(request, capacity.workers))
+        of_all = _best(request, capacity := _usable(request, pool), _codes(request, capacity.workers))
+        return _without_the_cramped(request, pool, of_all, capacity) or of_all
     except Refused:
         if found := _for_a_part(request, pool.workers):
             return found
@@ -69,6 +71,20 @@ def _as_one_task(request: Request, capacity: Capacity) -> Plan | None:
         max(height, width) <= TABLE_ROWS and costs.timing_for(whole, capacity).product_s < 2 * costs.TASK_S
     )
     return whole if brief and has_room(whole, capacity.least_memory_bytes) else None
+
+
+def _without_the_cramped(request: Request, pool: Census, of_all: Plan, capacity: Capacity) -> Plan | None:
+    """A plan that is quicker than `of_all`, whose tiles had to fit a few workers with very little memory."""
+    if CRAMPED * capacity.least_memory_bytes >= capacity.memory_bytes:
+        return None
+    roomy = [each for each in pool.live if CRAMPED * each.memory_bytes >= capacity.memory_bytes]
+    if len(roomy) <= (request.workers or _fewest_workers(request)) or len({w.machine for w in roomy}) < 2:
+        return None
+    with suppress(Refused):
+        found = _best(request, theirs := Capacity.of(roomy), _codes(request, len(roomy)))
+        if costs.predict(found, theirs).seconds < costs.predict(of_all, capacity).seconds:
+            return found
+    return None
 
 
 def _for_a_part(request: Request, pool: Sequence[WorkerView]) -> Plan | None:

@@ -181,6 +181,16 @@ void weigh_terms(const int32_t *left, const int32_t *right, int64_t stride, cons
     }
 }
 
+/* For each trial, Σ left · right over `count` sums, which the caller keeps from overflowing. */
+__attribute__((target("avx2"), optimize("O3"))) void
+multiply_sums(const int32_t *left, const int32_t *right, int64_t stride, int64_t count, int64_t *out) {
+    for (int trial = 0; trial < TRIALS; trial++, left += stride, right += stride) {
+        int64_t total = 0;
+        for (int64_t i = 0; i < count; i++) total += (int64_t)left[i] * right[i];
+        out[trial] = total;
+    }
+}
+
 int runs_avx512vnni(void) {
     return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vnni");
 }

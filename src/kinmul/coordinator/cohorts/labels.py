@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Iterator, Mapping, Sized
+from functools import lru_cache
 from itertools import repeat
 from typing import Any, NamedTuple
 
@@ -136,14 +137,21 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
     return marker_differences(left, right, autosomes=autosomes)
 
 
-def not_autosomal(packed: PackedLabels) -> int:
+def not_autosomal(packed: PackedLabels, user: str = "") -> int:
     """How many markers lie on X, Y or MT. Refuses a cohort in which 23, 24 or 26 may be autosomes."""
-    markers, census = _markers(packed), species.Census()
-    census.add(zip(markers.chromosomes or (), markers.positions or repeat(0), strict=False))
+    census = _census(user, packed.marker_labels)
     declared = recorded_autosomes(_steps(packed))
     if not declared and species.NUMBERED & census.counts.keys():
         census.require_human("the cohort")
     return sum(count for name, count in census.counts.items() if not is_autosome(name, declared))
+
+
+@lru_cache(maxsize=2)
+def _census(user: str, marker_labels: bytes) -> species.Census:
+    """Both sides of every lookup in a panel have the same. As in a completion, each user's are kept apart."""
+    markers, census = models.Markers.model_validate_json(zlib.decompress(marker_labels)), species.Census()
+    census.add(zip(markers.chromosomes or (), markers.positions or repeat(0), strict=False))
+    return census
 
 
 def _steps(packed: PackedLabels) -> list[Step]:

@@ -73,22 +73,30 @@ int extracts_bits(void) { return __builtin_cpu_supports("bmi2") && __builtin_cpu
 __attribute__((target("bmi2,avx2"))) int take_codes(const u8 *in, i64 in_step, i64 in_bytes,
                                                     const struct run *runs, i64 count, const uint64_t *changes,
                                                     i64 padded, u8 *out, i64 out_step, i64 rows, i64 out_bytes) {
-    uint64_t *taken = calloc(padded + in_bytes + 8, 1), *words = taken + padded / 8;
-    const uint64_t *kept = changes, *set = kept + padded / 8, *swapped = set + padded / 8;
+    enum { ROWS = 4 }; /* that share each reading of the runs */
+    i64 words = padded / 8, apart = (words + in_bytes / 8 + 1) | 8;
+    uint64_t *taken = calloc(ROWS * apart, 8), *given = taken + words;
+    const uint64_t *kept = changes, *set = kept + words, *swapped = set + words;
     if (!taken) return 1;
-    for (i64 row = 0; row < rows; row++) {
-        uint64_t sum = 0;
-        memcpy(words, in + row * in_step, in_bytes);
-        for (const struct run *run = runs; run < runs + count; run++) {
-            uint64_t shift = 2 * (run->place % 32);
-            sum = __builtin_ia32_bzhi_di(sum, shift) | __builtin_ia32_pext_di(words[run->word], run->mask) << shift;
-            taken[run->place / 32] = sum;
+    for (i64 top = 0, height; (height = least(ROWS, rows - top)) > 0; top += ROWS) {
+        uint64_t sums[ROWS] = {0};
+        for (i64 row = 0; row < height; row++) memcpy(given + row * apart, in + (top + row) * in_step, in_bytes);
+        for (i64 at = 0; at < count; at++) {
+            struct run run = runs[at];
+            uint64_t shift = 2 * (run.place % 32), *from = given + run.word, *to = taken + run.place / 32;
+#pragma GCC unroll 4
+            for (int row = 0; row < ROWS; row++)
+                to[row * apart] = sums[row] = __builtin_ia32_bzhi_di(sums[row], shift) |
+                                              __builtin_ia32_pext_di(from[row * apart], run.mask) << shift;
         }
-        for (i64 at = 0; at < padded / 8; at++) {
-            uint64_t codes = (taken[at] & kept[at]) | set[at];
-            taken[at] = codes ^ (~codes & swapped[at]) << 1;
+        for (i64 row = 0; row < height; row++) {
+            uint64_t *own = taken + row * apart;
+            for (i64 at = 0; at < words; at++) {
+                uint64_t codes = (own[at] & kept[at]) | set[at];
+                own[at] = codes ^ (~codes & swapped[at]) << 1;
+            }
+            memcpy(out + (top + row) * out_step, own, out_bytes);
         }
-        memcpy(out + row * out_step, taken, out_bytes);
     }
     free(taken);
     return 0;

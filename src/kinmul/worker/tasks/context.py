@@ -15,7 +15,7 @@ from kinmul.analyses.centring import Centring
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Sketch
 from kinmul.data.chunks import digest
-from kinmul.planning.memory import MemoryBudget, product_bytes, tile_task_bytes
+from kinmul.planning.memory import MemoryBudget, tile_task_bytes
 from kinmul.planning.plan import Plan
 from kinmul.protocol.replies import WHOLE, Piece, Tag
 from kinmul.protocol.tasks import DECODED, Address, Fault
@@ -140,13 +140,18 @@ class JobContext:
                     cache.put(of_panel, found, found.nbytes)
         return self.totals[key]
 
-    def product_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
+    def product_turn(self, effort: Effort, needed_bytes: int) -> AbstractAsyncContextManager[None]:
         own = self.equipment
-        return self._turn(own.product_gate, effort, product_bytes(self.plan), own.budget.one_product)
+        return self._turn(own.product_gate, effort, needed_bytes, own.budget.one_product)
 
-    def tile_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
+    def tile_turn(self, effort: Effort, *, only_checks: bool = False) -> AbstractAsyncContextManager[None]:
         own = self.equipment
-        return self._turn(own.tile_gate, effort, tile_task_bytes(self.plan), own.budget.one_tile_task)
+        return self._turn(
+            own.tile_gate,
+            effort,
+            tile_task_bytes(self.plan, only_checks=only_checks),
+            own.budget.one_tile_task,
+        )
 
     @asynccontextmanager
     async def _turn(self, gate: Gate, effort: Effort, size: int, place: int) -> AsyncIterator[None]:

@@ -6,6 +6,7 @@ from functools import cache, partial
 from kinmul.analyses import grm_screen
 from kinmul.arithmetic.coding import encode
 from kinmul.arithmetic.kernel import Residues, Rows, Stop, Terms
+from kinmul.arithmetic.kernel.pairs import suits_pairs
 from kinmul.planning import geometry
 from kinmul.planning.memory import product_bytes
 from kinmul.planning.plan import SCREEN
@@ -49,8 +50,9 @@ async def compute(
         )
     await asyncio.gather(*(equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1)))
     await marker_counts.fetch(context, effort)  # before the turn, like the rows
+    size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))
     with equipment.unsynced.claim(effort.rank) as claim:
-        async with context.product_turn(effort), equipment.inputs.memory.making_room(product_bytes(plan)):
+        async with context.product_turn(effort, size), equipment.inputs.memory.making_room(size):
             made = await _make(context, task, needs, effort, sync=output is not None)
             if isinstance(made, Finished):
                 await claim.take(made.size)  # within the turn, so that a slow disk holds up the next product
@@ -123,6 +125,11 @@ def _layers(
     stop: Stop,
 ) -> list[Residues]:
     plan, layers = context.plan, []
+    is_thin = suits_pairs(blocks(0, 0), blocks(1, 0), markers, len(plan.products))
+    if is_thin and plan.systematic and not plan.rounding:
+        both = [(each.left, each.right) for each in plan.products]
+        own = [each.primes_from(plan.primes) for each in plan.products]
+        return encode.replies_by_pairs(plan.code, point, blocks, both, own, markers, stop)
     for product in plan.products:
         codings, primes = (product.left, product.right), product.primes_from(plan.primes)
         if product.limb is None:

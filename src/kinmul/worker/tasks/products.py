@@ -12,6 +12,7 @@ from kinmul.analyses.terms import unpack_counts
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding import encode
 from kinmul.arithmetic.kernel import Entries, Rows, Share, Stop, Terms
+from kinmul.arithmetic.kernel.pairs import products_by_pairs, suits_pairs
 from kinmul.planning.plan import SCREEN, Product
 from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts
@@ -64,6 +65,9 @@ def _of_blocks(
     if (first := wanted[0]).limb == SCREEN:
         shares = Share([left], [1], first.left), Share([right], [1], first.right)
         return [kernel.weighted_product(*shares, grm_screen.weights(screen_of(context, counts)), stop)]
+    if not context.plan.rounding and suits_pairs(left, right, len(markers), len(wanted)):
+        codings = [(each.left, each.right) for each in wanted]
+        return [*products_by_pairs(left, right, codings, len(markers), stop)]
     limbs = limbs_of(context, counts, markers)
     return [
         encode.raw_product(left, right, (each.left, each.right), len(markers), stop)

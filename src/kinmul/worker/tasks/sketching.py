@@ -20,6 +20,7 @@ from kinmul.check.freivalds import Expectation, Sketch
 from kinmul.check.pairs import candidates
 from kinmul.check.pairs import recount as recount_pairs
 from kinmul.check.sums import Sums
+from kinmul.planning.memory import RECOUNTED_CHUNKS
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import marker_counts
 from kinmul.worker.tasks.context import ANY_JOB, Awaited, JobContext, SketchKey
@@ -191,17 +192,19 @@ async def recount(
         pairs = pairs[spans[0].start + pairs[:, 0] < spans[1].start + pairs[:, 1]]
     if not len(pairs):
         return np.empty((0, 4 if plan.rounding else 7), np.int64)
-    located = [(await _chunking(context, s)).locate(spans[s].start + pairs[:, s]) for s in (0, 1)]
-    places = np.column_stack([within_them for _, within_them in located])
-
-    async def count_at(markers: range) -> NDArray[np.int64]:
-        parts = [await _chunks(context, side, located[side][0], markers, effort) for side in (0, 1)]
-        return await equipment.tile_threads.run(effort, partial(count, parts, places))
-
-    first, *others = _spans(context)
-    found = await count_at(first)
-    for markers in others:
-        found += await count_at(markers)
+    samples, chunkings = (
+        pairs + np.array([span.start for span in spans], np.intp),
+        [await _chunking(context, s) for s in (0, 1)],
+    )
+    found = np.zeros((len(pairs), 2 if plan.rounding else 5), np.int64)
+    at_once = max(plan.tile_shape) if plan.splits_markers else RECOUNTED_CHUNKS
+    for some in rows.in_few_chunks(samples, chunkings, at_once):
+        located = [chunkings[side].locate(samples[some, side]) for side in (0, 1)]
+        places = np.column_stack([within_them for _, within_them in located])
+        for markers in _spans(context):
+            parts = [await _chunks(context, side, located[side][0], markers, effort) for side in (0, 1)]
+            found[some] += await equipment.tile_threads.run(effort, partial(count, parts, places))
+            del parts  # or they would still be held while the next are read
     return np.column_stack([pairs, found])
 
 
@@ -235,7 +238,7 @@ async def _allowances(
 async def prepare(context: JobContext, tile: int, effort: Effort) -> None:
     """Does all of the check that does not need the tile, so that it is done by the time the tile is."""
     await marker_counts.fetch(context, effort)
-    async with context.tile_turn(effort):
+    async with context.tile_turn(effort, only_checks=True):
         if context.plan.splits_markers:
             context.awaited[tile] = await _awaited(context, tile, effort)
             return
