@@ -181,6 +181,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def protocol(self) -> int:
         """The least that a node must speak to take part."""
         has_grown = self.a.earlier or self.b.earlier or self.earlier or any(self.reducer.newcomers)
+        if self.a.view or self.b.view or self.splits_markers:
+            return 18
         return 18 if has_grown or self.model or self.reducer.kind in ("ancestry", "regression") else 0
 
     @property

@@ -157,7 +157,10 @@ class Deriver:
         def call(answers: Sequence[bytes]) -> Call[bytes]:
             return Call(method, request(answers), read, self._policies[method], timeout_s, DEADLINE_S, hold_s)
 
-        return await self._jury.agreed(Question("a cohort's genotypes", call, both_at_once=method == "count"))
+        protocol = 18 if isinstance(first := request(()), Derive) or first.cohort.view else 0
+        return await self._jury.agreed(
+            Question("a cohort's genotypes", call, both_at_once=method == "count", protocol=protocol)
+        )
 
 
 def refuse_too_many_markers(cohort: CohortFacts) -> None:
