@@ -56,7 +56,7 @@ class Workers:
             return msgspec.msgpack.encode([self.answers[actor]])
 
         plan = SimpleNamespace(samples_of=lambda _: [range(1)] * 2, tile_shape=(1, 1), markers=1)
-        names = dict.fromkeys(("table_id", "digest", "object"), "")
+        names = dict.fromkeys(("table_id", "digest", "object", "source"), "")
         segment = SimpleNamespace(**names, start=0, holders={}, parts={0: (0, 1, "")})
         return (await Selector(self, SimpleNamespace(call=call)).select(plan, {0: segment}, 1))[0]
 
