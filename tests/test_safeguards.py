@@ -538,6 +538,13 @@ POLICIES = {
         "workers, group",
         "test_placement.py",
     ),
+    "jobs spread over machines": ("placement.py", "FULL = 1.05", "FULL = 0", "test_placement.py"),
+    "lost replies come before new stripes": (
+        "policies/products.py",
+        "not self._is_mending(slot.group)",
+        "True",
+        "test_churn.py",
+    ),
     "groups spread over racks": ("placement.py", "SAME_RACK = 2.1", "SAME_RACK = 0", "test_racks.py"),
     "the fast are preferred": ("placement.py", "some) + self._speeds", "some)", "test_placement.py"),
     "machines take turns as spares": ("placement.py", "point + turn * spares", "point", "test_placement.py"),

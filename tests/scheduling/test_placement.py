@@ -110,6 +110,13 @@ def test_no_machine_has_more_than_its_share_of_the_spares():
     assert max(spares.values()) == 3
 
 
+def test_a_job_uses_as_many_machines_links_as_it_can():
+    workers = pool(600, per_machine=8)
+    for groups, most in (8, 1), (24, 2):
+        chosen = placement.choose(planned(groups, p=2, q=2, workers=6), workers, groups)
+        assert max(Counter(each.machine for group in chosen for each in group).values()) == most
+
+
 def faster(workers, factor):
     return [replace(each, rate=each.rate * factor(n)) for n, each in enumerate(workers)]
 

@@ -5,6 +5,7 @@ import math
 import msgspec
 
 VNNI = "avx512vnni"
+ALIKE = 1.5  # rates that differ by less than this factor may be the noise of their measurement
 
 
 class WorkerView(msgspec.Struct, frozen=True, kw_only=True):

@@ -9,15 +9,15 @@ import xxhash
 from numpy.typing import NDArray
 
 from kinmul.planning.plan import Plan
-from kinmul.planning.pool import WorkerView
+from kinmul.planning.pool import ALIKE, WorkerView
 
 WITHIN_MACHINE = 1e-6  # the weight of a worker's own hash, which only chooses among a machine's workers
-ALIKE = 1.7  # rates within this factor of the median count as equal. Equal cores measure a third apart
 # Penalties that are subtracted from a worker's merit for a place, which lies between 0 and 1.
 SLOW = 3.0  # it was unwell a moment ago
 BUSY, BUSY_S = 2.0, 2.0  # at most, for a backlog of much more than so many seconds
 NEIGHBOUR = 5.0  # for each member of the group on its machine: they fail together and cannot check each other
 SAME_RACK = 2.1  # for each member in its rack, if that has a name
+FULL = 1.05  # if its machine has its share of the job's places
 SPARE = 1.5  # members that a spare counts as, since it has to check all the others
 PLACES_AT_ONCE = 64  # whose merits are worked out together
 
@@ -55,7 +55,7 @@ class _Draw:
     """One job's choice from one pool. A worker goes by its position in that."""
 
     def __init__(self, plan: Plan, pool: Sequence[WorkerView], groups: int) -> None:
-        self._plan, self._groups, self._together = plan, groups, neighbourhood(pool)
+        self._plan, self._groups, self._together = plan, groups, neighbourhood(pool, groups * plan.workers)
         panel = xxhash.xxh3_64_intdigest(panel_of(plan).encode())
         self._keys = _keys((each.name for each in pool), panel)
         self._machines = _keys((each.machine for each in pool), panel)
@@ -63,6 +63,7 @@ class _Draw:
         rates = [each.rate for each in pool]
         speeds = np.trunc(np.log(np.array(rates) / statistics.median_low(rates)) / np.log(ALIKE))
         self._speeds = speeds - speeds.min()  # in steps of `ALIKE`
+        self._best = 1 + float(self._speeds.max())  # the most that speed and hash add up to
 
     def in_order(self, places: list[Place]) -> list[Place]:
         """Those that are due faster workers choose first, and otherwise the spares."""
@@ -73,6 +74,7 @@ class _Draw:
     def fill(self, places: list[Place], chosen: dict[Place, int], cost: Scores) -> dict[Place, int]:
         """Adds the best free worker for each of the places that are not `chosen`."""
         cost, crowding = cost.copy(), np.zeros((self._groups, len(cost)))
+        on_machine = Counter[int]()
 
         def take(place: Place, at: int) -> None:
             weight, neighbours = (
@@ -80,6 +82,9 @@ class _Draw:
                 self._machines == self._machines[at],
             )
             chosen[place], cost[at] = at, np.inf
+            on_machine[machine := int(self._machines[at])] += 1
+            if on_machine[machine] == self._together:
+                cost[neighbours] += FULL / self._best
             crowding[place[0]] += weight * NEIGHBOUR * neighbours
             if rack := self._racks[at]:
                 crowding[place[0]] += weight * SAME_RACK * (self._racks == rack)
@@ -110,7 +115,7 @@ class _Draw:
             some = places[start : start + PLACES_AT_ONCE]
             merits = self._hashes(self._machines, [self._role(place) for place in some])
             merits += WITHIN_MACHINE * self._hashes(self._keys, some) + self._speeds
-            yield from zip(some, merits / (1 + self._speeds.max()), strict=True)
+            yield from zip(some, merits / self._best, strict=True)
 
     def _hashes(self, keys: NDArray[np.uint64], pairs: list[tuple[int, int]]) -> Scores:
         """For each pair, each worker's rendezvous hash, from 0 to 1."""
@@ -121,9 +126,10 @@ class _Draw:
         return hashes
 
 
-def neighbourhood(pool: Sequence[WorkerView]) -> int:
-    """How many groups in a row share their machines: as many as a machine has workers."""
-    return statistics.median_high(Counter(each.machine for each in pool).values())
+def neighbourhood(pool: Sequence[WorkerView], slots: int) -> int:
+    """How many groups in a row share their machines: as few as may be, since each machine adds a link."""
+    sizes = Counter(each.machine for each in pool).values()
+    return min(statistics.median_high(sizes), -(-slots // len(sizes)))
 
 
 def panel_of(plan: Plan) -> str:

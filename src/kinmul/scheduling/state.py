@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from kinmul.planning.memory import replies_held
 from kinmul.planning.plan import Plan
-from kinmul.planning.pool import WorkerView
+from kinmul.planning.pool import ALIKE, WorkerView
 from kinmul.planning.topology import Topology, rack_of
 from kinmul.protocol.tasks import DECODED, IDLE_TIME, Multiply, Probe, Source, Task
 from kinmul.scheduling.events import Instructions
@@ -26,7 +26,6 @@ from kinmul.scheduling.verdicts import Verdicts
 
 DEEPEST_QUEUE = 12  # products that are dealt to a thread at once
 LAST_WAVE = 2  # stripes for each thread
-ALIKE = 1.4  # rates that differ by less may be the noise of their measurement
 STRIKES = 2  # failures at one kind of a stripe's tasks, after which a worker or a machine is asked last
 
 Listing = NDArray[np.int32]  # of stripes and their tiles; see `batching`

@@ -195,9 +195,7 @@ class OwnedJob:
 
     def load_on(self, name: str) -> Load | None:
         slot = self._job and self._job.state.by_name.get(name)
-        return (
-            Load(self.claim.rank, self.remaining_s) if slot and (slot.products or slot.tile_tasks) else None
-        )
+        return Load(self.claim.rank, self.remaining_s) if slot and (slot.queued or slot.tile_tasks) else None
 
     def reported(self, name: str, outcome: Outcome) -> None:
         self._queue_event(TaskEnded(name, outcome))

@@ -41,7 +41,8 @@ class Groups:
         again = batching.as_before(plan, lost)
         count = max(1, min(plan.groups, round(live / plan.workers), len(listing) + len(again)))
         groups = [self._add(members) for members in placement.choose(plan, pool, count)]
-        fresh = self._regions(listing, count, placement.neighbourhood(pool), list(map(self._share, groups)))
+        together = placement.neighbourhood(pool, count * plan.workers)
+        fresh = self._regions(listing, count, together, list(map(self._share, groups)))
         repeated = self._regions(np.concatenate([listing[:0], *(each.listing[:1] for each in again)]), count)
         for group, region, places in zip(groups, fresh, repeated, strict=True):
             batches = [again[at] for at in places]

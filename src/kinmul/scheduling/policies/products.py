@@ -185,6 +185,7 @@ class Products:
                 queue
                 and (stripe := self._next_for(slot, slot.group, point))
                 and self._may_hold(slot, stripe, slot.group.members[point])
+                and (self._plan.systematic or stripe.replies or not self._is_mending(slot.group))
             ):
                 queue.remove(stripe)
                 self._issue(slot, stripe, point, AHEAD if point >= self._plan.needed else ORDINARY)
@@ -207,6 +208,17 @@ class Products:
             if stripe.is_loose:
                 return split(self._state, group, stripe, slot.threads)[0]
         return None
+
+    def _is_mending(self, group: Group) -> bool:
+        """Whether a lost reply has yet to be begun again. A textbook code opens no stripe meanwhile.
+
+        A lost worker costs it a reply of each open stripe. If those grew in number, the next loss would come
+        before any of them had all its replies again.
+        """
+        runs = (run for slot in group.present() for run in slot.products.values())
+        return any(
+            run.state is RunState.WAITING and getattr(run.task, "priority", 0) == URGENT for run in runs
+        )
 
     def _may_hold(self, slot: Slot, stripe: Stripe, owner: Slot | None) -> bool:
         """Parity for the last wave is held until the end, so it must not fill the window."""
@@ -312,7 +324,8 @@ class Products:
             )  # which may be the quicker way
             return (own + ending * (slot.queued // slot.threads) + at_parity) / slot.speed
 
-        ending = not (group and any(group.queues[: self._plan.needed]))
+        # A textbook code's other replies wait for this one, and may be lost too if that takes long.
+        ending = not (self._plan.systematic and group and any(group.queues[: self._plan.needed]))
         free = (slot for slot in able(members) if not (slot.outranked or slot in failed))
         if prompt := [slot for slot in free if slot.is_prompt(state.now)]:
             best = min(prompt, key=lambda slot: (rounds(slot), slot.queued))
