@@ -12,7 +12,7 @@ from kinmul.data import chunk_counts, chunks
 from kinmul.gateway import handing, receiving, uploading
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
 from kinmul.net import http, tls
-from kinmul.protocol.tasks import PROTOCOL
+from kinmul.protocol.tasks import PROTOCOL, Address
 from kinmul.worker.requests.confirming import Confirmations
 from tests.cluster import local_configuration
 
@@ -37,6 +37,7 @@ async def worker(stack, machine, routes=None, config=CONFIG, **fields):
     port = await server.start("127.0.0.1", 0)
     stack.push_async_callback(server.close)
     fields = {"protocol": PROTOCOL, "quarantined": None, "draining": False} | fields
+    fields["address"] = Address(f"w{port}", "127.0.0.1", port)
     return SimpleNamespace(
         name=f"w{port}", machine=machine, host="127.0.0.1", port=port, inputs=inputs, **fields
     )
