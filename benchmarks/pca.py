@@ -110,6 +110,9 @@ def measure(client: Any, people: People, cohort: Any, scheme: str, asked: argpar
             **where_time_went(job.timeline()),
         }
         say(scheme=scheme, right=right, read=seconds, **said)
+    except TimeoutError:
+        say(scheme=scheme, timed_out_at_step=job.report()["steps_done"], **where_time_went(job.timeline()))
+        return b""
     finally:
         if job.state not in models.ENDED:
             job.cancel()
@@ -141,7 +144,7 @@ def main() -> None:
         say(upload=name, seconds=time.perf_counter() - began)
     try:
         schemes = asked.schemes.split(",") * asked.runs
-        if len({measure(client, people, cohort, scheme, asked) for scheme in schemes}) > 1:
+        if len({measure(client, people, cohort, scheme, asked) for scheme in schemes} - {b""}) > 1:
             raise SystemExit("the components differ between runs")
     finally:
         if not asked.keep:

@@ -158,6 +158,10 @@ def test_frozen_workers_up_to_the_spares_are_passed_by_the_code(cluster, client)
             cluster[name].freeze()
     assert_same_bits(job.result(), run(Pca(), calls))
     assert job.report()["tiles"]["decoded"] == 1
+    spans = job.timeline()
+    assert {each.kind for each in spans} == {"sketch", "lead", "multiply", "check"}
+    checked = [each.stripe for each in spans if (each.worker, each.kind) == (leaders[1], "check")]
+    assert sorted(checked) == list(range(job.report()["steps_done"]))
     cluster.revive()
 
 

@@ -34,7 +34,9 @@ def case(over, samples, markers, columns, seed=0):
 
 @OVER
 @pytest.mark.parametrize("missing_share", [0, 1], ids=["listed", "dense"])
-@pytest.mark.parametrize("size", [(1, 1, 1), (33, 513, 5), (700, 1101, 19), (1030, 7, 4)])
+@pytest.mark.parametrize(
+    "size", [(1, 1, 1), (33, 513, 5), (700, 1101, 19), (1030, 7, 4), (9, 8301, 2), (8301, 9, 2)]
+)
 def test_a_product_is_exact(path, over, size, missing_share):
     calls, thin = case(over, *size)
     shape = Shape(over, *calls.shape, 1)

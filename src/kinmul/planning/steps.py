@@ -59,7 +59,7 @@ def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
     cpu_s, planes = entries * columns / rate, 1 + bool(cohort.missing)
     alone_s = cpu_s / typical.cores
 
-    most = min(len(workers), most_points, 3 + int(math.sqrt(alone_s / WORTH_A_WORKER_S * 3)))
+    most = min(len(workers), most_points, 3 + int(math.sqrt(alone_s / WORTH_A_WORKER_S)))
     most = request.workers or most
     spares = 0 if request.scheme == "uncoded" else 1 if most < 6 else MOST_SPARES
     blocks, size = most - spares, most

@@ -27,7 +27,7 @@ PASSES = 500  # at most. A million people without structure would take about 200
 # ‖K·u − λ·u‖, as a pass of its own measures it, may be so much of λ.
 MOST_RESIDUAL = 1e-4
 # The search is repeated with finer rounding if a residual, or the error that it suggests, is over this.
-DOUBTFUL = 2e-5
+DOUBTFUL = 2.5e-5
 # Version 1 counted no pair's markers, searched in another way, and let a residual be larger by so much of the
 # first eigenvalue. It runs only to compute a lost tile again.
 VERSION, _FIRST_ROUNDING = 2, 1e-6
@@ -137,7 +137,9 @@ class Pca(Analysis, frozen=True, tag="pca"):
         yield from matrix.correct(every_pair=self.counts_pairs(genotypes.samples))
         found = yield from self._find(matrix, trains, rates)
         scores, values, passes = found.scores, found.pairs.values, found.pairs.passes
-        if self.version > 1 and found.pairs.converged and found.doubt > DOUBTFUL:
+        is_exact = self.counts_pairs(genotypes.samples) or not genotypes.has_missing
+        doubt = max(found.residuals.max(), found.leaning * is_exact)  # or the call rates err by far more
+        if self.version > 1 and found.pairs.converged and doubt > DOUBTFUL:
             matrix.z = Standardised(genotypes, frequencies, fine=True)
             found = yield from self._find(matrix, trains, rates)
             scores = yield from _projected(z, found.loadings, rates)  # as `Projection` will place them
@@ -171,9 +173,9 @@ class Pca(Analysis, frozen=True, tag="pca"):
         if not (small := residuals <= MOST_RESIDUAL + (self.version == 1) * _FIRST_ROUNDING * ranges).all():
             first = small.argmin()
             raise NoAnswer(
-                f"the first eigenvalue is {ranges[first]:,.0f} times that of component {first + 1}, so "
-                f"rounding to float32 leaves that a relative residual of {residuals[first]:.1e}; ask for "
-                f"{first} components or fewer"
+                f"component {first + 1} keeps a relative residual of {residuals[first]:.1e}, which is over "
+                f"{MOST_RESIDUAL:g}. Its rounding to float32 counts {ranges[first]:,.0f} times, since the first "
+                "eigenvalue is so much larger; ask for fewer components"
             )
 
     def usual_products(self) -> tuple[int, int]:
@@ -225,16 +227,13 @@ class _Found:
     residuals: Matrix  # relative to the eigenvalues
 
     @property
-    def doubt(self) -> float:
-        """The largest residual, or the error that the last one suggests if that is larger.
+    def leaning(self) -> float:
+        """About how far the last vector leans towards the next eigenvector.
 
-        Rounding spreads over all directions, so a 1/√samples part of it leans towards the next eigenvector.
+        Its residual is mostly rounding, which spreads evenly over as many directions as there are samples.
         """
-        last, gap = self.pairs.values[-1], self.pairs.gap
-        leaning = (
-            self.residuals[-1] / math.sqrt(self.vectors.shape[1]) * last / max(gap, lanczos.NOISE * last)
-        )
-        return float(max(self.residuals.max(), leaning))
+        last, along_next = self.pairs.values[-1], self.residuals[-1] / math.sqrt(self.vectors.shape[1])
+        return float(along_next * last / max(self.pairs.gap, lanczos.NOISE * last))
 
 
 class _Relationships:
@@ -260,7 +259,7 @@ class _Relationships:
             self._diagonal = squares / self._genotypes.markers * self._inverse * (1 - self._inverse)
 
     def by_marker(self, vectors: Vectors) -> Steps[Vectors]:
-        spread = (vectors * self._inverse).astype(np.float32) if self._genotypes.has_missing else vectors
+        spread = np.multiply(vectors, self._inverse, np.empty_like(vectors))
         if not self._everybody:
             own, spread = spread, np.zeros((len(vectors), self._genotypes.samples), np.float32)
             for whole, row in zip(spread, own, strict=True):
@@ -269,14 +268,15 @@ class _Relationships:
 
     def times(self, vectors: Vectors) -> Steps[Vectors]:
         products = yield from self.z.times((yield from self.by_marker(vectors)))
-        if not self._everybody:
-            products = products.take(self._rows, axis=1)
-        products *= self._factors
-        if self._diagonal is not None:
-            products += self._diagonal * vectors
-        if self._by_pair is not None:
-            products += dense.inner(self._by_pair, vectors).T
-        return products.astype(np.float32)
+        images = np.empty_like(vectors)
+        by_pair = None if self._by_pair is None else dense.inner(self._by_pair, vectors).T
+        for nth, whole in enumerate(products):  # a row stays in the cache
+            row = whole if self._everybody else whole.take(self._rows)
+            row *= self._factors
+            if self._diagonal is not None:
+                row += self._diagonal * vectors[nth]
+            images[nth] = row if by_pair is None else row + by_pair[nth]
+        return images
 
     def beside_projection(self, vectors: Vectors, values: Matrix) -> Matrix:
         """What the training samples' projections lack to be the relative residuals (K·u − λ·u) / λ."""

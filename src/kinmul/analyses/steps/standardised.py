@@ -72,8 +72,7 @@ class Standardised:
         """Z·x for each row x."""
         limbs, row = _Limbs(len(self._planes), *by_marker.shape), np.empty(by_marker.shape[1])
         for column, length in enumerate(_lengths(by_marker)):
-            row[:] = by_marker[column]
-            row *= self._weights
+            np.multiply(by_marker[column], self._weights, row)
             if self._fine:
                 for scale, rounded in _rounded(np.stack([row, row * self._means][: len(self._planes)]), 1, 0):
                     limbs.add(column, scale)[:] = rounded
@@ -87,9 +86,13 @@ class Standardised:
         thin = limbs.thin
         centres = dense.total(dense.inner(thin[0].astype(np.float32), self._parts_of_means).T)
         [sums] = yield Step("markers", self._planes, thin)
-        products = np.zeros((len(by_marker), self._genotypes.samples))
+        products, earlier = np.empty((len(by_marker), self._genotypes.samples)), None
         for (column, scale), own, centre in zip(limbs.scales, sums, centres, strict=True):
-            products[column] += (own - centre) * (1 / scale)
+            if column == earlier:
+                products[column] += (own - centre) * (1 / scale)
+            else:
+                row, earlier = products[column], column
+                np.multiply(np.subtract(own, centre, row), 1 / scale, row)
         return products
 
     def transposed_times(self, by_sample: Vectors) -> Steps[Vectors]:

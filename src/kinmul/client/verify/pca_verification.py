@@ -1,9 +1,10 @@
 """Rechecks saved principal components, or a projection, against the researcher's own genotypes."""
 
 import base64
+import contextlib
 import json
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -38,7 +39,7 @@ class Saved:
     values: Floats | None  # None for a projection
     trains: NDArray[np.bool_]
     recorded: dict[str, Any]  # the provenance of its cohort, if it has any
-    version: int  # of the analysis
+    version: int | None  # of the analysis, if its provenance is there
 
 
 def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tuple[Saved, Source]:
@@ -50,7 +51,7 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
         raise Refused("bad-input", f"{path} has no loadings beside it; for a projection, give --onto PREFIX")
     held, source = eigenvec.read_loadings(onto or path).match(source, reading)
     (frequencies, loadings), trains, recorded = eigenvec.numbers_in(held), np.ones(len(scores), bool), {}
-    version = 2
+    version = None
     try:
         values = None if onto else np.loadtxt(eigenvec.named(path, "eigenval"), ndmin=1)
         if sidecar(path).exists():
@@ -72,6 +73,11 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
 
 def compare(path: Path, saved: Saved, source: Source, progress: Progress | None) -> None:
     """Raises `Corrupt` unless the saved numbers are right."""
+    if saved.version is None and saved.values is not None:
+        with contextlib.suppress(Corrupt):
+            compare(path, replace(saved, version=2), source, progress)
+            return
+        saved = replace(saved, version=1)
 
     def require(holds: object, fault: str) -> None:
         if not holds:
@@ -120,7 +126,7 @@ def _correction(
 ) -> Callable[[Floats], Floats]:
     """The product with what the training samples' matrix has beyond Z·Zᵀ over the markers and call rates."""
     trains = saved.trains & (calls > 0)
-    if saved.version > 1 and saved.trains.sum() <= _PAIRS_COUNTED and (calls[trains] < source.markers).any():
+    if saved.version != 1 and saved.trains.sum() <= _PAIRS_COUNTED and (calls[trains] < source.markers).any():
         packed = np.concatenate([source.packed(*span)[trains[slice(*span)]] for span in source.spans()])
         return partial(np.matmul, recheck_pca.pairs_shortfall(packed, saved.frequencies))
     squares = np.concatenate(list(cohort.each(lambda _, codes: np.square(cohort.z(codes)).sum(axis=1))))

@@ -32,7 +32,9 @@ MOST_MISSES = 4  # steps that may pass a slot before an idle worker takes it ove
 KEEP_READY_S = 10.0  # well within the time after which a holder drops its shares
 # A step that still lacks replies waits so many times as long as the others took, and at least so long.
 LATE, LEAST_PATIENCE_S = 3, 0.5
-SILENCE_S = 30.0  # if none has come at all. Before that, the job's owner will have said who is down
+# If none has come at all, it waits so long, and for the making of the shares. Before that, the job's owner
+# will have said who is down.
+SILENCE_S, SLOWEST_GENOTYPES_S = 30.0, 1e8
 LOOK_S = 0.25
 
 Request = tuple[int, str]  # a slot of the group, and a worker
@@ -104,6 +106,8 @@ class Group:
         self._workers, self._first_slot, self._prepares, self._send = workers, first_slot, prepares, send
         self._shares = [each.shares[0] for each in prepares]
         self._blocks = self._shares[0].blocks
+        (first, last), markers = self._shares[0].band, self._shares[0].cohort.markers
+        self._silence_s = SILENCE_S + (last - first) * markers / SLOWEST_GENOTYPES_S
         self._spares = [
             [slot for slot, share in enumerate(self._shares) if share.point == point]
             for point in range(self._blocks, self._shares[-1].point + 1)
@@ -134,13 +138,13 @@ class Group:
         """With their senders. Several steps may be under way at once."""
         self._rounds.add(step := _Round(ask, tree))
         try:
-            delays = 0
+            again_at = 0.0  # after it has lost patience once, it does so each time that the wait has doubled
             while len(points := self._whole_points(step)) < self._blocks:
-                usual_s = LATE * statistics.median(step.took_s) if step.took_s else SILENCE_S
-                impatient_at = step.began + max(LEAST_PATIENCE_S, usual_s) * 2**delays
+                usual_s = LATE * statistics.median(step.took_s) if step.took_s else self._silence_s
+                impatient_at = again_at or step.began + max(LEAST_PATIENCE_S, usual_s)
                 if time.monotonic() >= impatient_at:
                     self._replace_late(step, self._blocks - len(points))
-                    delays += 1
+                    impatient_at = again_at = 2 * time.monotonic() - step.began
                 self._replace_lost(step)
                 self._give_up_on_overdue(step)
                 self._ask_enough(step)
@@ -252,8 +256,10 @@ class Group:
     def _replace_late(self, step: _Round, count: int) -> None:
         """The first time, it only has the spares asked, if they have not been."""
         if len(step.wanted) == len(self._holders):
-            for slot in [slot for slot in range(self._blocks) if slot not in step.replies][:count]:
+            lacking = sorted(step.wanted - step.replies.keys())
+            for slot in lacking:
                 self._doubt(step, slot)
+            for slot in lacking[:count]:
                 self._add_holder(slot, only_idle=False)
         step.expected.clear()
 
@@ -288,7 +294,7 @@ class Group:
             self._unready.discard(request)
         else:
             is_used = step in self._rounds and not failed and slot not in step.replies
-            outcome = "done" if is_used else "lost" if failed else "passed"
+            outcome = "done" if is_used else "lost" if failed and not task.cancelled() else "passed"
             self._workers.spans.join(name, "multiply", step.ask.step, asked_at, outcome)
             if is_used:
                 return self._take(step, slot, name, task.result())

@@ -1,7 +1,6 @@
 """A leader's check of one band: its sketch, decoding each product, and finding whose reply was wrong."""
 
 import asyncio
-import contextlib
 import statistics
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -18,6 +17,7 @@ from kinmul.planning.plan import Plan
 from kinmul.protocol.steps import MakeSketch, ShareName
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import shares, sketching
+from kinmul.worker.steps.asking import SILENCE_S, SLOWEST_GENOTYPES_S
 from kinmul.worker.steps.links import Reply
 from kinmul.worker.steps.shares import ShareMemory
 from kinmul.worker.tasks.context import Equipment
@@ -26,7 +26,7 @@ from kinmul.worker.tasks.context import Equipment
 LEAST_ROWS, MOST_MARKERS = 1024, 1 << 20
 # A leader sketches a block itself too once its helper takes so many times as long as most, and so much more.
 LATE, LATE_S = 1.3, 0.3
-SILENCE_S = 20.0  # or if most have not answered in this time
+# If most have not answered, it waits as long as for the first replies of a step.
 
 Helper = Callable[[MakeSketch], Awaitable[Reply]]
 
@@ -60,27 +60,25 @@ class Checker:
             self._sketch = await self._own_sketch()
             return
         spans = [range(len(self._band))[top : top + block] for top in range(0, len(self._band), block)]
-        began, took_s = time.monotonic(), list[float]()
+        began, took_s, one_at_a_time = time.monotonic(), list[float](), asyncio.Lock()
 
-        def is_late() -> bool:
-            most_have_come = 2 * len(took_s) >= len(spans)
-            limit_s = LATE * statistics.median(took_s) + LATE_S if most_have_come else SILENCE_S
-            return time.monotonic() - began > limit_s
+        def patience_s() -> float:
+            if 2 * len(took_s) < len(spans):
+                return SILENCE_S + len(self._band) * self._plan.markers / SLOWEST_GENOTYPES_S
+            return LATE * statistics.median(took_s) + LATE_S
+
+        async def own(rows: range, asking: asyncio.Future[Reply]) -> Reply:
+            while not asking.done() and time.monotonic() < began + patience_s():
+                await asyncio.wait([asking], timeout=LATE_S / 3)
+            async with one_at_a_time:
+                return Reply.of(await sketching.part(self._equipment, self._wish(rows), self._effort))
 
         async def add(rows: range, helper: Helper) -> None:
             asking = asyncio.ensure_future(helper(self._wish(rows)))
-            try:
-                while not (asking.done() or is_late()):
-                    await asyncio.wait([asking], timeout=LATE_S / 3)
-                with contextlib.suppress(KinmulError, ValueError, asyncio.InvalidStateError):
-                    self._sketch.add(rows, asking.result().body)
-                    self._effort.cpu_s += asking.result().cpu_s
-                    return took_s.append(time.monotonic() - began)
-            finally:
-                asking.cancel()
-            return self._sketch.add(
-                rows, await sketching.part(self._equipment, self._wish(rows), self._effort)
-            )
+            reply = await _first_success(asking, asyncio.ensure_future(own(rows, asking)))
+            self._sketch.add(rows, reply.body)
+            self._effort.cpu_s += reply.cpu_s
+            took_s.append(time.monotonic() - began)
 
         await shares.all_of(map(add, spans, helpers))
 
@@ -135,6 +133,15 @@ class Checker:
         except ValueError:
             return None
         return sums if self._sketch.passes(share.over, share.planes, thin, sums) else None
+
+
+async def _first_success(helped: asyncio.Future[Reply], own: asyncio.Future[Reply]) -> Reply:
+    try:
+        await asyncio.wait([helped, own], return_when=asyncio.FIRST_COMPLETED)
+        return helped.result() if helped.done() and not helped.exception() else await own
+    finally:
+        helped.cancel()
+        own.cancel()
 
 
 def _decoded(columns: int, replies: Mapping[ShareName, Reply]) -> Sums:

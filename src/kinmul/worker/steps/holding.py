@@ -43,11 +43,12 @@ class Holder:
         self._replies: Recent[Product, Reply] = Recent(KEPT_BYTES)
         self._steps: dict[str, tuple[int, float]] = {}  # that each leader last asked for, and when
         self._tasks: set[asyncio.Task[object]] = set()
+        self._has_ended = False
 
     def drop(self) -> None:
         for task in self._tasks:
             task.cancel()
-        self._shares.clear()
+        self._shares, self._has_ended = {}, True
 
     async def grant(self, wish: Wish) -> Reply:
         self.users += 1
@@ -82,6 +83,8 @@ class Holder:
         key, self._steps[ask.leader.name] = (ask.share, ask.pieces), (ask.step, time.monotonic())
         while not self._knows(key) and self._is_passed(ask):
             await asyncio.sleep(ACTIVE_S / 10)
+        if self._has_ended:
+            raise Unavailable("the job has ended")
         if not self._knows(key):
             making, thin = self._prepare(ask.share, ask.rank), ask.thin or await self.pieces.whole(ask)
             if not self._knows(key):

@@ -25,7 +25,7 @@ from kinmul.protocol.tasks import Address
 from kinmul.worker.peers import endpoint
 
 ROUTE = "/steps/{actor}"
-LONGEST_S = 120.0  # after which a call is made anew, since a broken link may have lost it
+LONGEST_S = 86_400.0  # a share may take minutes to make, and the socket's pings find a broken link
 UNANSWERED = 4096  # calls at a worker. Most are for pieces of thin matrices, which cost it nothing
 
 checksum = xxh3_128_digest

@@ -5,7 +5,9 @@ So a leader sends it once or twice, however many holders there are.
 
 import asyncio
 import contextlib
-from collections import Counter
+import statistics
+import time
+from collections import Counter, deque
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -15,10 +17,12 @@ from kinmul.protocol.tasks import Address
 from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.steps.links import Links, Reply
 
-PIECE_BYTES = 192 << 10  # a millisecond on a slow link, by which each level of the tree lags
+PIECE_BYTES = 112 << 10  # each level of the tree lags by the time of two, and each costs a call
 FAN_OUT, FAN_OUT_ON_HOST = 2, 5  # holders that fetch from one worker: over its link, and on its own machine
-# A holder also asks its next source after so long for each that it has left, and the time of the bytes.
-RELAY_S, RELAY_BYTES_S = 0.015, 60e6
+# A holder also asks its next source after so many times as long as such a matrix usually takes, and so long
+# for each source that it has left, so that those who fetch from it wait longer.
+LATE, RELAY_S = 1.5, 0.015
+SLOWEST_BYTES_S = 10e6  # until it knows how long that is
 KEPT_BYTES = 48 << 20
 COMING_S = 1.0  # for which a request for a piece waits for it
 
@@ -56,6 +60,7 @@ class Pieces:
 
     def __init__(self, links: Links) -> None:
         self._links = links
+        self._took_s: dict[int, deque[float]] = {}  # the latest matrices, by their numbers of pieces
         self._kept: Recent[bytes, Reply] = Recent(KEPT_BYTES)
         self._pinned: dict[bytes, asyncio.Future[Reply]] = {}
         self._pins: Counter[bytes] = Counter()
@@ -79,7 +84,9 @@ class Pieces:
 
     async def whole(self, ask: Ask) -> bytes:
         """From its first source, and from each next one too while that takes long."""
-        bytes_s = len(ask.pieces) * PIECE_BYTES / RELAY_BYTES_S
+        began, count = time.monotonic(), len(ask.pieces)
+        took_s = self._took_s.setdefault(count, deque([count * PIECE_BYTES / SLOWEST_BYTES_S], maxlen=7))
+        bytes_s = LATE * statistics.median(took_s)
         is_coming = all(name in self._pins for name in ask.pieces)  # for another leader's request
         with self._pinning(ask.pieces) as wanted:
             for nth, source in enumerate(ask.sources[:-1]):
@@ -95,6 +102,8 @@ class Pieces:
                     await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
         if not all(each.done() for each in wanted):
             raise Unavailable(f"{ask.leader.name} has not sent its thin matrix")
+        if not is_coming:
+            took_s.append(time.monotonic() - began)
         return b"".join(each.result().body for each in wanted)
 
     def _fetch_lacking(
