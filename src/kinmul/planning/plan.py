@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 
 from kinmul.analyses.grm import GrmReducer
-from kinmul.analyses.kinds import AnyReducer
+from kinmul.analyses.kinds import OF_SEVERAL_STEPS, AnyReducer
 from kinmul.analyses.table import TableReducer
 from kinmul.analyses.terms import Rounding
 from kinmul.arithmetic.coding.code import Basis, Code
@@ -183,7 +183,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         has_grown = self.a.earlier or self.b.earlier or self.earlier or any(self.reducer.newcomers)
         if self.a.view or self.b.view or self.splits_markers:
             return 18
-        return 18 if has_grown or self.model or self.reducer.kind in ("ancestry", "regression") else 0
+        return 18 if has_grown or self.model or self.reducer.kind in OF_SEVERAL_STEPS else 0
 
     @property
     def systematic(self) -> bool:

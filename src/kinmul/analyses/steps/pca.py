@@ -174,8 +174,8 @@ class Pca(Analysis, frozen=True, tag="pca"):
             first = small.argmin()
             raise NoAnswer(
                 f"component {first + 1} keeps a relative residual of {residuals[first]:.1e}, which is over "
-                f"{MOST_RESIDUAL:g}. Its rounding to float32 counts {ranges[first]:,.0f} times, since the first "
-                "eigenvalue is so much larger; ask for fewer components"
+                f"{MOST_RESIDUAL:g}. Its rounding to float32 counts {ranges[first]:,.0f} times, since the "
+                "first eigenvalue is so much larger; ask for fewer components"
             )
 
     def usual_products(self) -> tuple[int, int]:

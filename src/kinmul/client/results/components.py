@@ -139,7 +139,8 @@ class Components(Scores):
         trains = np.full(self.shape[0], asked.train is None)
         trains[numbers.from_text(asked.train, len(trains)) if asked.train else []] = True
         wanted = Pca.of(asked.pcs or COMPONENTS, trains, asked.max_passes or PASSES)
-        if msgspec.convert(self.provenance["plan"]["reducer"], Pca) != wanted:
+        planned = msgspec.convert(self.provenance["plan"]["reducer"], Pca)
+        if planned != msgspec.structs.replace(wanted, version=planned.version):
             raise Corrupt(
                 f"job {self.outline.job} has other components or training samples than were asked for; "
                 "submit it again, and tell the operator"
