@@ -68,6 +68,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Archiving behind the job](archiving-behind-the-job.md)
 - [The segment's format, and gateways](the-segments-format.md)
 - [Tasks of many tiles](tasks-of-many-tiles.md)
+- [Parity in idle time, and groups that never wait for few](parity-in-idle-time.md)
 - [Every ledger call is one message](one-message-transactions.md)
 - [What a tiny job costs, and what was taken off it](what-a-tiny-job-costs.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
@@ -149,6 +150,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [A stranger's reading](a-strangers-reading.md)
 - [Tests that went with their mechanism](tests-that-went-with-their-mechanism.md)
 - [The third design on a quarter of the target pool](a-quarter-of-the-pool.md)
+- [The number, and a million people, on many machines](the-number-on-many-machines.md)
 - [A machine's workers get neighbouring regions](neighbouring-regions.md)
 - [The third design beside the second, until the answer is read](the-third-design-until-read.md)
 - [A review of segments, and of the tests that changed](review-of-segments-and-changed-tests.md)

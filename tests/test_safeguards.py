@@ -246,7 +246,6 @@ SAFEGUARDS |= {
 LAST_WAVE = "test_last_wave.py -k needs_no_timeout"
 HALF_ALIVE = "test_half_alive.py -k"
 ANY_STALLS = "test_last_wave.py -k no_timeout_has"
-TEXTBOOK = f"{LAST_WAVE} and wide"
 POLICIES = {
     "parity": ("policies/products.py", "self._deal_parity(group)", "pass", "every_parity"),
     "parity comes last": ("policies/products.py", "IDLE_TIME + turn", "URGENT - turn", "no_ordinary_work"),
@@ -276,7 +275,7 @@ POLICIES = {
     ),
     "precautions wait for the end": (
         "policies/covering.py",
-        "min(MOST_STALLS, len(members) - self._plan.needed)",
+        "min(self._most_stalls, len(members) - self._plan.needed)",
         "MOST_STALLS",
         "few_tasks",
     ),
@@ -284,7 +283,7 @@ POLICIES = {
         "job.py",
         "self._lateness.give_up_on_all(state.by_name[name])",
         "pass",
-        "fall_silent",
+        "however_many",
     ),
     "idle workers replace the silent": (
         "job.py",
@@ -298,39 +297,36 @@ POLICIES = {
         "return 1 or (2 ** round(",
         "test_unequal.py",
     ),
-    "two decoders": ("policies/tiles.py", "(2 if self._is_doubled(stripe) else 1)", "1", TEXTBOOK),
     "decoders know of later replies": (
         "policies/tiles.py",
         "answered + self._expected(stripe, tile)",
         "answered",
-        TEXTBOOK,
+        "still_being_made",
     ),
-    "a textbook code's second checker": (
-        "policies/tiles.py",
-        "len(on_time) == 1 and",
-        "False and",
-        TEXTBOOK,
+    "a wide code is covered too": (
+        "policies/covering.py",
+        "IF_WIDER = 20, 2",
+        "IF_WIDER = 20, 0",
+        "stalled_checker",
     ),
     "the replicated baseline": (
         "policies/products.py",
         "copies = 2 if",
         "copies = 1 if",
-        "test_last_wave.py -k without_the_code",
+        "replicated_baseline",
     ),
-    "one checker before the last wave": (
-        "policies/tiles.py",
-        "return stripe.last_wave and not self._plan.systematic",
-        "return True",
-        "done_twice",
+    "spares take ordinary work": (
+        "policies/products.py",
+        "if not is_spare and",
+        "if True or",
+        "nobody_idles",
     ),
-    "spares take ordinary work": ("policies/products.py", "if owes_parity or", "if True or", "nobody_idles"),
     "spares save the last round": (
         "policies/products.py",
         "return helps and",
         "return False and",
         "test_last_wave.py -k next_to_nothing",
     ),
-    "no work behind parity": ("policies/products.py", "if owes_parity or", "if", "slow_to_make"),
     "deep queues": ("job.py", "1 + math.ceil(ahead_s / self._product_s)", "1", "nobody_idles"),
     "spares check": (
         "policies/tiles.py",
@@ -356,7 +352,7 @@ POLICIES = {
         "pass",
         "its_share",
     ),
-    "a laggard loses its queue": ("policies/lateness.py", "state.take_back(waiting)", "pass", "costs_little"),
+    "a laggard loses its queue": ("policies/lateness.py", "state.take_back(waiting)", "pass", "keeps_only"),
     "the slowest sets no pace": ("policies/lateness.py", "if slot != slowest", "", "sets_the_pace"),
     "a laggard can recover": (
         "policies/lateness.py",
@@ -437,7 +433,7 @@ POLICIES = {
         f"{HALF_ALIVE} tasks_raise",
     ),
     "groups share": ("job.py", "self._groups.share()", "pass", "is_behind"),
-    "parity is no backlog": ("state.py", "self.queues[:needed]", "self.queues", "is_behind"),
+    "parity is no backlog": ("state.py", "self.queues[:needed]", "self.queues", "never_dealt"),
     "a lost group's stripes move": ("policies/groups.py", "if not group.present() or", "if", "lost_whole"),
     "groups join": ("job.py", "self._groups.grow(pool)", "pass", "come_free"),
     "only idle workers join": ("policies/groups.py", "each.idle and ", "", "no_group_joins"),
@@ -555,12 +551,6 @@ POLICIES = {
         "test_placement.py",
     ),
     "spares divide the blocks": ("policies/tiles.py", "OTHER_BLOCK = 8", "OTHER_BLOCK = 0", "spares_divide"),
-    "idle members relieve the spares": (
-        "job.py",
-        "RELIEF_AFTER = 4",
-        "RELIEF_AFTER = 4e9",
-        "members_relieve",
-    ),
     "decoders may connect": (
         "policies/lateness.py",
         "guess_s += connecting_s",

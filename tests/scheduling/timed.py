@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from kinmul.planning import costs
-from kinmul.protocol.tasks import IDLE_TIME, Check, Decode, Fault, Multiply, Outcome
+from kinmul.protocol.tasks import IDLE_TIME, Check, Decode, Fault, Multiply, Outcome, passes_a_straggler
 from kinmul.scheduling.events import Outranked, PoolSeen, TaskEnded, TimePassed, WorkerDown, WorkerSilent
 from kinmul.scheduling.job import JobScheduler
 from tests.scheduling.simulator import promise_bounded
@@ -255,6 +255,7 @@ class Timed:
         if self.is_told(worker, outcome):
             on_tiles = {number for number, task in worker.tasks.items() if not isinstance(task, Multiply)}
             at_once = outcome.status != "done" or (on_tiles and on_tiles <= worker.ended.keys())
+            at_once = at_once or passes_a_straggler(self.plan, worker.tasks[outcome.task])
             due = ended_at + (0 if at_once else worker.report_delay_s)
             self.at(max(0, due - self.now), self.report, worker, worker.call)
 

@@ -239,8 +239,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     elif plan.scheme == "replicated":
         parity_s = last_wave * times.product_s
     sketch_s = region_rows(plan) * plan.markers * len(plan.products) * SKETCH / capacity.core_rate
-    checked_twice = 0 if plan.systematic else last_wave / stripes
-    checks_s = tiles_each * (1 + checked_twice) * times.check_s + checkers * sketch_s
+    checks_s = tiles_each * times.check_s + checkers * sketch_s
     products = tiles_each if plan.systematic else stripes * plan.needed
     cpu_s = products * times.product_s + parity_s + checks_s
     crowding = plan.slots * threads / capacity.cores_for(plan.slots)

@@ -99,6 +99,13 @@ class Probe(Message, frozen=True, tag=True):
 Task = Multiply | Decode | Check | Audit
 
 
+def passes_a_straggler(plan: Plan, task: Task | Probe) -> bool:
+    """A grid's parity or decode. The job's owner has the next step to order as soon as it has ended."""
+    if isinstance(task, Multiply):
+        return task.priority >= IDLE_TIME and task.point >= plan.needed
+    return plan.systematic and isinstance(task, Decode)
+
+
 def slots_named(tasks: Iterable[Task | Probe]) -> set[int]:
     """Those of the workers that these tasks fetch from."""
     slots: set[int] = set()

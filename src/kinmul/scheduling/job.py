@@ -47,7 +47,6 @@ LONGEST_REST_S = 32.0  # the rest doubles for as long as it fails while others g
 FATAL_ERRORS, FATAL_AFTER_S = 10, 15.0
 # A worker gathers outcomes for this share of the job's remaining time, so a job costs it a few reports.
 REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
-RELIEF_AFTER = 4  # times as long as a check takes. A spare that keeps up has at most so many in its queue
 LONGEST_BATCH_S = 2.0  # about what a lost task costs
 OWNER_SHARE = 0.1  # of its core, that a long job should leave its owner to need. It has other jobs too
 HURRY_S = 10.0  # a job with more time left can wait to hear whether a silent worker is down
@@ -92,7 +91,7 @@ class JobScheduler:
         self._stalled: dict[Stripe, None] = {}  # they lack a worker, and are tried again as time passes
         timing = costs.timing(plan, live)
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
-        self._check_s, state.all_check = timing.check_s, costs.outruns_spares(plan, timing)
+        state.all_check = costs.outruns_spares(plan, timing)
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
         most = min(largest_batch(plan, typical), typical.threads * max(1, int(longest_s / timing.product_s)))
@@ -257,7 +256,6 @@ class JobScheduler:
         self._links.expire()
         self._links.changed |= self._probing.look(self._links.failing)
         self._groups.share()
-        self._tiles.relieve_checkers(RELIEF_AFTER * self._check_s + self.report_delay_s() + lag_s)
         state.unsettled.update(self._stalled)
         state.underfilled.update((slot, None) for slot in state.slots if slot.queued < slot.threads)
 

@@ -17,9 +17,10 @@ from kinmul.scheduling.policies.tiles import Tiles
 from kinmul.scheduling.state import Group, JobState, Run, RunState, Slot, Stripe
 
 MOST_STALLS = 4  # the spares of the largest grid code
-# A wider code passes N − pq stalled makers all the same, and has two decoders and two checkers. More would
-# each fetch hundreds of replies.
-WIDEST = 20
+# A wider code passes N − pq stalled makers all the same, but only two stalled decoders or checkers. Each
+# further decoder would fetch hundreds of replies.
+WIDEST, MOST_STALLS_IF_WIDER = 20, 2
+SAMPLE = 32  # of the runs, to find the sources that most of them share
 
 _BEGUN = RunState.RUNNING, RunState.LATE
 
@@ -28,6 +29,7 @@ class Covering:
     def __init__(self, state: JobState, products: Products, tiles: Tiles) -> None:
         self._state = state
         self._plan = state.plan
+        self._most_stalls = MOST_STALLS if state.plan.needed <= WIDEST else MOST_STALLS_IF_WIDER
         self._products = products
         self._tiles = tiles
         self._ways: list[Callable[[Group], None]] = [self._decode_and_check]  # the cheaper first
@@ -35,13 +37,13 @@ class Covering:
             self._ways.append(self._multiply)
 
     def cover(self, groups: Iterable[Group]) -> None:
-        for group in groups if self._plan.needed <= WIDEST else ():
+        for group in groups:
             while (few := self._few_that_could_stop(group)) and self._do_without(group, few):
                 pass
 
     def _few_that_could_stop(self, group: Group) -> frozenset[Slot] | None:
         members = group.present()
-        bearable = min(MOST_STALLS, len(members) - self._plan.needed)
+        bearable = min(self._most_stalls, len(members) - self._plan.needed)
         if sum([bool(slot.products) for slot in members]) > bearable:
             return None
         runs = [run for stripe in _under_way(group) for run in _runs(stripe) if run.slot.up]
@@ -54,7 +56,8 @@ class Covering:
         if len(stalled) > most:
             return None
         for at, run in enumerate(runs):
-            if choices := self._could_stop(run, rest := runs[at:], stalled, most - len(stalled)):
+            if choices := self._could_stop(run, runs[at : at + SAMPLE], stalled, most - len(stalled)):
+                rest = runs[at:]
                 return next(filter(None, (self._blocking(rest, stalled | {s}, most) for s in choices)), None)
         return stalled
 

@@ -242,9 +242,6 @@ class Products:
         is_spare = slot in spares
         in_reserve = not is_spare and any(spare.is_prompt(now) for spare in spares)  # it has blocks to fetch
 
-        # Fetching can put a textbook code's parity off for most of a job, and work behind that would be late.
-        owes_parity = any(r.point >= self._plan.needed and not r.in_idle_time for r in slot.products.values())
-
         def near_the_end(queue: deque[Stripe]) -> bool:
             return queue[min(len(queue) - 1, -(-slot.threads // queue[0].size))].last_wave
 
@@ -263,7 +260,7 @@ class Products:
                 or owner.outranked > slot.outranked
             ):
                 return size_of(queue)
-            if owes_parity or (not is_spare and near_the_end(queue)):
+            if not is_spare and near_the_end(queue):
                 return 0
             its_end = (size_of(queue) + owner.queued) / owner.power
             if queue[0].last_wave:
@@ -319,9 +316,11 @@ class Products:
         def rounds(slot: Slot) -> float:
             """What it has in hand counts only at the end. Until then, others make up for the delay."""
             own = math.ceil(stripe.size / slot.threads) * (1 + BLOCK_FETCH * (slot not in warm))
-            at_parity = any(
-                run.in_idle_time for run in slot.products.values()
-            )  # which may be the quicker way
+            # A parity that began with the lost product may be the quicker way by now.
+            parity = [run.issued_at for run in slot.products.values() if run.in_idle_time]
+            at_parity = bool(parity) + any(
+                at <= run.issued_at for at in parity for run in stripe.replies[point]
+            )
             return (own + ending * (slot.queued // slot.threads) + at_parity) / slot.speed
 
         # A textbook code's other replies wait for this one, and may be lost too if that takes long.

@@ -4,7 +4,7 @@ These tasks are handed out together with the products that they follow, and fetc
 exists. So a tile goes from step to step among the workers, and the coordinator hears only of the check.
 
 A tile that has no reply of its own is decoded as soon as pq others are there. Whichever way is first verified
-counts. In a textbook code's last wave, every tile has two decoders and two checkers.
+counts.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -19,7 +19,6 @@ from kinmul.scheduling.verdicts import Verdicts
 
 MOST_AT_ONCE = 4  # decoders of a tile, or checkers of one attempt at it, not counting workers that are down
 OTHER_BLOCK = 8  # tiles more that a spare must have, before the other spare fetches a block in its place
-RELIEF_CHECKS = 4  # that each thread of an idle member takes on at once
 SILENCE_S = 3.0  # after which a task gives up on a worker that it fetches from
 
 
@@ -40,37 +39,6 @@ class Tiles:
                 staffed &= self._add_reviewers(stripe, tile, candidate)
                 self._start_ready(candidate)
         return staffed
-
-    def relieve_checkers(self, waited_s: float) -> None:
-        """Members with nothing left to multiply also check the tiles that have waited so long for a check.
-
-        A spare has more to fetch than the grid, so in a cold job its checks would end long after the
-        products. It works from the front of its queue, and the others from the back.
-        """
-        state = self._state
-        for group in state.groups if self._plan.systematic else ():
-            members = group.present()
-            idle = [each for each in members if each.is_prompt(state.now) and not each.queued]
-            checks = [run for each in members if idle for run in each.tile_tasks.values()]
-            for run in sorted(checks, key=lambda run: (run.stripe.last_wave, -run.task.id)):
-                if isinstance(run.task, Check) and run.since is not None and state.now > run.since + waited_s:
-                    self._relieve(run, run.stripe.tiles[run.task.tile], idle)
-
-    def _relieve(self, check: Run, tile: Tile, idle: list[Slot]) -> None:
-        candidate = next((each for each in tile.candidates if check in each.reviews), None)
-        if not (candidate and tile.point is not None and candidate.maker.available) or candidate.failed_by:
-            return
-        if len(candidate.reviews) > 1:
-            return
-        free = [
-            slot
-            for slot in idle
-            if slot.reviewing < RELIEF_CHECKS * slot.threads
-            and self._block_of(slot.point or 0) == self._block_of(tile.point)
-        ]
-        if slot := self._independent(free, tile, candidate):
-            candidate.reviews.append(self._review(slot, check.stripe, tile, candidate))
-            self._start_ready(candidate)
 
     def discard(self, tile: Tile, candidate: Candidate) -> None:
         """A raw reply outlives this, since other tiles may be decoded from it."""
@@ -126,16 +94,13 @@ class Tiles:
         places = MOST_AT_ONCE + more - sum(run.slot.up for run in decoders)
         if any(run.available for run in makers) or places <= 0:
             return True
-        wanted = (2 if self._is_doubled(stripe) else 1) + more - sum(run.dependable for run in decoders)
+        wanted = 1 + more - sum(run.dependable for run in decoders)
         for _ in range(wanted if answered else 0):
             if (slot := self._decoder(stripe, tile, answered, decoders)) is None:
                 return self._plan.systematic or any(run.dependable for run in decoders)
             replies = answered + self._expected(stripe, tile) if stripe.last_wave else answered
             decoders.append(self._decode(slot, stripe, tile, replies, len(decoders)))
         return True
-
-    def _is_doubled(self, stripe: Stripe) -> bool:
-        return stripe.last_wave and not self._plan.systematic
 
     def _expected(self, stripe: Stripe, tile: Tile) -> list[Run]:
         """Replies that are still being made. A decoder takes them if a worker stalls after it has replied."""
@@ -207,7 +172,7 @@ class Tiles:
         if not (maker.available if isinstance(maker.task, Decode) else maker.dependable):
             return True
         more = stripe.hangs[Audit if candidate.failed_by else Check] * maker.available
-        if not (more or candidate.failed_by) and _is_covered(candidate, 1 + self._is_doubled(stripe)):
+        if not (more or candidate.failed_by) and _is_covered(candidate):
             return True
         while sum(run.slot.up for run in candidate.reviews) < MOST_AT_ONCE + more:
             on_time = [run.slot for run in candidate.reviews if run.dependable]
@@ -217,10 +182,6 @@ class Tiles:
                     return False
             elif len(on_time) <= more and more:
                 if (slot := self._far(stripe, tile, candidate)) is None:
-                    return True
-            elif self._is_doubled(stripe) and len(on_time) == 1 and stripe.group and not candidate.failed_by:
-                near = self._near(stripe, tile, candidate)
-                if (slot := near or self._independent(stripe.group.present(), tile, candidate)) is None:
                     return True
             else:
                 return True
@@ -344,13 +305,12 @@ class Tiles:
                 self._state.start(run, 1 if kept_up else run.stripe.size)
 
 
-def _is_covered(candidate: Candidate, wanted: int) -> bool:
-    """The usual case, told quickly: a dependable maker has enough independent checkers, and none is late."""
+def _is_covered(candidate: Candidate) -> bool:
+    """The usual case, told quickly: a dependable maker has an independent checker that is not late."""
     for run in candidate.reviews:
-        wanted -= (
-            run.state is not RunState.LATE and run.slot.up and candidate.verdicts.is_independent(run.slot)
-        )
-    return wanted <= 0
+        if run.state is not RunState.LATE and run.slot.up and candidate.verdicts.is_independent(run.slot):
+            return True
+    return False
 
 
 def _may_check(tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:

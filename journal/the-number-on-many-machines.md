@@ -1,0 +1,46 @@
+# The number, and a million people, on many machines
+
+## The first run's questions, written before the machines were borrowed
+
+On one machine a paused worker's core goes to the others, blocks are fetched from a shared cache, and the service competes with the work. So it cannot say:
+
+1. What do 5% of impaired workers cost each class, until read, with [the new last wave](parity-in-idle-time.md), with the old one, and uncoded?
+2. Where do the slowest jobs lose their time?
+3. At a quarter of the headline's people, how do uploading, fetching and computing divide the wait?
+
+A quarter of the target pool answers all three.
+
+## The first run
+
+19 machines of eight one-core workers, Ceph on seven two-core nodes, one coordinator, three gateways, one eight-core client, no TLS. The machines were virtual and shared (EPYC, no AMX), a round trip took 2 ms,
+and their tunnels used their own cores. `benchmarks.traffic` played the mix at half the samples. Every answer was right. Each figure is the median and the worst, in seconds until read.
+
+**80 jobs in 26 s,** which we had meant for ordinary traffic. It is five times the load that the target asks of as many cores.
+
+| | small, stored (42 jobs) | medium, after upload (12) | large, after upload (7) |
+| --- | --- | --- | --- |
+| the old last wave, healthy | 0.71, 1.31 | 1.64, 3.09 | 6.8, 18.0 |
+| impaired | 0.71, 2.06 | 1.96, 4.72 | 6.9, 19.2 |
+| the new one, healthy | 0.89, 2.22 | 2.32, 4.00 | 4.6, 15.1 |
+| impaired | 1.04, 2.74 | 2.42, 4.07 | 6.0, 15.5 |
+| uncoded, healthy | 0.98, 2.25 | 1.92, 3.48 | 6.7, 19.1 |
+| impaired | 1.11, 1.98 | 1.72, 3.47 | 7.0, 17.7 |
+
+The new last wave was no better for small jobs; the old one ran later, on warmer caches. **The coordinator's loop hid everything else:** accepting took 0.2 to 1 s, and reports were handled in turns a tenth of a second apart.
+Planning took 27 to 300 ms of it for each job.
+
+**30 jobs in 36 s,** after planning was made cheap, and with silence noticed in 0.15 s. Accepting then took 0.05 s.
+
+| | small, stored (15) | medium (6) | large (5) |
+| --- | --- | --- | --- |
+| healthy | 0.37, 0.87 | 0.90, 1.23 | 1.95, 8.6 |
+| impaired | 0.40, 0.97 | 0.95, 1.59 | 2.06, 9.1 |
+| uncoded, impaired; its first pass, and so with colder caches | 0.68, 1.35 | 1.22, 2.27 | 2.74, 13.3 |
+
+- A job of eight groups sat on six machines, and so fetched through six links.
+- A 12 MB upload beside a large table's archiving took 4 to 8 s.
+
+**250,000 x 175,000, to related pairs on disk: 153 s.** The upload took 76 s at 146 MB/s, and computing 74 s cold and 59 s warm. The products were 40 s of the pool. All 12,435 planted pairs above the threshold were found, and no false one.
+While it fetched, a machine spent about 19 CPU-seconds on each gigabyte.
+
+**PCA of 200,000 x 60,000** took 62 s in 663 steps.
