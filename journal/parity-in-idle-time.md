@@ -46,5 +46,5 @@ It gains 0.03 to 0.04 s in the worst case, and loses as much or more in every he
 
 - **Replacing every late worker by an idle one.** Healthy jobs then lost warm workers. Only silence does that now.
 - **Giving a decoder just pq replies,** so that its check could go out with it. Covering four stalled holders of 16 then took dozens of decoders.
-- **Guessing one source** that could stop all decoders missed the one that they shared. Four are tried.
+- **Guessing one source** that could stop all decoders missed the one that they shared. Four are tried. Unbounded, that search held up a simulated owner for 100 s under a code of 9 of 15; it now remembers its answers, and gives up after 400 sets.
 - **Checking a decoded tile on the worker whose reply it replaces.** It has the blocks, and is the one that has stalled.

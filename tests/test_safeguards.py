@@ -267,12 +267,7 @@ POLICIES = {
         "pass",
         ANY_STALLS,
     ),
-    "a holder may stall": (
-        "policies/covering.py",
-        "most_common(more)) <= surplus",
-        "most_common(0)) <= surplus",
-        ANY_STALLS,
-    ),
+    "a holder may stall": ("blocking.py", "CHIEF_SOURCES = 4", "CHIEF_SOURCES = 0", ANY_STALLS),
     "precautions wait for the end": (
         "policies/covering.py",
         "min(self._most_stalls, len(members) - self._plan.needed)",

@@ -7,11 +7,10 @@ always has a report to make, and no timeout has to run out. While more workers a
 """
 
 import contextlib
-from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain
 
-from kinmul.protocol.tasks import Decode, Multiply
+from kinmul.scheduling.blocking import Reliance, blocking
 from kinmul.scheduling.policies.products import Products
 from kinmul.scheduling.policies.tiles import Tiles
 from kinmul.scheduling.state import Group, JobState, Run, RunState, Slot, Stripe
@@ -20,7 +19,7 @@ MOST_STALLS = 4  # the spares of the largest grid code
 # A wider code passes N − pq stalled makers all the same, but only two stalled decoders or checkers. Each
 # further decoder would fetch hundreds of replies.
 WIDEST, MOST_STALLS_IF_WIDER = 20, 2
-SAMPLE = 32  # of the runs, to find the sources that most of them share
+MOST_PASSES = 12  # for one event. Timeouts take care of what so many do not
 
 _BEGUN = RunState.RUNNING, RunState.LATE
 
@@ -38,39 +37,21 @@ class Covering:
 
     def cover(self, groups: Iterable[Group]) -> None:
         for group in groups:
-            while (few := self._few_that_could_stop(group)) and self._do_without(group, few):
-                pass
+            for _ in range(MOST_PASSES):
+                if not ((few := self._few_that_could_stop(group)) and self._do_without(group, few)):
+                    break
 
-    def _few_that_could_stop(self, group: Group) -> frozenset[Slot] | None:
+    def _few_that_could_stop(self, group: Group) -> list[Slot]:
         members = group.present()
         bearable = min(self._most_stalls, len(members) - self._plan.needed)
         if sum([bool(slot.products) for slot in members]) > bearable:
-            return None
-        runs = [run for stripe in _under_way(group) for run in _runs(stripe) if run.slot.up]
-        makers = frozenset(run.slot for run in runs if isinstance(run.task, Multiply))
-        others = sorted((run for run in runs if run.needs), key=lambda run: isinstance(run.task, Decode))
-        return self._blocking(others, makers, bearable)
-
-    def _blocking(self, runs: Sequence[Run], stalled: frozenset[Slot], most: int) -> frozenset[Slot] | None:
-        """These workers and as many others as would stop all the runs, if that makes no more than `most`."""
-        if len(stalled) > most:
-            return None
-        for at, run in enumerate(runs):
-            if choices := self._could_stop(run, runs[at : at + SAMPLE], stalled, most - len(stalled)):
-                rest = runs[at:]
-                return next(filter(None, (self._blocking(rest, stalled | {s}, most) for s in choices)), None)
-        return stalled
-
-    def _could_stop(self, run: Run, rest: Sequence[Run], stalled: Collection[Slot], more: int) -> list[Slot]:
-        """Its worker, and its chief sources if losing `more` would stop it. Empty if it is stopped."""
-        sources = Counter(each.slot for each in run.needs if each.available and each.slot not in stalled)
-        surplus = sources.total() - (self._plan.needed if isinstance(run.task, Decode) else 1)
-        if run.slot in stalled or surplus < 0:
             return []
-        if sum(count for _, count in sources.most_common(more)) <= surplus:
-            return [run.slot]
-        uses = Counter(slot for other in rest for slot in {each.slot for each in other.needs})
-        return [run.slot, *sorted(sources, key=lambda slot: (-uses[slot], -sources[slot]))[:MOST_STALLS]]
+        runs = (run for stripe in _under_way(group) for run in _runs(stripe) if run.slot.up)
+        return [self._state.slots[at] for at in blocking(frozenset(map(self._reliance, runs)), bearable)]
+
+    def _reliance(self, run: Run) -> Reliance:
+        sources = tuple(sorted(each.slot.index for each in run.needs if each.available))
+        return Reliance(min(len(run.needs), self._plan.needed), run.slot.index, sources)
 
     def _do_without(self, group: Group, slots: Collection[Slot]) -> bool:
         """False if that gives no other worker a task."""
