@@ -63,6 +63,7 @@ class Traffic:
             finally:
                 over.set()
         for name in self._names:
+            self._admin.revoke_user(name)
             self._admin.erase_user(name)
         for cohort in self._stored:
             cohort.delete()

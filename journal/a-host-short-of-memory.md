@@ -17,5 +17,6 @@ The job now ends in 17 s, after 8 kills. Small jobs take 0.25 s in the median, a
 
 After 13 kills in 48 s a worker stayed away for 64 s. Ray passes over a port on which a dead process's connections linger, which they do for a minute. With the node's ports used up, the next process died before it
 had registered, and Ray waits 60 s for that. More ports would move the limit and every firewall's rules. A shorter wait would kill slow starts on a crowded machine. So Ray's sockets in a worker now reset when it dies, and nothing lingers.
+It then came back from each of 30 kills in 117 s, the last time after 4 s.
 
 A killed worker is live again after 2.2 to 4.1 s. Its process takes 2 s to start, and the driver hears from Ray every 2 s. One that is killed in its first second, before it has registered, should still cost Ray's minute.

@@ -38,7 +38,7 @@ From the logs of a frozen primary, in seconds, on a shared machine:
 | --- | --- | --- | --- |
 | until it is deposed | 4.2 | 1.7 | the two signs of life |
 | until a standby has the lock | 2.1 | 0.25 | telling Patroni whom it replaces; it had waited for the frozen node's opinion |
-| the gate | 0.9 | 1.1 at a higher load | not yet with the quicker polls, whose gain was not measured alone. 0.35 s of it are imports |
+| the gate | 0.9 | 1.1, at a higher load | nothing yet. Its polls were then made quicker, which was not measured alone. Imports take 0.35 s |
 | callers | up to 5 s for each call on an old connection, also much later at an idle gateway; and up to 2 s of backing off | 0.4 | calls wait for the successor, and the old connections are cut |
 
 The longest wait until read, in seconds, by `python -m benchmarks.failovers --strike ledger coordinator gateway --seconds 7`: five jobs a second, a fifth with an upload, about 35 jobs for each figure, one run,
@@ -50,6 +50,9 @@ at a load of about 22 on 32 cores. Healthy spells had 0.4 to 0.9.
 | frozen | 0.54 | 0.65 | 4.18 |
 
 No job changed hands in that run. At 15 jobs a second five did, in four faults, and none of them was its fault's slowest.
+
+**On two busy cores.** A whole replicated cluster was confined to two cores beside four spinning processes, and given 100 jobs in 50 s. It was swamped: 15 s later 90 were unfinished.
+Yet no coordinator was called silent, no job changed hands, and no primary was deposed (one run). We did not time a real failover there.
 
 ## What went wrong
 
