@@ -12,6 +12,7 @@ Small jobs beside it took 1.3 s in the median, and not 0.13. Most of that memory
 - *Also tell the planner.* Built, and taken out. Plans suit the smallest worker, so two short hosts of six turned 210 tiles into 49,141, and the job was a quarter done after 45 s.
 
 The job now ends in 17 s, after 8 kills. Small jobs take 0.25 s in the median, and up to 3.5 s while all six workers restart at once (one run).
+In a second run the workers had already shrunk: 27 s, no kill, and small jobs within 0.3 s. Where allocations fail on all six, the job takes 17 s and not 28, but a small one still waited 5.5 s, as it had 4.9.
 
 ## A worker that stayed away
 
