@@ -159,6 +159,7 @@ def test_the_matrix_is_twice_the_kinship_in_both_formats(run, here):
 @pytest.mark.parametrize(("name", "column"), [("a.kin0", 7), ("a.grm.sp", 2)])
 def test_verify_finds_a_wrong_line_and_a_lost_one(here, name, column):
     assert kinmul.verify(name, "a.bed", missing="pairwise").tolerance <= 10 * BOUND
+    assert kinmul.verify(name, "a.bed", missing="pairwise", sample=9).sampled.draws == 9
     lines = Path(name).read_text().splitlines()
     fields = lines[9].split("\t")
     fields[column] = f"{float(fields[column]) + 1e-3:.6g}"

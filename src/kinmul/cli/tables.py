@@ -31,6 +31,9 @@ _FETCHED = typer.Option("--out", "-o", help="The file or prefix to write, as for
 _UNRELATED = typer.Option(help="For kinship: also write a set of samples of which no two are related.")
 _FORMAT = typer.Option(help="For a relationship matrix, as in `kinmul grm`.")
 _ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
+_SAMPLE = typer.Option(
+    metavar="N", help="Check only N random entries, such as 300, and the pairs around them."
+)
 _MIN = typer.Option(
     "--min", help="The least value that belongs in a list or a .grm.sp. By default its provenance says."
 )
@@ -104,6 +107,7 @@ def verify(
         list[str], typer.Argument(metavar="A [B]", help="The genotype files that it was made from.")
     ],
     minimum: Annotated[float | None, _MIN] = None,
+    sample: Annotated[int | None, _SAMPLE] = None,
     onto: Annotated[Path | None, typer.Option(help="For a projection, the prefix of its components.")] = None,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
@@ -123,6 +127,7 @@ def verify(
             b,
             progress=progress,
             min=minimum,
+            sample=sample,
             onto=onto,
             all_chromosomes=all_chromosomes,
             **options.keywords(reading),
@@ -136,6 +141,8 @@ def verify(
         verdict = f"is right: its {verified.pairs:,} pairs were counted again, and none is left out"
     if verified.tolerance is not None:
         verdict = f"is right: every entry was computed again, and agrees within {verified.tolerance:g}"
+    if verified.sampled:
+        verdict = f"has passed a check of a sample: {verified.sampled}"
     confirm(f"{table} {verdict}. {hashes}.", verified, json)
 
 

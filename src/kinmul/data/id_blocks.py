@@ -24,6 +24,7 @@ MOST_BYTES = 512 << 20  # of a cohort's blocks
 LARGEST_TEXT = 256 << 10  # of one block, which is 500 bytes a sample
 LARGEST_BLOCK = 160 << 10
 _SEAL_BYTES = 16
+_SCANNED_FOR_A_LOOKUP = 64  # IDs that are read in the time that one takes to find by the index
 _KEPT_TEXT_BYTES = 64 << 20  # of the blocks that a reader keeps expanded: some two million samples
 _ENTRY = np.dtype([("block", "<u2"), ("fingerprint", "<u2")])
 _LISTS = msgspec.json.Decoder(tuple[list[str], list[str] | None])
@@ -189,7 +190,7 @@ def find(iids: Sequence[str], wanted: Collection[str]) -> list[int]:
     if not wanted:
         return []
     is_wanted = frozenset(wanted).__contains__
-    if not isinstance(iids, IdList) or 2 * len(wanted) > len(iids.blocks.numbers):
+    if not isinstance(iids, IdList) or len(wanted) > len(iids) // _SCANNED_FOR_A_LOOKUP:
         return list(compress(count(), map(is_wanted, iids)))
     iids.blocks.need(numbers := iids.blocks.blocks_with(wanted))
     return [row for n in numbers for row in compress(count(n * ROWS), map(is_wanted, iids.of_block(n)))]

@@ -10,6 +10,7 @@ import numpy as np
 from kinmul.client.transport.transfer import in_parallel
 from kinmul.client.verify import recheck_pc_relate
 from kinmul.client.verify.recheck_pc_relate import Floats
+from kinmul.client.verify.sampling import Numbers, only
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
 
@@ -26,6 +27,11 @@ class Model:
 
         totals = sum(in_parallel(part, list(source.spans())), start=np.zeros((2, 1, 1)))
         self._coefficients = recheck_pc_relate.coefficients(weights, *totals)
+
+    def restrict(self, rows: Numbers) -> Source:
+        """From now on it has only these samples, which it returns."""
+        self._source, self._designs = only(self._source, rows), self._designs[rows]
+        return self._source
 
     def kinships(self, *spans: range) -> tuple[Floats, Floats]:
         """Between two ranges of samples, and the most by which kinmul may differ from each."""

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from kinmul.client.export.grm_notes import method_in
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import ancestry, recheck_grm
+from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
 
@@ -61,7 +62,12 @@ def ids_of(path: Path, samples: int) -> tuple[list[str], list[str]] | None:
 
 
 def compare(
-    path: Path, notes: dict[str, Any], source: Source, asked: float | None, progress: Progress | None
+    path: Path,
+    notes: dict[str, Any],
+    source: Source,
+    asked: float | None,
+    sample: Sample,
+    progress: Progress | None,
 ) -> float:
     """Raises `Corrupt` at the first wrong entry, and otherwise returns the tolerance.
 
@@ -75,10 +81,10 @@ def compare(
     if path.suffix in (".sp", ".mtx") and asked is None:
         raise Refused("bad-input", f"nothing says which entries belong in {path}; give its cutoff as --min")
     try:
-        read, cutoff = _open(path, source.samples), -np.inf if asked is None else asked
+        (read, chosen), cutoff = _open(path, source.samples, sample), -np.inf if asked is None else asked
     except (OSError, EOFError, ValueError, zlib.error) as error:
         raise Corrupt(f"{path} is not a relationship matrix of {source.samples:,} samples: {error}") from None
-    bands = [range(top, min(top + SIDE, source.samples)) for top in range(0, source.samples, SIDE)]
+    bands = [range(top, min(top + SIDE, len(chosen))) for top in range(0, len(chosen), SIDE)]
     blocks, failures = [(rows, each) for at, rows in enumerate(bands) for each in bands[: at + 1]], []
 
     def require(problem: str) -> None:
@@ -89,20 +95,23 @@ def compare(
 
     def check_adjusted(model: ancestry.Model, block: tuple[range, range]) -> float:
         (kinships, bounds), saved = model.kinships(*block), read(*block)
-        require(_problem(saved, 2 * kinships, kinships, block, cutoff, 2 * bounds))
+        require(_problem(saved, 2 * kinships, kinships, [chosen[span] for span in block], cutoff, 2 * bounds))
         return float(np.nan_to_num(np.abs(saved.entries - 2 * kinships))[saved.listed].max(initial=0))
 
     if notes and method_in(notes) == "pc-relate":
         model = ancestry.Model(source, _beside(path, ".pcs"))
+        model.restrict(chosen)
         return ancestry.rounded_up(max(in_parallel(partial(check_adjusted, model), blocks, progress)))
     parts = in_parallel(
         lambda span: recheck_grm.totals(source.packed(*span), source.markers), list(source.spans())
     )
     totals = sum(parts, start=np.zeros((2, source.markers), np.int64))
+    genotypes = only(source, chosen)
 
     def check(scaling: Floats, block: tuple[range, range]) -> None:
-        rows, columns = (source.packed(span.start, span.stop) for span in block)
-        require(_problem(read(*block), *recheck_grm.relationships(rows, columns, scaling), block, cutoff))
+        rows, columns = (genotypes.packed(span.start, span.stop) for span in block)
+        numbers = [chosen[span] for span in block]
+        require(_problem(read(*block), *recheck_grm.relationships(rows, columns, scaling), numbers, cutoff))
 
     for method in [method_in(notes)] if notes else ["gcta", "plink2"]:
         try:
@@ -122,7 +131,7 @@ def _problem(
     saved: _Block,
     entries: Floats,
     markers: Floats,
-    block: tuple[range, range],
+    block: list[Numbers],
     cutoff: float,
     tolerance: float | Floats = TOLERANCE,
 ) -> str:
@@ -150,35 +159,37 @@ def _problem(
     return ""
 
 
-def _open(path: Path, samples: int) -> Reader:
-    return {".sp": _open_sparse, ".mtx": _open_sparse, ".bin": _open_triangles}.get(
-        path.suffix, _open_square
-    )(path, samples)
+def _open(path: Path, samples: int, sample: Sample) -> tuple[Reader, Numbers]:
+    """Also the samples that are to be checked. The reader numbers them by their places among those."""
+    if path.suffix in (".sp", ".mtx"):
+        return _open_sparse(path, samples, sample)
+    chosen = sample.of_square(samples)
+    return (_open_triangles if path.suffix == ".bin" else _open_square)(path, samples, chosen), chosen
 
 
-def _open_triangles(path: Path, samples: int) -> Reader:
+def _open_triangles(path: Path, samples: int, chosen: Numbers) -> Reader:
     paths = [path, *filter(Path.exists, [path.with_suffix(".N.bin")])]
     for each in paths:
         if (size := each.stat().st_size) != (wanted := 2 * samples * (samples + 1)):
             raise ValueError(f"{each.name} has {size:,} bytes instead of {wanted:,}")
 
     def read(rows: range, columns: range) -> _Block:
-        row = np.array(rows)[:, None]
-        places = row * (row + 1) // 2 + np.minimum(row, columns)
+        row = chosen[rows][:, None]
+        places = row * (row + 1) // 2 + np.minimum(row, chosen[columns])
         entries, *markers = (np.memmap(each, "<f4", "r")[places].astype(np.float64) for each in paths)
         return _Block(entries, markers=markers[0] if markers else None)
 
     return read
 
 
-def _open_square(path: Path, samples: int) -> Reader:
+def _open_square(path: Path, samples: int, chosen: Numbers) -> Reader:
     square = np.loadtxt(path, ndmin=2)
     if square.shape != (samples, samples) or not np.array_equal(square, square.T, equal_nan=True):
         raise ValueError(f"it has the shape {square.shape}, or is not symmetric")
-    return lambda rows, columns: _Block(square[rows.start : rows.stop, columns.start : columns.stop])
+    return lambda rows, columns: _Block(square[np.ix_(chosen[rows], chosen[columns])])
 
 
-def _open_sparse(path: Path, samples: int) -> Reader:
+def _open_sparse(path: Path, samples: int, sample: Sample) -> tuple[Reader, Numbers]:
     row, column, value = np.loadtxt(
         path, "i8,i8,f8", "%" if path.suffix == ".mtx" else "#", ndmin=1, unpack=True
     )
@@ -192,6 +203,9 @@ def _open_sparse(path: Path, samples: int) -> Reader:
         np.diff(row * samples + column) <= 0
     ):
         raise ValueError("its entries are not those of the lower triangle, each once and in order")
+    lines = np.rec.fromarrays([row, column, value], formats="i8,i8,f8", names="row,column,value")
+    among, chosen, _ = sample.of_list(lines, (samples, samples), within=True)
+    row, column, value = (among[name].copy() for name in ("row", "column", "value"))
 
     def read(rows: range, columns: range) -> _Block:
         some = np.arange(*np.searchsorted(row, [rows.start, rows.stop]))
@@ -201,4 +215,4 @@ def _open_sparse(path: Path, samples: int) -> Reader:
         entries[at], listed[at] = value[some], True
         return _Block(entries, listed)
 
-    return read
+    return read, chosen

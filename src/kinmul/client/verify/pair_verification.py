@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress
 from kinmul.client.verify import ancestry, recount
+from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
 
@@ -45,6 +46,7 @@ def verify_pairs(
     a: Source,
     b: Source,
     minimum: float | None,
+    sample: Sample,
     progress: Progress | None,
     new_from: Sequence[int] = (0, 0),
 ) -> int:
@@ -62,6 +64,8 @@ def verify_pairs(
         lines["row"], lines["column"] = np.sort([lines["row"], lines["column"]], axis=0)
         if len(own := lines["row"][lines["row"] == lines["column"]]):
             raise _wrong(path, a, b, own[0], own[0], "are one sample")
+    lines, a, b, chosen = _sampled(lines, a, b, sample, within=a is b)
+    new_from = [int(side.searchsorted(first)) for side, first in zip(chosen, new_from, strict=True)]
     for top, left, listed in _by_block(lines, a, b, progress, triangle=a is b):
         old = max(0, new_from[0] - top), max(0, new_from[1] - left)
         if min(old) >= SIDE and not len(listed):
@@ -76,7 +80,7 @@ def verify_pairs(
 
 
 def verify_adjusted(
-    path: Path, a: Source, minimum: float | None, progress: Progress | None
+    path: Path, a: Source, minimum: float | None, sample: Sample, progress: Progress | None
 ) -> tuple[int, float]:
     """For PC-Relate. Returns the number of pairs, and within how much their kinships agree.
 
@@ -85,6 +89,8 @@ def verify_adjusted(
     lines, least, worst = _read(path, a, a, _LINE), -np.inf if minimum is None else minimum, 0.0
     model = ancestry.Model(a, path.with_name(f"{path.name}.pcs"))
     lines["row"], lines["column"] = np.sort([lines["row"], lines["column"]], axis=0)
+    lines, rows, _ = sample.of_list(lines, (a.samples, a.samples), within=True)
+    a = model.restrict(rows)
     for top, left, listed in _by_block(lines, a, a, progress, triangle=True):
         exact, bound = model.kinships(range(top, top + SIDE), range(left, left + SIDE))
         at, times = (listed["row"] - top, listed["column"] - left), np.zeros(exact.shape, int)
@@ -128,13 +134,15 @@ def _adjusted_columns(
     return right | {"DEGREE": (listed["DEGREE"] == either[0]) | (listed["DEGREE"] == either[1])}
 
 
-def verify_entries(path: Path, a: Source, b: Source, minimum: float | None, progress: Progress | None) -> int:
+def verify_entries(
+    path: Path, a: Source, b: Source, minimum: float | None, sample: Sample, progress: Progress | None
+) -> int:
     """Returns the number of entries. The list cannot vouch for its own minimum: it may have been cut."""
     if minimum is None:
         raise Refused(
             "bad-input", f"{path} has no provenance; give the least entry that belongs in it as --min"
         )
-    lines = _read(path, a, b, _ENTRY)
+    lines, a, b, _ = _sampled(_read(path, a, b, _ENTRY), a, b, sample, within=False)
     for top, left, listed in _by_block(lines, a, b, progress, triangle=False):
         exact = recount.products(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
         at, times, wanted = (
@@ -155,6 +163,14 @@ def verify_entries(path: Path, a: Source, b: Source, minimum: float | None, prog
                 words = fault.format(listed=values[row, column], exact=exact[row, column])
                 raise _wrong(path, a, b, top + row, left + column, words)
     return len(lines)
+
+
+def _sampled(
+    lines: NDArray[np.void], a: Source, b: Source, sample: Sample, *, within: bool
+) -> tuple[NDArray[np.void], Source, Source, tuple[Numbers, Numbers]]:
+    lines, rows, columns = sample.of_list(lines, (a.samples, b.samples), within=within)
+    first = only(a, rows)
+    return lines, first, first if within else only(b, columns), (rows, columns)
 
 
 def _by_block(
