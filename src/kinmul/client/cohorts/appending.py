@@ -20,6 +20,7 @@ from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.protocol import label_digests, models
 
+JOINED_IDS_S = 200_000  # a cautious guess. A completion that is asked for again joins them again
 TRIES = 100  # each is lost only to another's append
 
 
@@ -54,9 +55,7 @@ def append(
     with nullcontext(key) if key else remembered_key(source, completion, first) as used:
         for _ in range(TRIES):
             try:
-                grown, is_this_batch, was_there = _send(
-                    service, cohort.id, source, completion, used, progress
-                )
+                grown, is_this_batch, was_there = _send(service, cohort, source, completion, used, progress)
                 if is_this_batch:
                     return grown
                 if key:
@@ -79,7 +78,7 @@ def append(
 
 def _send(
     service: ServiceConnection,
-    cohort_id: str,
+    base: models.CohortInfo,
     batch: Source,
     completion: models.Completion,
     key: str,
@@ -87,11 +86,12 @@ def _send(
 ) -> tuple[models.CohortInfo, bool, bool]:
     """The version that this key has made, whether it has this batch, and whether an earlier run made it."""
     request = validated(
-        models.NewUpload, key=key, samples=batch.samples, markers=batch.markers, append_to=cohort_id
+        models.NewUpload, key=key, samples=batch.samples, markers=batch.markers, append_to=base.id
     )
     upload = service.call(models.Upload, "POST", "/uploads", request)
     seam = service.call(models.Seam, "GET", f"/uploads/{upload.id}/seam", work_s=1)
     uploader = Uploader(service, source := _after(base64.b64decode(seam.packed), batch), request)
+    uploader.further_work_s = base.samples / JOINED_IDS_S
     cohort = upload.cohort or uploader.finish(upload, completion, progress)
     digests = uploader.digests
     if upload.cohort:

@@ -119,6 +119,7 @@ class Uploader:
         self._service, self._source, self._request = service, source, request
         self._spans, self._id_blocks = list(source.spans()), id_blocks
         self.digests = [""] * len(self._spans)
+        self.further_work_s = 0.0  # that the completion may take, besides its chunks
         self._compresses = True  # until a chunk turns out not to be worth it
 
     def run(self, completion: models.Completion, progress: Progress | None) -> models.CohortInfo:
@@ -229,6 +230,7 @@ class Uploader:
         """Sends again what the store has lost meanwhile, or what went with the earlier cohort."""
         path, everything = f"/uploads/{upload.id}/complete", range(upload.chunks)
         work_s = 2 + self._source.samples * chunks.row_bytes(self._source.markers) / CONFIRMED_BYTES_S
+        work_s += self.further_work_s
         deadline = time.monotonic() + self._service.timeout_s + 4 * work_s
         # If all are there and some are wrong, an earlier run may have sent another version of the file.
         suspects = [some for some in (upload.staged, everything) if some]
