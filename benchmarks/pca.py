@@ -101,7 +101,7 @@ def measure(client: Any, people: People, cohort: Any, scheme: str, asked: argpar
     try:
         scores, seconds = (found := job.result(asked.timeout)).scores, time.perf_counter() - began
         report, right = job.report(), is_right(people, found)
-        plan = "{p}/{workers} x{teams}".format(**report["plan"])
+        plan = "{p}/{workers} x{teams}, {q} to a band".format(**report["plan"])
         cpu_s = {name: round(each, 1) for name, each in report["cpu_s"].items()}
         said = {
             "steps": report["steps_done"],

@@ -202,6 +202,8 @@ def test_a_machine_has_at_most_one_point_of_a_group_on_the_target_pool():
         )
         == 4
     )
+    raw = [each for slot, each in enumerate(roles.holders) if slot % 16 < 10]
+    assert all(len({each.machine for each in one}) == 7 for one in zip(raw, *roles.helpers, strict=True))
     assert [row for band in bands(made) for row in band] == list(range(200_000))
 
 

@@ -12,23 +12,24 @@ from kinmul.data import chunks
 from kinmul.data.packing import pack
 from kinmul.errors import Unavailable
 from kinmul.net.http import HttpServer
-from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch
+from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch, Slice
 from kinmul.protocol.tasks import Address
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.rows import Input
 from kinmul.worker.resources.turns import Demand, Gate, Threads
-from kinmul.worker.steps import asking, leading, spreading
+from kinmul.worker.steps import asking, checking, leading, spreading
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply
 from kinmul.worker.steps.shares import ShareMemory
 from tests.steps.local import Pca, populations, run
 from tests.steps.test_asking import facts, plan, pool
 
-CALLS = populations(9000, 500, missing=0.01)
+CALLS = populations(9000, 601, missing=0.01)
 COHORT = replace(facts(*CALLS.shape), missing=int((CALLS == 3).sum()))
-# Two groups of four blocks, and of two spares in two parts each.
-PLAN = replace(plan(COHORT, pool(2)), reducer=Pca(components=2), p=4, workers=8, groups=2)
-CREW = tuple(Address(f"w{n}", f"host{n}", 0) for n in range(16))
+# Two bands of two groups, each of four blocks and of two spares in two parts.
+PLAN = replace(plan(COHORT, pool(2)), reducer=Pca(components=2), p=4, q=2, workers=8, groups=4)
+CREW = tuple(Address(f"w{n}", f"host{n}", 0) for n in range(32))
+HELPERS = tuple(CREW[group + (point + 1) % 4] for group in range(0, 32, 8) for point in range(4))
 
 
 class Chunks:
@@ -80,7 +81,7 @@ class Pool:
 
     async def lead(self, absent=()):
         """What the leader says once it has the answer that one process gives."""
-        asked = Lead("j", 1, PLAN, 0, Crew(CREW), (), 0, absent, helpers_ahead=1)
+        asked = Lead("j", 1, PLAN, 0, Crew(CREW), (), 0, absent, HELPERS)
         own = Address("leader", "own", 0), self.equipment("leader"), self.holders["leader"]
         (leader := leading.Leader(asked, *own, self.memory, self)).hear(asked)
         answer = await leader.answer()
@@ -92,14 +93,14 @@ class Pool:
 def workers(tmp_path, monkeypatch):
     monkeypatch.setattr(leading, "INLINE_BYTES", 1000)
     monkeypatch.setattr(spreading, "PIECE_BYTES", 8000)
+    monkeypatch.setattr(checking, "LEAST_ROWS", 100)
     return Pool(tmp_path)
 
 
-async def test_holders_make_the_sketches_and_pass_thin_matrices_on(workers):
+async def test_holders_make_the_sketches_trade_slices_and_pass_thin_matrices_on(workers):
     assert not (await workers.lead()).accused
-    assert {name for name, kind in workers.granted if kind is MakeSketch} == {
-        f"w{n}" for n in (0, 1, 2, 3, 8, 9, 10, 11)
-    }
+    for wish in (MakeSketch, Slice):
+        assert {name for name, kind in workers.granted if kind is wish} == {each.name for each in HELPERS}
     assert workers.granted["w0", Fetch] > 0
 
 
@@ -111,7 +112,7 @@ async def test_a_step_too_wide_for_one_message_is_multiplied_in_parts(workers, m
 @pytest.mark.parametrize("step", [0, 6])
 async def test_divided_spares_pass_frozen_relays_and_helpers(workers, monkeypatch, step):
     monkeypatch.setattr(asking, "LEAST_PATIENCE_S", 1e6)
-    workers.freeze_at = dict.fromkeys(["w0", "w1", "w8", "w12"], step)
+    workers.freeze_at = dict.fromkeys(["w0", "w1", "w24", "w28"], step)
     said = await workers.lead()
     assert said.decoded >= 2 * (said.steps - step) and not said.accused and not said.repeated
 
@@ -122,7 +123,7 @@ async def test_a_wrong_part_of_a_spare_is_found(workers, monkeypatch):
     assert (await workers.lead(absent=("w2", "w3"))).accused == ("w5",)
 
 
-async def test_a_helper_that_misreads_gets_nobody_else_accused(workers, monkeypatch):
+async def test_a_helper_and_neighbour_that_misreads_gets_nobody_else_accused(workers, monkeypatch):
     monkeypatch.setattr(asking, "LEAST_PATIENCE_S", 1e6)
     workers.drills["w1"].name = "misread"
     assert (await workers.lead(absent=("w4", "w6"))).accused == ("w1",)  # so no spare passes it

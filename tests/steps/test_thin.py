@@ -9,7 +9,7 @@ from kinmul.arithmetic.thin import code, dense, library, wire
 from kinmul.arithmetic.thin.share import Shape
 from kinmul.arithmetic.thin.step import CODINGS, LARGEST
 from kinmul.check import library as check_library
-from kinmul.check.thin import Sketch, SketchPart
+from kinmul.check.thin import Sketch, SketchPart, fresh_seed
 from kinmul.data.packing import pack
 from kinmul.errors import Unavailable
 from kinmul.worker.steps.shares import ShareMemory
@@ -72,9 +72,9 @@ def test_any_replies_of_as_many_points_as_blocks_decode(path, over, blocks, miss
 
 def sketch_of(calls):
     tasks, packed = list(itertools.product(["markers", "samples"], PLANES)), pack(calls)
-    sketch = Sketch(*calls.shape, tasks)
+    sketch = Sketch(*calls.shape, tasks, seed := fresh_seed())
     for rows in (range(30), range(30, len(calls))):
-        part, own = SketchPart(rows, calls.shape[1], tasks, sketch.seed), packed[rows]
+        part, own = SketchPart(rows, calls.shape[1], tasks, seed), packed[rows]
         for task in tasks:
             part.add(task, 0, [own[:7], own[7:20]])
             part.add(task, len(own[:20]), [own[20:]] * (len(own) > 20))

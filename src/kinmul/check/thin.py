@@ -28,6 +28,10 @@ Wide = NDArray[np.int64]  # (2, length): a row for each of the two tests
 Task = tuple[str, str]  # what some products are summed over, and one of their planes
 
 
+def fresh_seed() -> bytes:
+    return secrets.token_bytes(32)
+
+
 class SketchPart:
     """What some consecutive rows add to the `Sketch` that has this seed: `add` them all, and `finish`."""
 
@@ -78,15 +82,11 @@ class SketchPart:
 class Sketch:
     """Of some consecutive samples: `add` parts that cover them all, and then test any number of products."""
 
-    def __init__(self, samples: int, markers: int, tasks: Sequence[Task], seed: bytes | None = None) -> None:
-        self.seed = seed or secrets.token_bytes(32)
-        self._size = samples, markers
-        self._of_samples, self._of_markers = map(_joined, _weights(samples, markers, self.seed))
+    def __init__(self, samples: int, markers: int, tasks: Sequence[Task], seed: bytes) -> None:
+        """The seed must be a `fresh_seed`."""
+        self._of_samples, self._of_markers = map(_joined, _weights(samples, markers, seed))
         lengths = {"markers": markers, "samples": samples}
         self._sketches = {task: np.zeros((2, lengths[task[0]]), np.int64) for task in tasks}
-
-    def empty_twin(self) -> "Sketch":
-        return Sketch(*self._size, list(self._sketches), self.seed)
 
     def equals(self, twin: "Sketch") -> bool:
         return all(map(np.array_equal, self._sketches.values(), twin._sketches.values()))

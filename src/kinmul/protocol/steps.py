@@ -33,9 +33,7 @@ class Lead(Message, frozen=True):
     tiles: tuple[int, ...]
     hold_s: float  # for which the answer may wait for the job's end
     absent: tuple[str, ...] = ()  # those of the crew that are down or quarantined
-    # If not 0, the holder that is so many blocks further on sketches each block for this leader. All of a
-    # group's holders are then on different machines, and each leader has another number.
-    helpers_ahead: int = 0
+    helpers: tuple[Address, ...] = ()  # who sketches the rows of each raw slot for this leader, if anybody
 
 
 class Dismiss(Message, frozen=True):
@@ -79,6 +77,14 @@ class ShareName(Message, frozen=True):
     over: Over
     planes: tuple[Plane, ...]
     part: tuple[int, int] = (0, 1)  # of the block's outputs: which, and of how many
+    is_traded: bool = False  # it may be made of neighbours' slices, which no hash vouches for
+
+
+class Neighbour(Message, frozen=True):
+    """The holder of a raw slot, with the samples that it reads."""
+
+    address: Address
+    rows: tuple[int, int]
 
 
 class Prepare(Message, frozen=True, tag=True):
@@ -87,6 +93,7 @@ class Prepare(Message, frozen=True, tag=True):
     job: str
     rank: float
     shares: tuple[ShareName, ...]
+    neighbours: tuple[Neighbour, ...] = ()  # all of the band's, if a share is traded
 
 
 class Ask(Message, frozen=True, tag=True):
@@ -122,4 +129,14 @@ class MakeSketch(Message, frozen=True, tag=True):
     seed: bytes
 
 
-Wish = Prepare | Ask | Fetch | MakeSketch
+class Slice(Message, frozen=True, tag=True):
+    """Send these spans of bytes of these packed rows: the first span of every row, then the next."""
+
+    job: str
+    rank: float
+    cohort: CohortFacts
+    rows: tuple[int, int]
+    columns: tuple[tuple[int, int], ...]
+
+
+Wish = Prepare | Ask | Fetch | MakeSketch | Slice

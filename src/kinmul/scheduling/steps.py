@@ -4,6 +4,8 @@ Each leader checks every product itself, so its answer is right if its own machi
 answer, a failure, an accusation) must therefore come from leaders on two machines.
 """
 
+import itertools
+import operator
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
@@ -36,6 +38,7 @@ class Roles:
     leaders: list[WorkerView]  # only if the pool can spare whole machines for them
     holders: list[WorkerView]
     reserve: list[WorkerView]
+    helpers: list[list[WorkerView]]  # for the leaders in the first seats: who sketches each raw slot's rows
 
 
 def choose_roles(plan: Plan, workers: Sequence[WorkerView]) -> Roles:
@@ -55,14 +58,30 @@ def choose_roles(plan: Plan, workers: Sequence[WorkerView]) -> Roles:
         unused = free or [each for each in workers if each not in holders[slot - slot % len(workers) :]]
         holders.append(next((each for each in unused if each.machine not in taken), unused[0]))
         free = [each for each in free if each is not holders[-1]]
-    return Roles(leaders, holders, free[0 if leaders else LEADERS :][:RESERVE])
+    free = free[0 if leaders else LEADERS :]
+    raw = [each for slot, each in enumerate(holders) if slot % plan.workers < plan.p]
+    helping = free if 2 * len(free) >= LEADERS * len(raw) else list(dict.fromkeys(free + holders))
+    return Roles(leaders, holders, free[:RESERVE], _helpers(raw, helping))
+
+
+def _helpers(holders: Sequence[WorkerView], workers: Sequence[WorkerView]) -> list[list[WorkerView]]:
+    """No two of a slot's helpers share a machine, or that of its holder, unless there is only one."""
+    machines = {each.machine for each in (*workers, *holders)}
+    place = operator.attrgetter("machine" if len(machines) > 1 else "name")
+    ring, taken = itertools.cycle(workers), [{place(each)} for each in holders]
+    seats: list[list[WorkerView]] = []
+    for _ in range(min(2 * LEADERS, len(set(map(place, workers))) - 1)):
+        seats.append([next(each for each in ring if place(each) not in own) for own in taken])
+        for own, each in zip(taken, seats[-1], strict=True):
+            own.add(place(each))
+    return seats
 
 
 @dataclass
 class Leader:
     worker: WorkerView
     called_at: float
-    seat: int  # from 1. No two leaders have the same at one time
+    seat: int  # no two leaders have the same at one time
     said: Led = field(default_factory=Led)
 
     @property
@@ -112,7 +131,7 @@ class Leaders:
         ):
             rested = self._rests_until.get(worker.name, now) <= now and worker.name not in self.called
             if len(new) < count and rested and self._domain(worker) not in taken:
-                seats = set(range(1, len(self.called) + 2)) - {each.seat for each in self.called.values()}
+                seats = set(range(len(self.called) + 1)) - {each.seat for each in self.called.values()}
                 self.called[worker.name] = Leader(worker, now, min(seats))
                 taken.add(self._domain(worker))
                 new.append(worker.name)

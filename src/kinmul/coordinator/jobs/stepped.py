@@ -48,7 +48,7 @@ class SteppedJob:
         self._recorded: set[str] = set()  # quarantines
         self._news = asyncio.Event()
         self._began = time.monotonic() - claim.running_s  # under its first owner
-        self._are_blocks_apart = False  # each group's are on different machines
+        self._helpers: dict[int, tuple[Address, ...]] = {}  # by the leaders' seats
         self._spans: list[Span] = []  # that are not in the ledger yet
         self._spans_recorded = 0
 
@@ -92,7 +92,7 @@ class SteppedJob:
     def _call(self, count: int) -> None:
         plan, pool = self.claim.plan, self._pool
         # A cohort has the same workers each time, so that their caches are warm and a new owner finds them.
-        usual = [each.name for each in pool.homes.of(plan.a.digest, 2 * (plan.slots + LEADERS + RESERVE))]
+        usual = [each.name for each in pool.homes.of(plan.a.digest, 3 * (plan.slots + LEADERS + RESERVE))]
         views = pool.views(dict.fromkeys([*usual, *pool.sample()]), self.claim.rank)
         workers = crew_order(
             [each for each in views if pool.sessions[each.name].member.protocol >= LEAST_PROTOCOL]
@@ -105,10 +105,8 @@ class SteppedJob:
             parts = (tuple(addresses[each.name] for each in part) for part in (roles.holders, roles.reserve))
             self._crew, workers = Crew(*parts), roles.leaders + workers
             count = max(count, len(roles.leaders))
-            blocks = (roles.holders[first:][: plan.p] for first in range(0, plan.slots, plan.workers))
-            self._are_blocks_apart = all(
-                len(set(map(pool.topology.domain, each))) == plan.p for each in blocks
-            )
+            for seat, helpers in enumerate(roles.helpers):
+                self._helpers[seat] = tuple(addresses[each.name] for each in helpers)
         holding, reserve = ({each.name for each in part} for part in (self._crew.holders, self._crew.reserve))
         workers.sort(key=lambda each: (each.slow, each.name in holding, each.name in reserve))
         for name in self._leaders.call(workers, count, self._is_live, time.monotonic()):
@@ -123,8 +121,10 @@ class SteppedJob:
         ):
             now = Crew(*(tuple(map(self._current, each)) for each in (crew.holders, crew.reserve)))
             absent = tuple({each.name for each in now.holders + now.reserve if not self._is_live(each.name)})
-            ahead = leader.seat if self._are_blocks_apart and leader.seat < claim.plan.p else 0
-            asked = Lead(claim.job_id, claim.epoch, claim.plan, claim.rank, now, tiles, HOLD_S, absent, ahead)
+            helpers = self._helpers.get(leader.seat, ())
+            asked = Lead(
+                claim.job_id, claim.epoch, claim.plan, claim.rank, now, tiles, HOLD_S, absent, helpers
+            )
             try:
                 answer = await self._engine.call(
                     session.member.actor, "lead", msgspec.msgpack.encode(asked), HOLD_S

@@ -52,6 +52,7 @@ class Workers:
     doubted_until: dict[str, float] = field(default_factory=dict)
     standing_in: set[str] = field(default_factory=set)  # those of the reserve
     spans: Spans = field(default_factory=Spans)
+    decoded: int = 0  # products that took a spare's reply
     repeated: int = 0
     trouble: str = ""  # the latest
 

@@ -1,24 +1,25 @@
 """A leader's check of one band: its sketch, decoding each product, and finding whose reply was wrong."""
 
 import asyncio
+import itertools
 import statistics
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from kinmul.arithmetic.thin import code, wire
-from kinmul.arithmetic.thin.share import Shape
 from kinmul.arithmetic.thin.step import Sums, Thin
 from kinmul.check.thin import Sketch
 from kinmul.errors import KinmulError, Unavailable
-from kinmul.planning.plan import Plan
 from kinmul.protocol.steps import MakeSketch, ShareName
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import shares, sketching
 from kinmul.worker.steps.asking import SILENCE_S, SLOWEST_GENOTYPES_S
 from kinmul.worker.steps.links import Reply
+from kinmul.worker.steps.racing import all_of, helped_or_own
 from kinmul.worker.steps.shares import ShareMemory
 from kinmul.worker.tasks.context import Equipment
 
@@ -36,51 +37,40 @@ class WrongSketch(Exception):
 
 
 class Checker:
-    def __init__(
-        self,
-        equipment: Equipment,
-        memory: ShareMemory,
-        effort: Effort,
-        plan: Plan,
-        band: range,
-        tasks: tuple[tuple[str, str], ...],
-    ) -> None:
-        """`tasks` are as for a `Sketch`."""
-        self._equipment, self._memory, self._effort = equipment, memory, effort
-        self._plan, self._band, self._tasks = plan, band, tasks
-        self._sketch = Sketch(len(band), plan.markers, tasks)
+    def __init__(self, equipment: Equipment, memory: ShareMemory, effort: Effort, whole: MakeSketch) -> None:
+        """`whole` would ask for the sketch of all the band."""
+        self._equipment, self._memory, self._effort, self._whole = equipment, memory, effort, whole
+        self._band = range(*whole.rows)
         self._was_helped = False
+        self._suspects: set[tuple[int, tuple[int, int]]] = set()  # the points and parts that have been wrong
         self._blaming = asyncio.Lock()
 
-    async def make_sketch(self, helpers: Sequence[Helper]) -> None:
-        """Before any product is checked. There is a helper for each block, or none."""
-        block = Shape("markers", len(self._band), self._plan.markers, self._plan.p).block
-        self._was_helped = bool(helpers) and block >= LEAST_ROWS and self._plan.markers <= MOST_MARKERS
+    async def make_sketch(self, helpers: Mapping[range, Helper]) -> None:
+        """Before any product is checked. The helpers cover all its rows, unless there are none."""
+        markers, rows_each = self._whole.cohort.markers, len(self._band) // max(1, len(helpers))
+        self._was_helped = bool(helpers) and rows_each >= LEAST_ROWS and markers <= MOST_MARKERS
         if not self._was_helped:
             self._sketch = await self._own_sketch()
             return
-        spans = [range(len(self._band))[top : top + block] for top in range(0, len(self._band), block)]
+        self._sketch = await self._empty_sketch()
         began, took_s, one_at_a_time = time.monotonic(), list[float](), asyncio.Lock()
 
-        def patience_s() -> float:
-            if 2 * len(took_s) < len(spans):
-                return SILENCE_S + len(self._band) * self._plan.markers / SLOWEST_GENOTYPES_S
-            return LATE * statistics.median(took_s) + LATE_S
+        def is_late() -> bool:
+            if 2 * len(took_s) < len(helpers):
+                return time.monotonic() - began > SILENCE_S + len(self._band) * markers / SLOWEST_GENOTYPES_S
+            return time.monotonic() - began > LATE * statistics.median(took_s) + LATE_S
 
-        async def own(rows: range, asking: asyncio.Future[Reply]) -> Reply:
-            while not asking.done() and time.monotonic() < began + patience_s():
-                await asyncio.wait([asking], timeout=LATE_S / 3)
+        async def own(rows: range) -> Reply:
             async with one_at_a_time:
                 return Reply.of(await sketching.part(self._equipment, self._wish(rows), self._effort))
 
-        async def add(rows: range, helper: Helper) -> None:
-            asking = asyncio.ensure_future(helper(self._wish(rows)))
-            reply = await _first_success(asking, asyncio.ensure_future(own(rows, asking)))
-            self._sketch.add(rows, reply.body)
+        async def add(rows: range) -> None:
+            reply = await helped_or_own(helpers[rows](self._wish(rows)), partial(own, rows), is_late)
+            self._sketch.add(range(rows.start - self._band.start, rows.stop - self._band.start), reply.body)
             self._effort.cpu_s += reply.cpu_s
             took_s.append(time.monotonic() - began)
 
-        await shares.all_of(map(add, spans, helpers))
+        await all_of(map(add, helpers))
 
     async def product(self, thin: Thin, replies: Mapping[ShareName, Reply]) -> tuple[Sums, list[ShareName]]:
         """The checked product, and the shares whose replies were wrong.
@@ -96,25 +86,29 @@ class Checker:
                 helped, self._sketch, self._was_helped = self._sketch, own, False
                 if not own.equals(helped):
                     raise WrongSketch
-            for name, reply in replies.items():
+            for name in sorted(replies, key=lambda each: (each.point, each.part) not in self._suspects):
                 parts = await shares.make(self._equipment, self._memory, name, self._effort)
                 own_sums = await shares.multiply(self._equipment, parts, name, thin, self._effort)
-                replies[name] = Reply.of(wire.pack(own_sums))
+                reply, replies[name] = replies[name], Reply.of(wire.pack(own_sums))
                 if replies[name].checksum != reply.checksum:
                     wrong.append(name)
+                    self._suspects.add((name.point, name.part))
                     if (sums := await self._checked(thin, replies)) is not None:
                         return sums, wrong
         raise KinmulError(f"{self._equipment.name} finds that even its own product fails the check")
 
     def _wish(self, rows: range) -> MakeSketch:
-        """For these rows of the band. The leader fills in the job."""
-        start, rank = self._band.start, self._effort.rank
-        ends = start + rows.start, start + rows.stop
-        return MakeSketch("", rank, self._plan.a, start, ends, self._tasks, self._sketch.seed)
+        return replace(self._whole, rows=(rows.start, rows.stop))
+
+    async def _empty_sketch(self) -> Sketch:
+        empty = partial(
+            Sketch, len(self._band), self._whole.cohort.markers, self._whole.tasks, self._whole.seed
+        )
+        return await self._equipment.tile_threads.run(Effort(self._effort.rank), empty)
 
     async def _own_sketch(self) -> Sketch:
-        rows, sketch = range(len(self._band)), self._sketch.empty_twin()
-        sketch.add(rows, await sketching.part(self._equipment, self._wish(rows), self._effort))
+        sketch = await self._empty_sketch()
+        sketch.add(range(len(self._band)), await sketching.part(self._equipment, self._whole, self._effort))
         return sketch
 
     async def _checked(self, thin: Thin, replies: Mapping[ShareName, Reply]) -> Sums | None:
@@ -135,28 +129,27 @@ class Checker:
         return sums if self._sketch.passes(share.over, share.planes, thin, sums) else None
 
 
-async def _first_success(helped: asyncio.Future[Reply], own: asyncio.Future[Reply]) -> Reply:
-    try:
-        await asyncio.wait([helped, own], return_when=asyncio.FIRST_COMPLETED)
-        return helped.result() if helped.done() and not helped.exception() else await own
-    finally:
-        helped.cancel()
-        own.cancel()
-
-
 def _decoded(columns: int, replies: Mapping[ShareName, Reply]) -> Sums:
+    """Each group's replies lie together, by point and part."""
     share = next(iter(replies))
     shape, planes = shares.shape_of(share), 1 if share.over == "markers" else len(share.planes)
     sums = np.empty((planes, columns, shape.outputs), np.int64)
-    blocks = [sums[:, :, point * shape.block :][:, :, : shape.block] for point in range(share.blocks)]
-    if all(name.point < share.blocks for name in replies):
-        for name, reply in replies.items():
-            wire.unpack(reply.body, shape.block, blocks[name.point])
-        return sums
-    points = {name.point: np.empty((planes, columns, shape.block), np.int64) for name in replies}
-    for name, reply in replies.items():
-        own = shares.outputs_of(name)
-        wire.unpack(reply.body, len(own), points[name.point][:, :, own.start : own.stop])
-    for block, decoded in zip(blocks, code.decode(share.blocks, points), strict=True):
-        block[:] = decoded[:, :, : block.shape[2]]
+    by_point = [list(parts) for _, parts in itertools.groupby(replies, key=lambda name: name.point)]
+    for first in range(0, len(by_point), share.blocks):
+        group = by_point[first : first + share.blocks]
+        own = range(shares.outputs_of(group[0][0]).start, shares.outputs_of(group[0][-1]).stop)
+        blocks = [
+            sums[:, :, point * shape.block :][:, :, own.start : own.stop] for point in range(len(group))
+        ]
+        if group[-1][0].point < share.blocks:
+            for [name], block in zip(group, blocks, strict=True):
+                wire.unpack(replies[name].body, len(own), block)
+            continue
+        points = {parts[0].point: np.empty((planes, columns, len(own)), np.int64) for parts in group}
+        for name in itertools.chain(*group):
+            part = shares.outputs_of(name)
+            place = points[name.point][:, :, part.start - own.start : part.stop - own.start]
+            wire.unpack(replies[name].body, len(part), place)
+        for block, decoded in zip(blocks, code.decode(share.blocks, points), strict=True):
+            block[:] = decoded[:, :, : block.shape[2]]
     return sums

@@ -15,10 +15,10 @@ from msgspec.structs import replace
 from kinmul.arithmetic.thin import wire
 from kinmul.arithmetic.thin.share import Share
 from kinmul.errors import Unavailable
-from kinmul.protocol.steps import Ask, Fetch, MakeSketch, Prepare, ShareName, Wish
+from kinmul.protocol.steps import Ask, Fetch, MakeSketch, Prepare, ShareName, Slice, Wish
 from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.steps import shares, sketching
+from kinmul.worker.steps import reading, shares, sketching
 from kinmul.worker.steps.links import Links, Reply
 from kinmul.worker.steps.shares import ShareMemory
 from kinmul.worker.steps.spreading import Pieces
@@ -37,7 +37,7 @@ class Holder:
 
     def __init__(self, equipment: Equipment, memory: ShareMemory, links: Links) -> None:
         self.used_at, self.users, self.pieces = time.monotonic(), 0, Pieces(links)
-        self._equipment, self._memory = equipment, memory
+        self._equipment, self._memory, self._links = equipment, memory, links
         self._shares: dict[ShareName, asyncio.Task[list[Share]]] = {}
         self._computing: dict[Product, asyncio.Task[Reply]] = {}
         self._replies: Recent[Product, Reply] = Recent(KEPT_BYTES)
@@ -60,9 +60,12 @@ class Holder:
                     await self._equipment.drill.wait_while_held_at(wish.step)
                     return await self._multiply(wish)
                 case Prepare():
-                    for making in [self._prepare(name, wish.rank) for name in wish.shares]:
+                    market = reading.Market(wish.job, self._equipment, self._links, wish.neighbours)
+                    for making in [self._prepare(name, wish.rank, market) for name in wish.shares]:
                         await _outcome(making)
                     return Reply.of(b"")
+                case Slice():
+                    return Reply.of(await _outcome(self._start(reading.cut(self._equipment, wish))))
                 case MakeSketch():
                     effort = Effort(wish.rank)
                     part = await _outcome(self._start(sketching.part(self._equipment, wish, effort)))
@@ -70,13 +73,18 @@ class Holder:
         finally:
             self.used_at, self.users = time.monotonic(), self.users - 1
 
-    def _prepare(self, name: ShareName, rank: float) -> asyncio.Task[list[Share]]:
+    def _prepare(
+        self, name: ShareName, rank: float, market: reading.Market | None = None
+    ) -> asyncio.Task[list[Share]]:
         """Begins to make a share, unless it is here."""
         if name.point < name.blocks:  # a raw block serves every plane
             name = replace(name, planes=("dosage", "missing")[: 1 + bool(name.cohort.missing)])
         made = self._shares.get(name)
         if made is None or (made.done() and (made.cancelled() or made.exception())):
-            self._shares[name] = self._start(shares.make(self._equipment, self._memory, name, Effort(rank)))
+            market = market if name.is_traded else None
+            self._shares[name] = self._start(
+                shares.make(self._equipment, self._memory, name, Effort(rank), market)
+            )
         return self._shares[name]
 
     async def _multiply(self, ask: Ask) -> Reply:

@@ -9,7 +9,6 @@ from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
-from msgspec.structs import replace
 
 from kinmul.analyses import storage
 from kinmul.analyses.steps.interface import (
@@ -27,18 +26,21 @@ from kinmul.analyses.steps.interface import (
 from kinmul.arithmetic.thin import wire
 from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.arithmetic.thin.step import Over, Step, Sums, Thin
+from kinmul.check.thin import fresh_seed
 from kinmul.data.chunks import chunk_rows, digest, row_bytes
 from kinmul.errors import Unavailable
-from kinmul.planning.steps import bands, group_slots
-from kinmul.protocol.steps import Ask, Lead, Led, MakeSketch, Prepare, ShareName
+from kinmul.planning.steps import bands
+from kinmul.protocol.steps import Ask, Lead, Led, MakeSketch
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.steps.asking import Group, Workers
-from kinmul.worker.steps.checking import Checker, Helper, WrongSketch
+from kinmul.worker.steps.asking import Workers
+from kinmul.worker.steps.band import Band
+from kinmul.worker.steps.checking import Checker, WrongSketch
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply
-from kinmul.worker.steps.shares import ShareMemory, all_of, on_cores
+from kinmul.worker.steps.racing import all_of
+from kinmul.worker.steps.shares import ShareMemory, on_cores
 from kinmul.worker.steps.sketching import CHUNKS_AT_ONCE
 from kinmul.worker.steps.spreading import FAN_OUT, Tree, pieces_of
 from kinmul.worker.tasks.context import Equipment
@@ -68,21 +70,16 @@ class Leader:
     ) -> None:
         assert isinstance(asked.plan.reducer, Analysis)
         self._job, self._plan, self._analysis = asked.job, asked.plan, asked.plan.reducer
-        self._equipment, self._pieces, self._links = equipment, holder.pieces, links
-        self._workers, self._helpers_ahead = Workers(own, asked.crew), asked.helpers_ahead
+        self._equipment, self._pieces, self._workers = equipment, holder.pieces, Workers(own, asked.crew)
         self._rank, self._memory = asked.rank, memory
         self._efforts = {kind: Effort(asked.rank) for kind in ("multiply", "check", "lead")}
         kinds: tuple[Over, ...] = "markers", "samples"
         self._planes = {
             over: self._analysis.planes(over, has_missing=asked.plan.a.missing > 0) for over in kinds
         }
-        self._bands = bands(asked.plan)
-        self._groups = [
-            Group(self._workers, nth * asked.plan.workers, self._prepares(band), links.call)
-            for nth, band in enumerate(self._bands)
-        ]
-        self._checkers: list[asyncio.Task[Checker]] = []  # of each band, once it has its sketch
-        self._begun = self._steps = self._decoded = 0
+        numbers = range(len(bands(asked.plan)))
+        self._bands = [Band(asked, nth, self._planes, self._workers, links.call) for nth in numbers]
+        self._begun = self._steps = 0
         self._stepped_at = time.monotonic()
 
     def hear(self, asked: Lead) -> None:
@@ -95,7 +92,7 @@ class Leader:
         stuck = time.monotonic() - self._stepped_at > STUCK_S
         return Led(
             steps=self._steps,
-            decoded=self._decoded,
+            decoded=self._workers.decoded,
             repeated=self._workers.repeated,
             cpu_s={kind: effort.cpu_s for kind, effort in self._efforts.items()},
             accused=tuple(sorted(self._workers.accused - {self._workers.own.name})),
@@ -105,16 +102,16 @@ class Leader:
 
     async def answer(self) -> Answer:
         """Raises `NoAnswer` if the analysis has none."""
-        readying = [asyncio.create_task(group.keep_ready()) for group in self._groups]
-        self._checkers = [asyncio.create_task(self._checker(nth)) for nth in range(len(self._bands))]
+        tasks = [task for band in self._bands for task in band.start(self._checker(band.rows))]
         try:
             while True:
                 with contextlib.suppress(WrongSketch):  # at most once for each band
                     return await self._analyse()
         finally:
-            for group in self._groups:
-                group.drop()
-            await _end([*readying, *self._checkers])
+            for band in self._bands:
+                for group in band.groups:
+                    group.drop()
+            await _end(tasks)
 
     async def store(self, answer: Answer, epoch: int, tiles: Sequence[int]) -> tuple[VerifiedTile, ...]:
         """Syncs each of these tiles as a segment of its own."""
@@ -131,39 +128,11 @@ class Leader:
             segments.append(segment)
         return tuple(segments)
 
-    def _prepares(self, band: range) -> list[Prepare]:
-        """For each slot of its group. A spare's third plane is not worth making unless a step needs it."""
-        plan, ends = self._plan, (band.start, band.stop)
-        usual = [
-            ShareName(plan.a, ends, plan.p, 0, over, each[:2]) for over, each in self._planes.items() if each
-        ]
-        return [
-            Prepare(self._job, self._rank, tuple(replace(each, point=point, part=part) for each in usual))
-            for point, part in group_slots(plan)
-        ]
-
-    async def _checker(self, nth: int) -> Checker:
-        plan, workers, began = self._plan, self._workers, time.monotonic()
-
-        async def ask(name: str, wish: MakeSketch) -> Reply:
-            if not workers.is_usable(name):
-                raise Unavailable(f"{name} is down")
-            return await self._links.call(workers.addresses[name], replace(wish, job=self._job))
-
-        helpers = deque[Helper](
-            partial(ask, each.name) for each in workers.crew.holders[nth * plan.workers :][: plan.p]
-        )
-        helpers.rotate(-self._helpers_ahead)
+    def _checker(self, band: range) -> Checker:
         tasks = tuple((over, plane) for over, planes in self._planes.items() for plane in planes)
-        checker = await self._aside(
-            "check",
-            partial(
-                Checker, self._equipment, self._memory, self._efforts["check"], plan, self._bands[nth], tasks
-            ),
-        )
-        await checker.make_sketch(helpers if self._helpers_ahead else ())
-        workers.spans.add(workers.own.name, "sketch", 0, began)
-        return checker
+        rows = band.start, band.stop
+        whole = MakeSketch(self._job, self._rank, self._plan.a, band.start, rows, tasks, fresh_seed())
+        return Checker(self._equipment, self._memory, self._efforts["check"], whole)
 
     async def _analyse(self) -> Answer:
         cohort, self._begun, self._steps = self._plan.a, 0, 0
@@ -186,11 +155,8 @@ class Leader:
                     begun.append(await self._begin(order.step))
                 else:
                     sums = await (begun.popleft() if isinstance(order, Collect) else await self._begin(order))
-                    self._steps, self._stepped_at, self._workers.trouble = (
-                        self._steps + 1,
-                        time.monotonic(),
-                        "",
-                    )
+                    self._steps, self._stepped_at = self._steps + 1, time.monotonic()
+                    self._workers.trouble = ""
         finally:
             await _end(begun)
 
@@ -238,34 +204,24 @@ class Leader:
         own, count = self._workers.own, len(self._bands)
         if step.over == "markers":
             return [_Thin(step.thin, pieces_of(wire.pack(step.thin)), Tree(own))] * count
-        parts = (step.thin[:, :, band.start : band.stop] for band in self._bands)
+        parts = (step.thin[:, :, band.rows.start : band.rows.stop] for band in self._bands)
         return [_Thin(each, pieces_of(wire.pack(each)), Tree(own, -(-FAN_OUT // count))) for each in parts]
 
     async def _multiply(self, step: Step, number: int, thins: list[_Thin]) -> Sums:
-        found = await all_of(self._multiply_band(step, number, nth, thin) for nth, thin in enumerate(thins))
+        found = await all_of(map(partial(self._multiply_band, step, number), self._bands, thins))
         parts, began = zip(*found, strict=True)
         join = partial(np.concatenate, parts, 2) if step.over == "markers" else partial(_total, parts)
         sums: Sums = await self._aside("lead", join) if len(parts) > 1 else parts[0]
         self._workers.spans.add(self._workers.own.name, "check", number, max(began))
         return sums
 
-    async def _multiply_band(self, step: Step, number: int, nth: int, thin: _Thin) -> tuple[Sums, float]:
-        """Also says when its check began."""
-        plan, band, workers = self._plan, self._bands[nth], self._workers
-        share = ShareName(plan.a, (band.start, band.stop), plan.p, 0, step.over, step.planes)
+    async def _multiply_band(self, step: Step, number: int, band: Band, thin: _Thin) -> tuple[Sums, float]:
+        share, columns = band.share(step.over, step.planes), thin.numbers.shape[1]
         inline = bytes(thin.pieces[0].body) if len(thin.pieces[0].body) <= INLINE_BYTES else None
         names = tuple(each.checksum for each in thin.pieces)
-        ask = Ask(
-            self._job, self._rank, workers.own, number, share, thin.numbers.shape[1], names, thin=inline
-        )
+        ask = Ask(self._job, self._rank, self._workers.own, number, share, columns, names, thin=inline)
         with self._pieces.offering(thin.pieces):
-            first = await self._groups[nth].first_replies(ask, thin.tree)
-        checker, began = await asyncio.shield(self._checkers[nth]), time.monotonic()
-        self._decoded += any(name.point >= plan.p for name in first)
-        self._efforts["multiply"].cpu_s += sum(reply.cpu_s for _, reply in first.values())
-        sums, wrong = await checker.product(thin.numbers, {name: reply for name, (_, reply) in first.items()})
-        workers.accused.update(first[name][0] for name in wrong)
-        return sums, began
+            return await band.multiply(ask, thin.numbers, thin.tree, self._efforts["multiply"])
 
     async def _aside(self, kind: str, work: Callable[[], T]) -> T:
         effort = Effort(self._rank)

@@ -1,32 +1,31 @@
 """Making a share from the cohort's chunks, and multiplying it on all of this worker's cores."""
 
 import asyncio
-import itertools
 import mmap
 import os
+import random
 import tempfile
 import threading
 import weakref
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.thin import code
-from kinmul.arithmetic.thin.share import PANEL, Shape, Share
+from kinmul.arithmetic.thin.share import PANEL, Packed, Shape, Share
 from kinmul.arithmetic.thin.step import Plane, Sums, Thin
 from kinmul.data.chunks import row_bytes
 from kinmul.errors import Unavailable
 from kinmul.protocol.steps import ShareName
 from kinmul.worker.resources.turns import Effort
+from kinmul.worker.steps import reading
+from kinmul.worker.steps.racing import all_of
 from kinmul.worker.tasks.context import Equipment
 
-T = TypeVar("T")
-
-BATCH_BYTES = 24 << 20  # of packed rows
+BATCH_BYTES, BATCHES_AT_ONCE = 20 << 20, 4  # of packed rows. Some are placed while the others come
 LINE = 64  # of the cache. The kernel is slower on a share that does not begin at one
 THREAD_ENTRIES = 1 << 22  # the fewest that are worth a thread of their own
 
@@ -63,41 +62,58 @@ def outputs_of(name: ShareName) -> range:
     return shape_of(name).part(*name.part)
 
 
-async def make(equipment: Equipment, memory: ShareMemory, name: ShareName, effort: Effort) -> list[Share]:
-    """A part for each thread."""
+def rows_of(name: ShareName) -> list[range]:
+    """The samples of a share over markers: a span for each block that it has, which may be empty."""
+    return [range(*name.band)[each.start : each.stop] for each in _places_of(name)]
+
+
+def _places_of(name: ShareName) -> list[range]:
+    """Among all of the band's outputs."""
+    own, block = outputs_of(name), shape_of(name).block
+    return [range(n * block + own.start, n * block + own.stop) for n in code.weights(name.blocks, name.point)]
+
+
+async def make(
+    equipment: Equipment,
+    memory: ShareMemory,
+    name: ShareName,
+    effort: Effort,
+    market: reading.Market | None = None,
+) -> list[Share]:
+    """A part for each thread. Without a market it reads whole chunks."""
     cohort, shape, weights = name.cohort, shape_of(name), code.weights(name.blocks, name.point)
-    own = outputs_of(name)
-    threads = min(equipment.budget.threads, 1 + len(own) * shape.terms // THREAD_ENTRIES)
-    missing_share = cohort.missing / cohort.samples / cohort.markers
+    threads = min(equipment.budget.threads, 1 + len(outputs_of(name)) * shape.terms // THREAD_ENTRIES)
+    missing_share, width = cohort.missing / cohort.samples / cohort.markers, row_bytes(cohort.markers)
     parts = [
         Share(shape, weights, outputs, name.planes, missing_share, memory.allocate)
-        for outputs in shape.parts(threads, own)
+        for outputs in shape.parts(threads, outputs_of(name))
     ]
-    spans = [band := range(*name.band)]
-    if name.over == "markers":
-        spans = [rows for block in weights if (rows := band[block * shape.block :][own.start : own.stop])]
-    inputs, height = equipment.inputs, max(1, BATCH_BYTES // row_bytes(cohort.markers) // PANEL) * PANEL
-    source = await inputs.open(cohort)
+    spans = rows_of(name) if name.over == "markers" else [range(*name.band)]
+    if market:  # in an order of its own, or all would be at one neighbour at once
+        spans = [range(*each.rows) for each in random.sample(market.neighbours, len(market.neighbours))]
+    height, placing = max(1, BATCH_BYTES // width // PANEL) * PANEL, asyncio.Lock()
+    batches = (rows[top : top + height] for rows in spans for top in range(0, len(rows), height))
 
-    async def fill(some: Sequence[Share], span: range) -> None:
-        loaded = await inputs.load(source, source.chunks_of([span]), effort)
-        pieces = [each for each in source.rows([span], loaded) if not isinstance(each, int)]
-        if any(len(each) % PANEL for each in pieces[:-1]):
-            pieces = [np.concatenate(pieces)]
+    async def fetch(rows: range) -> list[Packed]:
+        if market:
+            columns = [range(width)[each.start // 4 : each.stop // 4] for each in _places_of(name)]
+            return await market.read(cohort, rows, columns, effort)
+        pieces = await reading.read(equipment, cohort, rows, effort)
+        return [np.concatenate(pieces)] if any(len(each) % PANEL for each in pieces[:-1]) else pieces
 
-        def add(part: Share) -> None:
-            first = span.start - name.band[0]
-            for piece in pieces:
-                part.add(first, piece)
-                first += len(piece)
+    def add(part: Share, first: int, pieces: list[Packed]) -> None:
+        for piece in pieces:
+            part.add(first, piece)
+            first += len(piece)
 
-        await on_cores(equipment, [partial(add, part) for part in some], effort)
+    async def fill() -> None:
+        for rows in batches:
+            pieces, first = await fetch(rows), rows.start - name.band[0]
+            async with placing:
+                await on_cores(equipment, [partial(add, part, first, pieces) for part in parts], effort)
 
     with equipment.demand.working(effort.rank):
-        # Each batch is placed while the next ones come, and is then still in memory.
-        batches = [rows[top : top + height] for rows in spans for top in range(0, len(rows), height)]
-        for now, then in itertools.pairwise([range(0), *batches, range(0)]):
-            await all_of([inputs.prefetch(source, source.chunks_of([then]), effort), fill(parts, now)])
+        await all_of(fill() for _ in range(BATCHES_AT_ONCE if market else 2))
         await on_cores(equipment, [part.finish for part in parts], effort)
     return parts
 
@@ -126,13 +142,3 @@ async def on_cores(equipment: Equipment, works: Sequence[Callable[[], object]], 
         effort.cpu_s += own.cpu_s
 
     await asyncio.gather(*map(run, works))
-
-
-async def all_of(works: Iterable[Awaitable[T]]) -> list[T]:
-    """Like `asyncio.gather`, but if one fails the others are cancelled."""
-    tasks = list(map(asyncio.ensure_future, works))
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
