@@ -38,6 +38,13 @@ A prefix on loan keeps its ragged edge too. Those pairs are all in the later tab
 
 Only the user's own results are searched, by the hashes of their inputs, as for whole tables.
 
+## Filtered cohorts
+
+Kinship leaves out X, so a real job is seldom on the grown cohort itself, but on a view of it, which has no versions. Its earlier selves are the user's views of the parent's earlier versions. One counts if the new view's index
+begins with its full chunks, and only tiles inside those chunks are adopted. So equal genotypes are proved by digests, and no filter need be understood. A filter by frequency usually chooses other markers after a batch, and then nothing is adopted.
+
+The new view must also have the samples of the old last chunk. Otherwise the ragged edge on loan would keep the pairs of somebody who has withdrawn.
+
 ## Only the new pairs
 
 `--new` uses the same path: its tiles without a newcomer are entered as empty, and the reducer drops the old pairs of the others. It needs no earlier result, and its tile shape is chosen for the strip that is left.

@@ -94,6 +94,22 @@ def test_tables_and_their_large_entries_grow_on_either_side(client, calls):
         assert above.result().read().tolist() == table.result().above(1900).tolist() == large != []
 
 
+def test_the_same_filters_on_a_later_version_adopt_unless_somebody_has_left(client, tmp_path):
+    data = study(5000, 2100).relabel(2099, chromosome="X")
+    client.upload(write(data.take(slice(4800)), tmp_path / "old.bed"), "york")
+
+    def pairs(*removed, **options):
+        return kinmul.kinship("york", min=0.07, remove=removed, client=client, **options)
+
+    pairs("s3")
+    client.append("york", write(data.take(slice(4800, None)), tmp_path / "new.bed"))
+    grown = pairs("s3", "s4900")
+    assert "earlier" in grown.provenance["plan"]
+    assert np.array_equal(grown.read(), pairs("s3", "s4900", reuse=False).read()) and len(grown.read())
+    for left in ("s3000", "s4799"):
+        assert "earlier" not in pairs("s3", left).provenance["plan"]
+
+
 def test_nothing_is_adopted_from_another_user_or_for_a_standardised_matrix(cluster, client, calls):
     client.upload(calls[:3000], "york", shared=True)
     client.submit("york").result(), kinmul.grm("york", client, sparse=0.3)

@@ -147,6 +147,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     batch = await ledger.cohorts.begin(BUSIEST, "batch", 1, 1, 1, base=base.id)
     grown = msgspec.structs.replace(base, id=batch.id, samples=9, earlier=((base.id, base.samples),))
     await ledger.cohorts.append(BUSIEST, base.id, grown, cohorts.PackedLabels({}, b"", b""), "")
+    await ledger.cohorts.filtered_earlier(BUSIEST, grown.id)
     await ledger.jobs.first_stored(BUSIEST, ["c", *await ledger.cohorts.digests([base.id])])
     await ledger.cohorts.delete(BUSIEST, grown.id, all_versions=True)
     upload = await ledger.cohorts.begin(BUSIEST, "key", 1, 1, 1)

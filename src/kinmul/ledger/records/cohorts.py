@@ -277,6 +277,16 @@ ORDER BY found.user = %(user)s DESC, created_at
 """
 
 
+_FILTERED_EARLIER = """
+SELECT old.facts, later.samples = whole.samples AS has_all
+FROM cohorts later JOIN cohorts whole ON whole.id = later.parent,
+    json_array_elements(whole.facts -> 'earlier') AS version, LATERAL (
+        SELECT * FROM cohorts WHERE parent = version ->> 0 AND state IN ('staging', 'ready') OFFSET 0) AS old
+WHERE later.id = %(id)s AND old.state = 'ready' AND old.user_name = %(user)s
+    AND old.markers = later.markers AND old.samples < later.samples
+ORDER BY old.samples DESC LIMIT 3
+"""
+
 _DUE = """
 UPDATE cohorts SET checked_at = now() WHERE id = ANY (ARRAY(
     SELECT id FROM cohorts
@@ -406,6 +416,14 @@ class Cohorts:
         return {
             row["id"]: row["digest"] for row in await self._database.run(sql, {"ids": ids}, confirm=False)
         }
+
+    async def filtered_earlier(self, user: str, cohort_id: str) -> list[tuple[CohortFacts, bool]]:
+        """What this derived cohort may continue: the user's last few from earlier versions of its parent.
+
+        With each comes whether this one has all of its parent's samples.
+        """
+        rows = await self._database.run(_FILTERED_EARLIER, {"user": user, "id": cohort_id}, confirm=False)
+        return [(msgspec.convert(row["facts"], CohortFacts), row["has_all"]) for row in rows]
 
     async def _complete(
         self, sql: str, user: str, facts: CohortFacts, labels: PackedLabels, values: dict[str, Any]
