@@ -137,6 +137,7 @@ def test_deletes_that_are_held_until_the_same_data_has_come_back_remove_none_of_
         assert reused["reused"]
         repaired, twin = (archived(client.submit(b, a, reuse=False)) for _ in range(2))
         source.delete()
+        asyncio.run(Store(s3.config).put(keys.staged(derived.id, 0), b"as earlier versions left it"))
         site.delete(a, copy, derived, keyed, twin)
 
         a, copy = client.cohort(upload_with_key(api, A, "a")), client.upload(B)

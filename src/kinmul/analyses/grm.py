@@ -24,6 +24,7 @@ from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, GenotypeCoding
 from kinmul.errors import Refused
 
 Method = Literal["gcta", "plink2", "vanraden"]
+_MOST_SCREENED = 1 << 20  # markers. A screen takes 170 bytes for each, and cannot be split into spans
 _SLAB = 1 << 14  # markers at a time
 
 # An entry of a sparse matrix, with row ≥ column. `markers` were called in both samples.
@@ -99,7 +100,11 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
 
     def rounding(self, counts: Counts, digest: str) -> Rounding:
         rounding = choose_rounding(terms := self.terms(counts), digest, skip_zeros=self.method == "gcta")
-        in_range = 0 < (self.minimum or 0) <= 4 and terms.max() < grm_screen.LARGEST_TERM
+        in_range = (
+            len(counts) <= _MOST_SCREENED
+            and 0 < (self.minimum or 0) <= 4
+            and terms.max() < grm_screen.LARGEST_TERM
+        )
         if in_range and grm_screen.pays(screen := self.screen(counts), counts):
             return msgspec.structs.replace(rounding, screen=int(grm_screen.weights(screen).sum()))
         return rounding

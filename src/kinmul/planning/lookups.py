@@ -14,6 +14,7 @@ from kinmul.planning.plan import TABLE_ROWS, Plan
 REGION_BYTES = 64 << 20  # at least, for each group. The largest lookup passes that in a quarter of a second
 BLOCK_BYTES = 100 << 20  # at most. By 512 samples that takes 0.2 s, and its sketch is small beside it
 ENTRY_BYTES = 100  # of memory, that leave any reducer room to check a tile of 512 samples by a block
+PATCH_ROWS = 32  # a tile whose sides are multiples of this is unpacked without a copy
 
 
 def most_groups(draft: Plan) -> int:
@@ -30,7 +31,11 @@ def cuts(draft: Plan, side: int, capacity: Capacity) -> list[Plan]:
         return []
     makers = draft.groups * (blocks[0] if draft.needed > 1 else draft.workers)
     length = even_block(many, 2 * makers * capacity.threads, longest, TABLE_ROWS // 2)
-    breadths = {even_block(few, blocks[1], each, 8) for each in SIDES if each * length <= LARGEST_RAW_TILE}
+    breadths = {
+        even_block(few, blocks[1], each, min(each, PATCH_ROWS))
+        for each in SIDES
+        if each * length <= LARGEST_RAW_TILE
+    }
     shapes = ((breadth, length) if side else (length, breadth) for breadth in sorted(breadths))
     plans = (replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q)) for shape in shapes)
     return [plan for plan in plans if fits(plan, budget, capacity.least_memory_bytes)]

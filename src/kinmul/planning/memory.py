@@ -19,7 +19,7 @@ OVERSIZE = 4  # times that. Nobody knows a sparse answer's size beforehand, so a
 class MemoryBudget:
     """A ceiling for each use of a worker's memory.
 
-    The ceilings add up to 106%, since `to_decode` and `one_tile_task` count the same replies. Tasks are
+    The ceilings add up to 108%, since `to_decode` and `one_tile_task` count the same replies. Tasks are
     planned for their worst case, so a busy worker uses about 60%.
     """
 
@@ -56,6 +56,11 @@ class MemoryBudget:
     @property
     def sketches(self) -> int:
         return self.total * 5 // 100
+
+    @property
+    def band_totals(self) -> int:
+        """What one job keeps of each sample, such as its counts of genotypes."""
+        return self.total * 2 // 100
 
     @property
     def to_check(self) -> int:

@@ -97,7 +97,7 @@ class JobContext:
         self.arrivals: dict[Tag, tuple[asyncio.Task[Piece | Fault], int]] = {}
         self.received: set[int] = set()  # tiles whose own replies have come to be checked
         self.centring: Centring | None = None  # for a reducer that centres
-        self.totals: dict[tuple[str, range], NDArray[np.int64]] = {}  # by cohort and band
+        self.totals: Recent[tuple[str, range], NDArray[np.int64]] = Recent(equipment.budget.band_totals)
         self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
         self.counting = asyncio.Lock()  # so that lost counts of the markers are made again only once
         self.marker_counts = b""  # once they are tested
@@ -133,12 +133,13 @@ class JobContext:
         cohort, cache = (self.plan.a, self.plan.b)[side].digest, self.equipment.sketches
         key, of_panel = (f"{name} {cohort}", span), LimbKey(ANY_JOB, cohort, f"{name} {span}")
         async with self.totalling[key]:
-            if key not in self.totals:
+            if (found := self.totals.get(key)) is None:
                 known = cache.get(of_panel)
-                self.totals[key] = found = known if isinstance(known, np.ndarray) else await make()
+                found = known if isinstance(known, np.ndarray) else await make()
+                self.totals.put(key, found, found.nbytes)
                 if alone and side == self.plan.panel_side:
                     cache.put(of_panel, found, found.nbytes)
-        return self.totals[key]
+        return found
 
     def product_turn(self, effort: Effort, needed_bytes: int) -> AbstractAsyncContextManager[None]:
         own = self.equipment

@@ -324,7 +324,7 @@ async def _band_sketch(context: JobContext, side: int, key: SketchKey, effort: E
             known = await sketch(
                 context, side, key.rows, key.codings, weights, effort, range(context.plan.markers)
             )
-            context.equipment.sketches.put(key, known, known.sums.nbytes)
+            context.equipment.sketches.put(key, known, known.sums.nbytes + known.weights.nbytes)
     return known
 
 
