@@ -44,3 +44,8 @@ Planning took 27 to 300 ms of it for each job.
 While it fetched, a machine spent about 19 CPU-seconds on each gigabyte.
 
 **PCA of 200,000 x 60,000** took 62 s in 663 steps.
+
+## The second run's questions
+
+The number has never been taken on the target pool. With 600 workers in racks, two coordinators with their deputies, and 28 store nodes: what are the p99s, healthy, impaired, uncoded, with a rack frozen and with a slow store node?
+How long does the whole PC-Relate pipeline take? And with 400 more workers, how long does the headline take, and which stage is longest?
