@@ -368,7 +368,8 @@ class JobState:
 
     def has_room_to_repeat(self, slot: Slot) -> bool:
         """Beside its own products, a worker may be given as many of a colleague that has failed."""
-        return slot.queued < 2 * DEEPEST_QUEUE * slot.threads
+        parity = size_of(run.stripe for run in slot.products.values() if run.in_idle_time)
+        return slot.queued < 2 * DEEPEST_QUEUE * slot.threads - parity
 
     def has_room_for_tile_task(self, slot: Slot) -> bool:
         """Whether a worker is under its limit of decodes, checks and audits.
