@@ -31,6 +31,7 @@ def cuts(draft: Plan, side: int, capacity: Capacity) -> list[Plan]:
         return []
     makers = draft.groups * (blocks[0] if draft.needed > 1 else draft.workers)
     length = even_block(many, 2 * makers * capacity.threads, longest, TABLE_ROWS // 2)
+    length = max(length, min(TABLE_ROWS // 2, even_block(many, blocks[0], longest, 8)))  # less is padded
     breadths = {
         even_block(few, blocks[1], each, min(each, PATCH_ROWS))
         for each in SIDES

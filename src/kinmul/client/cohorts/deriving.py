@@ -4,6 +4,7 @@ The filters see only labels and counts. What they choose is noted here, and work
 into a new cohort, which is stored as an upload is.
 """
 
+import gc
 import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -275,4 +276,10 @@ def _markers(lists: models.Markers, count: int) -> list[Marker] | None:
     ):  # a PLINK .raw file, for one, names only the counted allele
         alleles = [[allele or UNKNOWN_ALLELE for allele in given] for given in alleles]
     places = lists.chromosomes or blank, lists.positions or [0] * count
-    return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))
+    collects = gc.isenabled()
+    gc.disable()  # or going through the growing list again and again takes four times as long as making it
+    try:
+        return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))
+    finally:
+        if collects:
+            gc.enable()
