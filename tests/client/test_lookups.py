@@ -93,3 +93,12 @@ def test_missing_calls_are_still_refused_and_markers_left_out_are_not_taken_for_
         kinmul.kinship(panel, path, align=True, client=client)
     with warnings.catch_warnings(action="error"):
         assert len(kinmul.kinship(panel, path, min=0.0442, client=client, **PAIRWISE).to_pandas()) >= 2
+
+
+def test_a_panel_is_projected_at_the_loadings_markers_alone(client, panel, files):
+    """Loadings travel as a small cohort, but one in which every code is a digit."""
+    options = {"client": client, "missing": "pairwise"}
+    few = {"keep": PANEL.samples[:40], "extract": [marker.name for marker in PANEL.markers[:300]]}
+    onto = kinmul.pca(panel, 2, **few, **options)
+    stored, read = (kinmul.project(each, onto, align=True, **options) for each in (panel, files[0]))
+    assert np.array_equal(stored.scores, read.scores)

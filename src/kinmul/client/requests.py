@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
-from typing import Any, Generic, cast
+from typing import Any, Generic, Literal, cast
 
 from kinmul.analyses.above import least_above
 from kinmul.analyses.grm import Method
@@ -101,7 +101,7 @@ def deleted_if_refused(uploaded: Sequence[Cohort]) -> Iterator[None]:
 def request_table(
     client: Client, a: Input, b: Input | None, reading: Reading, computing: Computing, monitor: Monitor
 ) -> PreparedJob[Table]:
-    return _request(client, _store(client, a, b, reading, monitor), reading, computing)
+    return _request(client, _store(client, a, b, reading, monitor, "products"), reading, computing)
 
 
 def request_above(
@@ -114,7 +114,7 @@ def request_above(
     *,
     threshold: float,
 ) -> PreparedJob[SparseTable]:
-    minimum, cohorts = least_above(threshold), _store(client, a, b, reading, monitor)
+    minimum, cohorts = least_above(threshold), _store(client, a, b, reading, monitor, "products")
     return _request(client, cohorts, reading, computing, reducer="above", minimum=minimum)
 
 
@@ -137,7 +137,7 @@ def request_kinship(
                 "bad-input", "--new needs a stored cohort that has grown; see `kinmul cohorts append`"
             )
     autosomal = replace(reading, autosomes_if_known=not all_chromosomes)
-    cohorts = _store(client, a, b, autosomal, monitor, either_allele=True)
+    cohorts = _store(client, a, b, autosomal, monitor, "kinship")
     new_from = {cohort.id: first for cohort, first in zip(cohorts.cohorts, cohorts.new_from, strict=True)}
     if new and all(new_from[cohort.id] == cohort.shape[0] for cohort in cohorts.cohorts):
         with deleted_if_refused(cohorts.uploaded):
@@ -186,9 +186,9 @@ def _store(
     b: Input | None,
     reading: Reading,
     monitor: Monitor,
-    *,
-    either_allele: bool = False,
+    pairs: Literal["products", "kinship"] | None = None,
 ) -> _Stored:
+    """`pairs` says what is wanted of the two, if that allows a lookup to leave its panel as it is."""
     client.me()  # a wrong address or token should show before the files are read
     a, b = resolve(client, a), None if b is None else resolve(client, b)
     given = [a] if b is None else [a, b]
@@ -199,7 +199,8 @@ def _store(
             sources = read_inputs(a, b, reading)
         for note in mostly_not_found(sources, reading):
             monitor.note(note)
-        lookup, new_from = spread(sources, either_allele=either_allele), list(map(_first_newcomer, sources))
+        lookup = spread(sources, either_allele=pairs == "kinship") if pairs else None
+        new_from = list(map(_first_newcomer, sources))
         sides = [_unchanged(client, source) or source for source in lookup or sources]
     uploaded: list[Cohort] = []
     with deleted_if_refused(uploaded):
