@@ -27,7 +27,8 @@ Seconds: healthy; one worker stalled at a random moment, median and worst; two o
 
 These were taken before the planner priced stalls. The tasks of 15,000² on 600 workers fell from 945 to 460.
 
-**What it costs.** One stall is no longer free. A struck job takes about as long as every job did before, so its ratio to a healthy one is worse. The test of that ratio now allows for one decode and two round trips.
+**What it costs.** One stall is no longer free. A struck job takes about as long as every job did before, so its ratio to a healthy one is worse. On eight-core workers it is 1.36 to 1.44 in jobs of 0.1 to 0.2 s. **The test of that ratio allowed 1.25, and we loosened it** by one decode and two round trips.
+A decode also needs the owner now, so the test in which none of the makers reported has lost its stalled worker.
 
 **The aim of 0.7 of the uncoded time under stalls is missed, and we see no way to it.** A baseline that hears of a stall in 0.15 s and repeats one tile is as quick as a code whose parity costs three.
 
@@ -48,3 +49,18 @@ It gains 0.03 to 0.04 s in the worst case, and loses as much or more in every he
 - **Giving a decoder just pq replies,** so that its check could go out with it. Covering four stalled holders of 16 then took dozens of decoders.
 - **Guessing one source** that could stop all decoders missed the one that they shared. Four are tried. Unbounded, that search held up a simulated owner for 100 s under a code of 9 of 15; it now remembers its answers, and gives up after 400 sets.
 - **Checking a decoded tile on the worker whose reply it replaces.** It has the blocks, and is the one that has stalled.
+
+## Slow machines at a large job's end
+
+On 600 real workers, a job that had checked 93% of its tiles after 7.5 s ended after 10.5. A few slow machines held up their groups, while the others were through. Simulated, with 40 of 144 workers seven times as slow, the floor is 4.3 s:
+
+| change, each on top of the last | seconds |
+| --- | --- |
+| none | 7.4 |
+| each idle worker allows one more to be called late | 9.7, though a shorter job went from 1.72 to 1.45 |
+| workers of groups that are through may repeat work | 9.7 |
+| slow workers cannot set the pace beyond 1.6 times the median | 8.4 |
+| those workers also take laggards' points | 5.75 |
+| a group with laggards gives more of its region away | 5.5 |
+
+Workers that are three or four times as slow still cost 1.17 to 1.31 times the floor, as before.

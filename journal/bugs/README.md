@@ -314,4 +314,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N383 | [The watchdog blames time for a step that runs away with memory](N383-the-watchdog-names-the-wrong-limit.md) | a test |
 | N384 | [A stopped Ceph node can crash as it exits](N384-a-stopped-ceph-node-crashes-as-it-exits.md) | a test |
 | N385 | [The check of a relationship matrix can take more memory than was planned](N385-a-check-passes-its-planned-memory.md) | a test |
+| N580 | [A job can wait for ever for a batch that every member leaves to the others](N580-a-batch-that-nobody-takes.md) | a run on 600 workers |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |

@@ -1,5 +1,7 @@
 """Work follows each worker's rate."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -33,3 +35,22 @@ def test_slow_workers_hold_nobody_up(slow):
     world, slowdown = run(workers, 40_000)
     assert slowdown < 1.15
     assert sum(task.priority < 0 for task in world.begun(Multiply)) < 0.05 * len(world.plan.tiles)
+
+
+def test_machines_that_turn_out_slow_are_passed_although_they_are_many():
+    workers = pool(144, per_machine=8)
+    world = Timed(planner.plan(Request(a=cohort(40_000), b=cohort(40_000, name="b")), workers), workers)
+    healthy_s = Timed(world.plan, workers).run()
+    for each in workers[:40]:
+        world.workers[each.name].slowness = 7
+    assert world.run() < 1.4 * healthy_s * 144 / 110
+
+
+def test_a_batch_that_was_taken_back_is_made_although_the_points_new_worker_is_weak():
+    """N580: the batch was too large for that worker, and no spare thought itself quicker."""
+    plan = planner.plan(Request(a=cohort(10_000), b=cohort(10_000, name="b")), pool(6))
+    world = Timed(replace(plan, block_shape=(1024, 1024)), pool(6))
+    [group], world.job.state.spare_slowness = world.job.state.groups, 100
+    group.members[1].speed, batch = 0.6, group.queues[1][0]
+    batch.taken_back, size = True, batch.size
+    assert size > 1 and world.run(limit_s=30) < math.inf

@@ -2,11 +2,13 @@
 
 import subprocess
 import sys
+import time
 
 import pytest
 from msgspec.structs import replace
 
 from kinmul.config import GIB, MIB
+from kinmul.worker.resources import ceiling
 from kinmul.worker.resources.ceiling import FIRST_DECLINE_S, LEAST_BYTES, Life
 
 FRESH = Life("start", 2 * GIB, noted_at=1000)
@@ -68,3 +70,10 @@ def test_a_process_whose_allocations_fail_shrinks_and_then_declines_only_the_lar
         False,
         True,
     ]
+
+
+def test_an_old_process_teaches_by_when_it_last_grew(tmp_path, monkeypatch):
+    notes = ceiling._Notes(tmp_path / "memory.json", FRESH)
+    monkeypatch.setattr(ceiling, "_peak_bytes", lambda: notes._first_bytes + 500 * MIB)
+    assert notes.note(has_run_out=True)
+    assert replace(FRESH, noted_at=time.time()).after(notes.life).memory_bytes < 500 * MIB

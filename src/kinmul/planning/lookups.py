@@ -11,7 +11,7 @@ from kinmul.planning.costs import Capacity
 from kinmul.planning.layout import LARGEST_RAW_TILE, SIDES, even_block, fits, typical_budget
 from kinmul.planning.plan import TABLE_ROWS, Plan
 
-REGION_BYTES = 64 << 20  # at least, for each group. The largest lookup passes that in a quarter of a second
+REGION_BYTES = 20 << 20  # at least, for each group. It takes a tenth of a second to fetch, or to multiply
 BLOCK_BYTES = 100 << 20  # at most. By 512 samples that takes 0.2 s, and its sketch is small beside it
 ENTRY_BYTES = 100  # of memory, that leave any reducer room to check a tile of 512 samples by a block
 PATCH_ROWS = 32  # a tile whose sides are multiples of this is unpacked without a copy

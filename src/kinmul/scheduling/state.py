@@ -249,6 +249,10 @@ class Group:
         """Products that have yet to be dealt, without parity, which nothing has to wait for."""
         return sum(map(size_of, self.queues[:needed]))
 
+    @property
+    def is_through(self) -> bool:
+        return not any(stripe.tiles for stripe in itertools.chain(self.dealt, *self.queues))
+
     def present(self, first: int = 0) -> list[Slot]:
         return [slot for slot in self.members[first:] if slot and slot.up]
 
@@ -258,6 +262,8 @@ class Group:
         return statistics.median_low([slot.ahead_s for slot in self.present()] or [0])
 
     def assign(self, slot: Slot, point: int) -> None:
+        if slot.group and slot.point is not None:
+            slot.group.members[slot.point] = None
         if former := self.members[point]:
             former.group = former.point = None
         self.members[point], slot.group, slot.point = slot, self, point
@@ -401,9 +407,10 @@ class JobState:
         return self.enlist(worker)
 
     def idle_outsider(self, suits: Callable[[Slot | WorkerView], bool] = lambda _: True) -> Slot | None:
-        """A prompt worker that is in none of the job's groups, and has nothing to do."""
+        """A prompt worker that has nothing to do, and no group that may still need it."""
         for slot in self.slots:
-            if not (slot.group or slot.queued or slot.outranked) and slot.is_prompt(self.now) and suits(slot):
+            free = not (slot.queued or slot.reviewing or slot.outranked) and slot.is_prompt(self.now)
+            if free and (slot.group is None or slot.group.is_through) and suits(slot):
                 return slot
         idle = (each for each in self.reserve if each.idle and not each.slow and suits(each))
         return next(map(self.recruit, idle), None)

@@ -37,9 +37,20 @@ class Covering:
 
     def cover(self, groups: Iterable[Group]) -> None:
         for group in groups:
+            self._start_if_at_rest(group)
             for _ in range(MOST_PASSES):
                 if not ((few := self._few_that_could_stop(group)) and self._do_without(group, few)):
                     break
+
+    def _start_if_at_rest(self, group: Group) -> None:
+        """If each member leaves a batch to the others, it is dealt as a lost one is."""
+        if not any(slot.queued for slot in group.present()) and not any(
+            run.slot.up for stripe in _under_way(group) for run in _runs(stripe)
+        ):
+            for point, queue in enumerate(group.queues[: self._plan.needed]):
+                stripe = next((each for each in queue if each.tiles), None)
+                if stripe and point not in stripe.replies and group.present():
+                    stripe.replies[point], self._state.unsettled[stripe] = [], None
 
     def _few_that_could_stop(self, group: Group) -> list[Slot]:
         members = group.present()

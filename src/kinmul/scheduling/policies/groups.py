@@ -18,8 +18,9 @@ from kinmul.planning.pool import WorkerView
 from kinmul.scheduling import batching, placement, regions
 from kinmul.scheduling.fairness import NOTICEABLE_S
 from kinmul.scheduling.policies.products import Products
-from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Listing, Slot, Stripe, size_of
+from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Listing, Slot, SlotState, Stripe, size_of
 
+LAGGARD = 0.25  # of its rate, that a late worker is expected to have
 OWNER_LOAD = 0.8  # the share of its core beyond which an owner answers late
 
 
@@ -58,6 +59,11 @@ class Groups:
         )
         return math.sqrt(2 ** round(2 * math.log2(share)))
 
+    def _rate(self, group: Group) -> float:
+        """As `_share`, but as it is now."""
+        powers = (each.power * (1 if each.state is SlotState.PROMPT else LAGGARD) for each in group.present())
+        return max(sum(powers) / self._state.typical.threads, LAGGARD) / self._plan.workers
+
     def _regions(
         self, listing: Listing, count: int, together: int = 1, shares: Sequence[float] = ()
     ) -> list[regions.Numbers]:
@@ -85,9 +91,9 @@ class Groups:
                     )
                     state.underfilled[slot] = None
 
-    def relieve(self, silent: Slot) -> None:
+    def relieve(self, laggard: Slot) -> None:
         """An idle worker takes its point, without waiting to hear that it is down."""
-        group, point = silent.group, silent.point or 0
+        group, point = laggard.group, laggard.point or 0
         if group and any(group.queues[: self._plan.needed]) and (other := self._state.idle_outsider()):
             group.assign(other, point)
             self._state.underfilled[other] = None
@@ -112,11 +118,17 @@ class Groups:
             self._hand_over(slowest, self._add(members))
 
     def share(self) -> None:
-        """A group that has dealt all its stripes takes over some of the slowest one's, if that saves time."""
+        """A group that has dealt all its stripes takes over some of the slowest one's, if that saves time.
+
+        Otherwise its workers take the places of laggards, once they are through.
+        """
         for group in self._state.groups:
             free = not group.backlog(self._plan.needed) and group.present() and group.ahead_s <= NOTICEABLE_S
             if free and not self._hand_over(self._slowest(), group):
-                return
+                break
+        if any(group.is_through and group.present() for group in self._state.groups):
+            for slot in [slot for slot in self._state.slots if slot.state is SlotState.LAGGING]:
+                self.relieve(slot)
 
     def _would_overload_the_owner(self, slowest: Group) -> bool:
         """With one more group, which the planner may have left out for this very reason."""
@@ -144,13 +156,13 @@ class Groups:
 
     def _slowest(self) -> Group:
         def lateness(group: Group) -> tuple[bool, bool, float]:
-            stripes = group.backlog(self._plan.needed) / self._plan.needed / self._share(group)
+            stripes = group.backlog(self._plan.needed) / self._plan.needed / self._rate(group)
             return bool(stripes), not group.present(), group.ahead_s + stripes * self._stripe_s
 
         return max(self._state.groups, key=lateness)
 
     def _hand_over(self, giver: Group, taker: Group) -> bool:
-        waiting, count = self._to_give_away(giver, self._share(taker))
+        waiting, count = self._to_give_away(giver, self._rate(taker))
         moved: list[Stripe] = []
         while count > 0 and waiting:
             if waiting[-1].size > count and waiting[-1].is_loose:
@@ -168,7 +180,7 @@ class Groups:
         """In stripes. A group's quicker members run ahead, and leave batches that lack only some points."""
         return max(1, batch.size - batch.size * len(batch.replies) // self._plan.needed)
 
-    def _to_give_away(self, group: Group, takers_share: float = 1) -> tuple[list[Stripe], int]:
+    def _to_give_away(self, group: Group, takers_rate: float = 1) -> tuple[list[Stripe], int]:
         """The batches that could move, and how many last stripes make giver and taker end together.
 
         If nobody is left in the group, that is all of them.
@@ -183,5 +195,6 @@ class Groups:
         waiting = [stripe for stripe in waiting if not stripe.last_wave]
         waiting = [stripe for stripe in waiting if self._plan.systematic or not stripe.replies]
         in_hand = sum(slot.queued for slot in group.present()) / self._plan.needed / 2
-        part = (undealt + in_hand + head_start) * takers_share / (takers_share + self._share(group))
+        rate = self._rate(group)
+        part = (undealt + in_hand + head_start * rate) * takers_rate / (takers_rate + rate)
         return waiting, min(size_of(waiting), max(0, int(part) - group.threads))

@@ -9,8 +9,10 @@ from kinmul.scheduling.state import JobState, Run, RunState, Slot, SlotState
 
 # Late is half as long again as four in five recent tasks took. The slack covers a report's way back.
 QUANTILE, FACTOR, SLACK_S = 0.8, 1.5, 0.03
+SPREAD = 1.6  # times the median, at most. Many slow machines would otherwise set the pace
 # When more than this share of the workers are late, they have a common cause, such as other jobs or a busy
 # store, and repeating their work would add to it. The rest must then be this many times later.
+# Each worker that has got through all its tasks speaks against such a cause, and allows one more to be late.
 LATE_SHARE, COMMON_CAUSE_FACTOR = 0.15, 8
 HUNG_S = 120.0  # a worker can go on answering while its disk hangs
 STUCK_S = 15.0  # after which a late task puts its worker last in line for what others have failed at
@@ -37,7 +39,8 @@ class Pace:
         if self._changed and len(self._samples) >= self._enough:
             slowest = max(self._samples)[1]
             others = sorted(seconds for seconds, slot in self._samples if slot != slowest)
-            self.usual_s = others[int(QUANTILE * len(others))] if others else self.usual_s
+            if others:
+                self.usual_s = min(others[int(QUANTILE * len(others))], SPREAD * others[len(others) // 2])
             self._changed = False
 
 
@@ -74,6 +77,9 @@ class Lateness:
         runs = [run for run in runs if not run.in_idle_time]
         late = {run.slot for run in runs if run.state is RunState.LATE and run.slot.up}
         waits = self._waits_for_outranked()
+        idle = sum(
+            [slot.warm and not (slot.queued or slot.reviewing or slot.outranked) for slot in state.slots]
+        )
         for slot in state.slots:
             slot.stuck = False
         for run in runs:
@@ -93,7 +99,7 @@ class Lateness:
                         f"{run.slot.name}, whose task took over {HUNG_S:.0f} s; a disk or link may hang"
                     )
             elif run.state is RunState.RUNNING and age_s > self._limit_s(run) + report_delay_s:
-                rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots))
+                rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots)) + idle
                 if rare or age_s > COMMON_CAUSE_FACTOR * self._limit_s(run):
                     late.add(run.slot)
                     self._give_up_on(run)

@@ -9,7 +9,7 @@ counts.
 
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from itertools import chain
+from itertools import chain, islice
 
 from kinmul.planning.costs import connecting_s
 from kinmul.planning.pool import WorkerView
@@ -19,6 +19,7 @@ from kinmul.scheduling.verdicts import Verdicts
 
 MOST_AT_ONCE = 4  # decoders of a tile, or checkers of one attempt at it, not counting workers that are down
 OTHER_BLOCK = 8  # tiles more that a spare must have, before the other spare fetches a block in its place
+MOST_COMPARED = 24  # workers, for one task. A job may have a thousand
 SILENCE_S = 3.0  # after which a task gives up on a worker that it fetches from
 
 
@@ -215,6 +216,8 @@ class Tiles:
             stripe.group.present() if stripe.group else [], key=lambda s: not self._shares_block(s, tile)
         )
         outsiders = [slot for slot in state.slots if slot.group is None]
+        # The groups that follow the maker's are on the same machines, which have most of its blocks.
+        others = state.slots[candidate.maker.slot.index :] + state.slots[: candidate.maker.slot.index]
         in_turn = self._reviewers_in_turn(candidate)
 
         def unheard(worker: Slot | WorkerView) -> bool:
@@ -233,7 +236,7 @@ class Tiles:
         if state.several_racks and candidate.maker.needs and any(run.dependable for run in raw):
             del rules[2:]  # the raw tile is on time, and need not wait for the archive
         for eligible, prompt in rules:
-            for tier in neighbours[:2] if self._plan.systematic else [], neighbours, outsiders, state.slots:
+            for tier in neighbours[:2] if self._plan.systematic else [], neighbours, outsiders, others:
                 if slot := self._least_busy(
                     tile, (s for s in tier if s not in asked and eligible(s) and in_turn(s)), prompt=prompt
                 ):
@@ -255,10 +258,11 @@ class Tiles:
 
     def _least_busy(self, tile: Tile, slots: Iterable[Slot], *, prompt: bool) -> Slot | None:
         now = self._state.now
-        able = (
+        able: Iterator[Slot] = (
             s for s in slots if (s.is_prompt(now) and s not in tile.failures if prompt else s.takes_work(now))
         )
         able = (slot for slot in able if self._state.has_room_for_tile_task(slot))
+        able = islice(able, MOST_COMPARED)
         return min(able, key=lambda s: (tile.failures[s], self._burden(s, tile), s.reviewed), default=None)
 
     def _burden(self, slot: Slot, tile: Tile) -> int:

@@ -110,7 +110,7 @@ class _Notes:
             grown = _peak_bytes() - self._first_bytes
             if grown < LEAST_BYTES or not (has_run_out or grown > 1.05 * self.life.grown_bytes):
                 return False
-            self.life = replace(self.life, grown_bytes=grown, has_run_out=has_run_out)
+            self.life = replace(self.life, noted_at=time.time(), grown_bytes=grown, has_run_out=has_run_out)
             return self._write()
 
     def _write(self) -> bool:

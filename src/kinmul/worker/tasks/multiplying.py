@@ -125,8 +125,8 @@ def _layers(
     stop: Stop,
 ) -> list[Residues]:
     plan, layers = context.plan, []
-    is_thin = suits_pairs(blocks(0, 0), blocks(1, 0), markers, len(plan.products))
-    if is_thin and plan.systematic and not plan.rounding:
+    reads_all = plan.systematic and not plan.rounding  # a textbook code's point may not have the first blocks
+    if reads_all and suits_pairs(blocks(0, 0), blocks(1, 0), markers, len(plan.products)):
         both = [(each.left, each.right) for each in plan.products]
         own = [each.primes_from(plan.primes) for each in plan.products]
         return encode.replies_by_pairs(plan.code, point, blocks, both, own, markers, stop)
