@@ -49,3 +49,31 @@ While it fetched, a machine spent about 19 CPU-seconds on each gigabyte.
 
 The number has never been taken on the target pool. With 600 workers in racks, two coordinators with their deputies, and 28 store nodes: what are the p99s, healthy, impaired, uncoded, with a rack frozen and with a slow store node?
 How long does the whole PC-Relate pipeline take? And with 400 more workers, how long does the headline take, and which stage is longest?
+
+## The second run: 600 workers, at ef07e3a
+
+75 machines in racks of eight, two coordinators, four more gateways, 28 store nodes and two clients. Each phase played the same 70 jobs at full size in 55 s, which is twice the load that the target asks.
+A first phase warmed the caches, and is left out. Seconds after the upload, until read: median and worst.
+
+| | small, stored (37) | medium (11) | large (8) | lookups (7) | worst upload of under 120 MB |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 0.69, 2.08 | 2.03, 3.79 | 5.6, 11.4 | 1.75, 2.49 | 20 |
+| 5% impaired | 0.62, 2.06 | 1.74, 2.09 | 7.2, **one never ended** | 2.02, 3.56 | 7 |
+| healthy again | 0.48, 1.55 | 1.57, 4.22 | 5.3, 10.4 | 1.59, 2.39 | 14 |
+| uncoded, healthy; its first pass | 0.71, 2.83 | 2.23, 4.37 | 7.2, 11.8 | 2.26, 3.83 | 13 |
+| uncoded, impaired | 0.57, 2.54 | 1.42, 2.49 | 6.2, 13.1 | 1.49, 1.98 | 70 |
+| a rack frozen for 35 s | 0.65, 2.55 | 1.61, 2.51 | 5.7, 13.4 | 1.54, 2.52 | 101 |
+| one store node at 30 operations a second | 0.59, 4.45 | 1.71, 3.09 | 6.0, 13.7 | 1.61, 2.86 | 54 |
+
+559 of 560 jobs ended, all with right answers. The other is [N580](bugs/N580-a-batch-that-nobody-takes.md).
+
+- **Stragglers are lost in the rest of the tail,** with the code and without. Small jobs are slowest beside a large one that is fetching: its chunks fill the machines' links.
+- **Uploads are the tail, and they grew worse as the run went on.** They queued in Ceph behind the archive. About eight store nodes also lost a tenth to a quarter of their CPU to their hosts.
+- **Two transfers for each worker instead of six** took small jobs beside a cold large one from about 0.45 s to 0.3, and that one from 11.4 s to 13.2. That was one run each, with a restart between, so six stays.
+- **The PC-Relate pipeline on 200,000 x 60,000** took 41 s to upload, and then 45 s cold and 35 s warm. It found 9,993 of 10,000 planted pairs and no stranger.
+- **The headline was not tried.** By then the store took 60 to 190 MB/s.
+
+## The third run's questions
+
+With a fresh store and 1,000 workers: how long does the headline take with 5% impaired, and lookups in that million? What do a tenfold burst and the loss of 30% of the pool cost, and how soon do small jobs run after a power cut (R1)?
+Then on 600, at the target's own load: do [the archive's new limits](small-jobs-on-a-large-pool.md) take the uploads out of the tail?
