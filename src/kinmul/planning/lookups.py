@@ -4,6 +4,8 @@ Fetching a panel takes far longer than any lookup in it. So the cost model, whic
 fewer groups and longer tiles, chooses only the tiles' other side. See journal/lookups-in-a-resident-panel.md.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from kinmul.data.chunks import row_bytes
@@ -11,14 +13,17 @@ from kinmul.planning.costs import Capacity
 from kinmul.planning.layout import LARGEST_RAW_TILE, SIDES, even_block, fits, typical_budget
 from kinmul.planning.plan import TABLE_ROWS, Plan
 
-REGION_BYTES = 20 << 20  # at least, for each group. It takes a tenth of a second to fetch, or to multiply
+REGION_BYTES = 64 << 20  # for each group. The largest lookup passes that in a quarter of a second
+GROUP_BYTES = 5 << 19  # take as long to fetch as a further group costs the job's owner
 BLOCK_BYTES = 100 << 20  # at most. By 512 samples that takes 0.2 s, and its sketch is small beside it
 ENTRY_BYTES = 100  # of memory, that leave any reducer room to check a tile of 512 samples by a block
 PATCH_ROWS = 32  # a tile whose sides are multiples of this is unpacked without a copy
 
 
 def most_groups(draft: Plan) -> int:
-    return max(1, max(draft.a.samples, draft.b.samples) * row_bytes(draft.markers) // REGION_BYTES)
+    """A small panel is seldom resident, and so gets smaller regions."""
+    size = max(draft.a.samples, draft.b.samples) * row_bytes(draft.markers)
+    return max(1, size // REGION_BYTES, math.isqrt(size // GROUP_BYTES))
 
 
 def cuts(draft: Plan, side: int, capacity: Capacity) -> list[Plan]:

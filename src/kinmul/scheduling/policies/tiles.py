@@ -259,7 +259,9 @@ class Tiles:
     def _least_busy(self, tile: Tile, slots: Iterable[Slot], *, prompt: bool) -> Slot | None:
         now = self._state.now
         able: Iterator[Slot] = (
-            s for s in slots if (s.is_prompt(now) and s not in tile.failures if prompt else s.takes_work(now))
+            s
+            for s in slots
+            if (s.is_prompt(now) and not (s.failing or s in tile.failures) if prompt else s.takes_work(now))
         )
         able = (slot for slot in able if self._state.has_room_for_tile_task(slot))
         able = islice(able, MOST_COMPARED)
