@@ -121,6 +121,24 @@ def test_a_lookup_fetches_only_the_blocks_that_it_names(client, api, stored, reg
     assert path.read_text().splitlines()[1].split("\t")[:2] == [listed["fid1"], iid]
 
 
+def test_a_panels_markers_are_fetched_only_if_the_files_differ(client, stored, monkeypatch):
+    person, call, names = BANK.source(0, 1), ServiceConnection.call, []
+
+    def noting(self, answer, method, path, *rest, **options):
+        found = call(self, answer, method, path, *rest, **options)
+        names.extend(found.markers.names or () if path.endswith("/labels") else ())
+        return found
+
+    monkeypatch.setattr(ServiceConnection, "call", noting)
+    assert len(kinmul.kinship(stored, person, min=0.45, client=client).read()) == 2 and not names
+    *most, last = person.labels.markers
+    with pytest.raises(kinmul.Refused, match="differ at 1 of their markers"):
+        kinmul.kinship(
+            stored, labelled(person, markers=[*most, last._replace(counted="G", other="A")]), client=client
+        )
+    assert len(names) == BANK.markers
+
+
 def test_whole_lists_are_still_given_and_outlast_their_cohort(cluster, client, api, stored, register):
     iids, fids = register.labels.samples[1:], register.labels.families[1:]
     before = client.me().stored_bytes

@@ -137,7 +137,7 @@ def marker_differences(
     a: Iterable[Marker] | None, b: Iterable[Marker] | None, limit: int = 3, *, autosomes: int | None = None
 ) -> str | None:
     """Why two equally long lists of markers cannot be multiplied as they are, or None if they can."""
-    if a is None or b is None:
+    if a is None or b is None or a == b:
         return None
     pairs = enumerate(zip(a, b, strict=True))
     differing = [(number, x, y) for number, (x, y) in pairs if x != y and not _same(x, y, autosomes)]

@@ -13,6 +13,7 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.reading import Filters, Missing, Reading, with_options
 from kinmul.data.cohorts.sources import read_source
+from kinmul.data.labels import Marker
 from kinmul.errors import Unavailable
 from kinmul.protocol import models
 
@@ -123,8 +124,8 @@ class Cohort:
         self._service.change(method, path_of(f"shares/{self.id}", recipient), work_s=self._copying_s)
         self.info = self._service.call(models.CohortInfo, "GET", f"/cohorts/{self.id}")
 
-    def _open(self, missing: Missing) -> deriving.StoredSource:
-        return deriving.open_stored(self._service, self.info, missing)
+    def _open(self, missing: Missing, likely: list[Marker] | None = None) -> deriving.StoredSource:
+        return deriving.open_stored(self._service, self.info, missing, likely=likely)
 
     def _change(self, **fields: object) -> None:
         path = f"/cohorts/{self.id}"

@@ -11,7 +11,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from kinmul.client.cohorts.upload import CONFIRMED_BYTES_S, abandon, has_markers, labels_of, with_labels
+from kinmul.client.cohorts.upload import (
+    CONFIRMED_BYTES_S,
+    abandon,
+    has_markers,
+    labels_of,
+    lists_of,
+    with_labels,
+)
 from kinmul.client.transport import ids
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress
@@ -73,27 +80,38 @@ def fetch_labels(service: ServiceConnection, cohort: models.CohortInfo) -> model
 
 
 def _fetch_labels(
-    service: ServiceConnection, cohort: models.CohortInfo, omit_ids: bool = False
+    service: ServiceConnection, cohort: models.CohortInfo, omit_ids: bool = False, omit_markers: bool = False
 ) -> tuple[models.Labels, Ids]:
     """The labels, and apart from them the IIDs and FIDs. Those that lie in blocks are fetched as needed."""
     path, query = f"/cohorts/{cohort.id}", {"omit_ids" if omit_ids else "omit_id_blocks": True}
+    due = cohort.label_digests.copy()
+    if omit_markers:
+        query["omit_markers"] = True
+        del due["markers"]
     for _ in range(TRIES):
         labels = service.call(models.Labels, "GET", f"{path}/labels", query=query, work_s=1)
         if omit_ids and has_markers(cohort, labels):
             return labels, (None, None)
-        if (digests := label_digests.of_labels(labels)) == cohort.label_digests:
+        if (digests := label_digests.of_labels(labels)) == due:
             return labels, (labels.samples, labels.families)
         digest = cohort.label_digests.get("samples", "")
-        if "samples" not in labels.model_fields_set and digests | {"samples": digest} == cohort.label_digests:
+        if "samples" not in labels.model_fields_set and digests | {"samples": digest} == due:
             blocks = ids.open_blocks(service, path, cohort.samples, digest)
             return labels, (IdList(blocks), IdList(blocks, families=True) if blocks.have_families() else None)
     raise Corrupt(f"the labels of cohort {cohort.id} are not those that were uploaded; {FAULTY_COORDINATOR}")
 
 
 def open_stored(
-    service: ServiceConnection, cohort: models.CohortInfo, missing: Missing, *, omit_ids: bool = False
+    service: ServiceConnection,
+    cohort: models.CohortInfo,
+    missing: Missing,
+    *,
+    omit_ids: bool = False,
+    likely: list[Marker] | None = None,
 ) -> StoredSource:
-    labels, (samples, families) = _fetch_labels(service, cohort, omit_ids)
+    """If the cohort's markers are the `likely` ones, they are not fetched."""
+    known = likely if likely and _are_its_markers(likely, cohort) else None
+    labels, (samples, families) = _fetch_labels(service, cohort, omit_ids, omit_markers=bool(known))
     earlier = (Step(**dict(step)) for step in labels.steps)
     stored = Step("stored", f"{cohort.id} (BLAKE3 {cohort.digest})", cohort.samples, cohort.markers, {})
     return StoredSource.of(
@@ -101,12 +119,23 @@ def open_stored(
         np.arange(cohort.samples),
         name=f"cohort {cohort.name or cohort.id!r}",
         missing=missing,
-        labels=SourceLabels(samples, families, _markers(labels.markers, cohort.markers), labels.pedigree),
+        labels=SourceLabels(
+            samples, families, known or _markers(labels.markers, cohort.markers), labels.pedigree
+        ),
         files=tuple(labels.sources),
         report={what: count for what, count in (labels.alignment or {}).items() if isinstance(count, int)},
         steps=(*earlier, stored),
         parent=cohort,
     )
+
+
+def _are_its_markers(markers: list[Marker], cohort: models.CohortInfo) -> bool:
+    """Only markers that have both alleles come back from the service just as they were sent."""
+    if len(markers) != cohort.markers or not cohort.has_marker_labels:
+        return False
+    lists = lists_of(markers)
+    has_alleles = all(lists.counted or [""]) and all(lists.other or [""])
+    return has_alleles and has_markers(cohort, models.Labels(markers=lists))
 
 
 def count_calls(

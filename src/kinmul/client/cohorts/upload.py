@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
+from operator import itemgetter
 from pathlib import Path
 
 from kinmul.client.cohorts.sending import Sender
@@ -19,6 +20,7 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.chromosomes import needed_pedigree
 from kinmul.data.cohorts.source import Source
+from kinmul.data.labels import Marker
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, label_limits, models
 
@@ -259,21 +261,25 @@ class Uploader:
                 earlier = None
 
 
+def lists_of(markers: list[Marker] | None) -> models.Markers:
+    if not markers:
+        return models.Markers()
+    fields = ("names", "chromosomes", "positions", "counted", "other")
+    # `zip` would make an iterator for each marker, and Python would search them all for cycles many times.
+    lists = {field: list(map(itemgetter(place), markers)) for place, field in enumerate(fields)}
+    if not markers[0].counted:  # a DataFrame or DataArray, which may have only names
+        lists = {field: values for field, values in lists.items() if any(values)}
+    return validated(models.Markers, **lists)
+
+
 def labels_of(source: Source) -> models.Labels:
-    labels, markers = source.labels, models.Markers()
-    if labels.markers:
-        columns = map(list, zip(*labels.markers, strict=True))
-        fields = ("names", "chromosomes", "positions", "counted", "other")
-        lists = dict(zip(fields, columns, strict=True))
-        if not labels.markers[0].counted:  # a DataFrame or DataArray, which may have only names
-            lists = {field: values for field, values in lists.items() if any(values)}
-        markers = validated(models.Markers, **lists)
+    labels = source.labels
     return validated(
         models.Labels,
         samples=labels.samples and list(labels.samples),
         families=labels.families and list(labels.families),
         pedigree=needed_pedigree(source),
-        markers=markers,
+        markers=lists_of(labels.markers),
         alignment=source.report or None,
         sources=list(source.files),
         steps=[step._asdict() for step in source.steps],

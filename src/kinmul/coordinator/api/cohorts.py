@@ -190,14 +190,19 @@ async def get_cohort(reference: Reference, user: Caller, service: Served) -> mod
 
 @router.get("/cohorts/{reference}/labels", response_model=models.Labels)
 async def get_labels(
-    reference: Reference, user: Caller, service: Served, omit_ids: bool = False, omit_id_blocks: bool = False
+    reference: Reference,
+    user: Caller,
+    service: Served,
+    omit_ids: bool = False,
+    omit_id_blocks: bool = False,
+    omit_markers: bool = False,
 ) -> Response:
-    """With `omit_ids`, all that is listed for each sample is left out.
+    """With `omit_ids`, all that is listed for each sample is left out, and with `omit_markers` the markers.
 
     With `omit_id_blocks`, the sample IDs are if they can be fetched in blocks.
     """
     cohort = await find_cohort(service, user.name, reference)
-    if packed := await service.ledger.cohorts.labels(user.name, cohort.facts.id):
+    if packed := await service.ledger.cohorts.labels(user.name, cohort.facts.id, omit_markers=omit_markers):
         size = labels.json_bytes(packed.sample_labels, packed.marker_labels)
         body = await service.offload.run(user.name, size, labels.as_json, packed, omit_ids)
         if omit_ids or omit_id_blocks or not (lists := ids.in_blocks(packed.sample_labels)):

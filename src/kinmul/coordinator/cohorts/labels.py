@@ -105,7 +105,7 @@ def as_json(packed: PackedLabels, omit_ids: bool = False) -> bytes:
     """Joins the two parts as text, so that no ID becomes an object. Lists that lie in blocks are left out."""
     fields = msgspec.json.decode(zlib.decompress(packed.sample_labels), type=dict[str, msgspec.Raw])
     fields = {name: value for name, value in fields.items() if name in _NOTES or not omit_ids}
-    markers = msgspec.Raw(zlib.decompress(packed.marker_labels))
+    markers = msgspec.Raw(zlib.decompress(packed.marker_labels) if packed.marker_labels else b"{}")
     blank = models.Labels().model_dump()  # for the fields that the first versions did not store
     apart, whole = ids.in_blocks(packed.sample_labels), blank | fields | {"markers": markers}
     return msgspec.json.encode({name: value for name, value in whole.items() if name not in apart})

@@ -482,11 +482,12 @@ class Cohorts:
             ORDER BY created_at DESC"""
         return await self._database.read(CohortRecord, PLAN_AFRESH + sql, {"user": user})
 
-    async def labels(self, user: str, cohort_id: str) -> PackedLabels | None:
+    async def labels(self, user: str, cohort_id: str, *, omit_markers: bool = False) -> PackedLabels | None:
         """The audit log records the read."""
         readable = f"id = %(id)s AND {VISIBLE}"
+        markers = "''::bytea" if omit_markers else "marker_labels"
         sql = f"""WITH logged AS ({log_read("cohorts", readable)})
-            SELECT label_digests, sample_labels, marker_labels FROM cohorts WHERE {readable}"""
+            SELECT label_digests, sample_labels, {markers} AS marker_labels FROM cohorts WHERE {readable}"""
         return next(iter(await self._database.read(PackedLabels, sql, {"user": user, "id": cohort_id})), None)
 
     async def record_read(self, user: str, cohort_id: str) -> bool:
