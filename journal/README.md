@@ -108,6 +108,8 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [The client holds a few chunks, whatever the size](client-streaming.md)
 - [Uploads are confirmed as they arrive, and downloads keep the link busy](uploads-and-downloads.md)
 - [An upload passes through a gateway once](uploads-through-gateways.md), which replaces the first half of that
+- [From a million people's first byte to their pairs](a-million-people.md)
+- [Sample IDs lie in blocks](ten-million-labels.md)
 - [Downloads share the store's streams](many-readers.md)
 - [Reading files that are stored marker by marker](reading-marker-major-files.md)
 - [What a cohort's name means](cohort-names.md)

@@ -111,6 +111,19 @@ async def test_a_database_that_was_moved_with_pg_dump_is_restored(
     assert await contents(fresh) == await contents(origin)
 
 
+async def test_blocks_of_sample_ids_are_restored_and_held_to_the_quota(migrated: Opener, tmp_path: Path):
+    origin, blocks = await fill(await migrated()), dict.fromkeys(range(300), bytes(range(256)))
+    upload = await origin.ledger.cohorts.begin("ann", "large", 70_000, 4, 70_000)
+    stored = "SELECT stored_bytes('ann')"
+    [before] = origin.server.sql(stored)
+    with pytest.raises(Refused, match="part of the cohort's sample IDs"):
+        await origin.open(quota_bytes=before + 299 * 256).id_blocks.add("ann", upload.id, "d", blocks)
+    await origin.ledger.id_blocks.add("ann", upload.id, "d", blocks)
+    restore(fresh := await migrated(), dump.write(origin.server.config, tmp_path))
+    assert await fresh.ledger.id_blocks.get(upload.id, "d", range(301)) == blocks
+    assert fresh.server.sql(stored) == origin.server.sql(stored) == [before + 300 * 256]
+
+
 async def test_a_schema_whose_name_needs_quotes_holds_a_ledger(server: Server, migrated: Opener):
     database = Database(server)
     server.sql(f'ALTER SCHEMA {database.name} RENAME TO "My {database.name}"')
