@@ -22,7 +22,7 @@ All but the client are many processes. Its threads held the interpreter's lock f
 | change | by itself |
 | --- | --- |
 | chunks go through the standard library, as downloads do | the client's CPU for a tiny chunk fell from 3.1 to 2.4 ms, and for a gigabyte from 5.0-5.2 to 4.6 s |
-| up to 96 streams in place of 48, while over 150 MB/s get through | not timed alone. By arithmetic, 48 carry 220 MB/s if a chunk takes 0.3 s |
+| up to 96 streams in place of 48, while over 150 MB/s get through | not timed alone. By arithmetic, 48 carry 220 MB/s if a chunk takes 0.3 s. At first the further streams stayed once the store slowed down, which could only lengthen its queue |
 | the folder store's later pages have 10,000 keys. Each page read and sorted the whole folder | listing 44,000 chunks took 1.5 s of CPU for 7.7. Their completion had taken 14.7 s |
 | a .bed of over 8 GiB is read in larger bands | the headline's file was past the bands' 131,072 markers, and needed 44 GB of scratch first. Not run at that size, and a file that is not cached is still copied |
 

@@ -1,13 +1,17 @@
 """The client's side of a chunk's way to a gateway, against a stand-in for the gateway."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
+from kinmul.client.cohorts import upload
 from kinmul.client.cohorts.sending import Sender
 from kinmul.client.transport.service import ServiceConnection
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused, Unavailable
 from kinmul.net.proof import PROOF_HEADER
 from kinmul.protocol import models
@@ -98,3 +102,18 @@ def test_threads_that_wait_for_one_signing_share_its_failure():
         puts = [threads.submit(sender.put, number, b"chunk", "digest") for number in range(8)]
     assert all(isinstance(each.exception(), Unavailable) for each in puts)
     assert service.call.call_count == 1
+
+
+def test_an_upload_gives_up_its_further_streams_when_the_store_slows_down():
+    sender, running, seen = SimpleNamespace(is_slow=False), set(), {}
+
+    def send(number):
+        sender.is_slow |= number >= 300
+        running.add(number)
+        seen[number] = len(running)
+        time.sleep(0.05)
+        running.remove(number)
+
+    upload.Uploader(None, open_source([[0]]), None)._for_each(sender, send, range(700))
+    assert len(seen) == 700 and max(seen.values()) <= upload.FAST_STREAMS
+    assert max(seen[number] for number in range(550, 700)) <= upload.STREAMS

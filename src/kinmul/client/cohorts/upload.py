@@ -202,13 +202,15 @@ class Uploader:
         most = max(2, min(FAST_STREAMS, HELD_BYTES // size))
         pool, window = ThreadPoolExecutor(most, "kinmul-chunk"), threading.Semaphore(min(most, FIRST_STREAMS))
         sending: deque[Future[None]] = deque()
-        done, streams = 0, FIRST_STREAMS
+        done, streams, counting = 0, min(most, FIRST_STREAMS), threading.Lock()
 
         def release(_: object) -> None:
             nonlocal streams
-            grows = streams < min(most, STREAMS if sender.is_slow else FAST_STREAMS)
-            streams += grows
-            window.release(1 + grows)
+            with counting:
+                wanted = min(most, STREAMS if sender.is_slow else FAST_STREAMS)
+                streams += (change := (streams < wanted) - (streams > wanted))
+            if change >= 0:
+                window.release(1 + change)
 
         def report(wait: bool) -> None:
             nonlocal done
