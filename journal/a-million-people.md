@@ -41,7 +41,14 @@ Across machines that is not shown: seven Ceph nodes took 146 MB/s, about their r
 The last commit proves that every tile is there, which took 2.3 s for eight million, under the job's lock and within a call's 5 s. Above a million tiles that count is now a call of its own, with a minute and no lock.
 The end then requires only that the epoch and the number of segments are unchanged. A longer deadline alone would have held up the renewal of all the owner's leases.
 
-TILES
+All pairs of 200,000 x 256 took 148 s of CPU, so two million would take over four hours of it, and were not run. To get many tiles cheaply, six workers had 128 MB each, which makes tiles of 128².
+
+| samples | tiles | the workers' CPU | the coordinator's | its peak | a worker's |
+| --- | --- | --- | --- | --- | --- |
+| 9,400 | 2,775 | | | 136 MB | 185 MB |
+| 94,000, stopped after about 73% | 270,480 | 1,600 s | 31 s | 160 MB | 211 MB |
+
+The pace was steady, at 730 tiles a second in both. The time left was too hopeful early on: 188 s where 300 remained.
 
 ## What the client does with the pairs
 

@@ -9,6 +9,7 @@ from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client, connect
 from kinmul.client.export.destinations import check_apart
 from kinmul.client.export.kin0 import check_unrelated
+from kinmul.client.job import Job
 from kinmul.client.pc_relate import Adjusting, Pcs, request_matrix, request_pairs
 from kinmul.client.pca import Training
 from kinmul.client.requests import (
@@ -22,6 +23,7 @@ from kinmul.client.results.pairs import Pairs, read_preferred
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.data.cohorts.reading import Missing, Names, Reading, ReadingOptions, with_options
+from kinmul.errors import Refused
 from kinmul.planning.plan import Scheme
 
 
@@ -101,6 +103,58 @@ def multiply(
     return request.submit().result()
 
 
+@overload
+def kinship(
+    a: Input,
+    b: Input | None = None,
+    min: float | None = None,
+    missing: Missing | None = None,
+    client: Client | None = None,
+    *,
+    method: Literal["king", "pc-relate"] = "king",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
+    unrelated: str | os.PathLike[str] | None = None,
+    prefer: Names | None = None,
+    new: bool = False,
+    align: bool = False,
+    all_chromosomes: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+    detach: Literal[False] = False,
+    **options: Unpack[ReadingOptions],
+) -> Pairs: ...
+
+
+@overload
+def kinship(
+    a: Input,
+    b: Input | None = None,
+    min: float | None = None,
+    missing: Missing | None = None,
+    client: Client | None = None,
+    *,
+    method: Literal["king", "pc-relate"] = "king",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
+    unrelated: str | os.PathLike[str] | None = None,
+    prefer: Names | None = None,
+    new: bool = False,
+    align: bool = False,
+    all_chromosomes: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+    detach: Literal[True],
+    **options: Unpack[ReadingOptions],
+) -> Job[Pairs]: ...
+
+
 @with_options
 def kinship(
     a: Input,
@@ -122,8 +176,9 @@ def kinship(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    detach: bool = False,
     **options: Unpack[ReadingOptions],
-) -> Pairs:
+) -> Pairs | Job[Pairs]:
     """Kinship over the autosomes. `.to_pandas()` gives the columns of a .kin0 file.
 
     Args:
@@ -146,9 +201,12 @@ def kinship(
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
+        detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, **options)
     preferred = read_preferred(prefer, unrelated=bool(unrelated), new=new)
+    if unrelated and detach:
+        raise Refused("bad-input", "unrelated does not go with detach; call the result's `save_unrelated`")
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
         check_apart([Path(unrelated)], [a, *reading.list_files])
@@ -165,6 +223,8 @@ def kinship(
         all_chromosomes=all_chromosomes,
         new=new,
     )
+    if detach:
+        return request.submit()
     pairs = request.submit().result()
     if unrelated:
         pairs.save_unrelated(unrelated, prefer=cast(Names, preferred))
@@ -187,6 +247,7 @@ def grm(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    detach: Literal[False] = False,
     **options: Unpack[ReadingOptions],
 ) -> RelationshipMatrix: ...
 
@@ -207,8 +268,30 @@ def grm(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    detach: Literal[False] = False,
     **options: Unpack[ReadingOptions],
 ) -> SparseRelationshipMatrix: ...
+
+
+@overload
+def grm(
+    a: Input,
+    client: Client | None = None,
+    *,
+    method: Method | Literal["pc-relate"] = "gcta",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
+    sparse: float | None = None,
+    missing: Missing | None = None,
+    all_chromosomes: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+    detach: Literal[True],
+    **options: Unpack[ReadingOptions],
+) -> Job[RelationshipMatrix | SparseRelationshipMatrix]: ...
 
 
 @with_options
@@ -227,8 +310,9 @@ def grm(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    detach: bool = False,
     **options: Unpack[ReadingOptions],
-) -> RelationshipMatrix | SparseRelationshipMatrix:
+) -> RelationshipMatrix | SparseRelationshipMatrix | Job[RelationshipMatrix | SparseRelationshipMatrix]:
     """The genomic relationship matrix over the autosomes, with the cohort's own allele frequencies.
 
     Args:
@@ -250,6 +334,7 @@ def grm(
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
+        detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
     reading = Reading(missing=missing or Reading.missing, **options)
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
@@ -263,4 +348,4 @@ def grm(
         cutoff=sparse,
         all_chromosomes=all_chromosomes,
     )
-    return request.submit().result()
+    return request.submit() if detach else request.submit().result()
