@@ -112,6 +112,7 @@ def _up(directory: Path, options: argparse.Namespace) -> Iterator[tuple[str, str
     argv = [str(Path(sys.executable).with_name("kinmul")), "up", "--dir", str(directory)]
     argv += ["--workers", str(options.workers), "--coordinators", str(options.coordinators)]
     argv += ["--worker-nodes", str(max(1, min(options.workers, 40)))]  # a node is what a spell impairs
+    argv += ["--replicated"] * options.replicated
     argv += [word for setting in options.set for word in ("--set", setting)]
     log, listing = directory / "up.log", directory / "cluster.json"
     up, local = Node("up", argv, log), []
