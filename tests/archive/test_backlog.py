@@ -42,6 +42,21 @@ def test_while_a_cohort_is_uploaded_only_tiles_that_are_awaited_get_all_the_stre
     assert [call.awaited for call in calls_at(backlog, 0)] == [True] * 12
 
 
+def test_large_segments_take_several_streams_unless_they_are_awaited():
+    backlog = backlog_of(*(replace(tile(number), size_bytes=30_000_000) for number in range(64)), streams=16)
+    answer(backlog, first := calls_at(backlog, 0), 1)
+    assert len(first) == len(calls_at(backlog, 1)) == 4
+    backlog.hurry(["t"], 1)
+    assert len(calls_at(backlog, 1)) == 12
+
+
+def test_a_large_segment_is_not_asked_of_its_other_holder_as_soon_as_a_small_one():
+    backlog = backlog_of(tile(0), replace(tile(2), size_bytes=60_000_000), streams=16)
+    assert len(calls_at(backlog, 0)) == 2
+    assert [call.holder for call in calls_at(backlog, 2)] == ["w1"]
+    assert [call.holder for call in calls_at(backlog, 4)] == ["w3"]
+
+
 def test_the_tiles_of_many_tiny_tables_go_in_one_call_for_each_holder():
     backlog = backlog_of(
         *(replace(tile(number, str(number)), size_bytes=5000) for number in range(64)), streams=16

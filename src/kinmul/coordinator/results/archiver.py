@@ -35,7 +35,7 @@ BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
 # Unless somebody waits for it, it rests so long for each table in hand however often it is woken. A stream of
 # small tables then shares its calls to the ledger, the store's mark and the workers.
 GATHER_S, LONGEST_GATHER_S = 0.02, 0.25
-UPLOADS_EVERY_S = 0.5  # between looks for uploads, to which it gives way
+UPLOADS_EVERY_S = 0.25  # between looks for uploads, to which it gives way
 PLAN_EVERY_S = 0.1
 RECORDED_AT_ONCE = 4096
 RELEASE_EVERY_S = 1.0
@@ -84,12 +84,15 @@ class Archiver:
         self._tasks: set[asyncio.Task[None]] = set()
         self._woken = asyncio.Event()
         self._running = False
-        self._uploads_at = 0.0
 
     async def run(self) -> None:
         """Call it once the pool is known, since a holder that is not in it counts as gone."""
         self._running = True
-        await asyncio.gather(*map(_keep_doing, (self._follow_ledger, self._keep_planning, self._release)))
+        await asyncio.gather(
+            *map(
+                _keep_doing, (self._follow_ledger, self._keep_planning, self._look_for_uploads, self._release)
+            )
+        )
 
     @property
     def is_anyone_uploading(self) -> bool:
@@ -141,9 +144,11 @@ class Archiver:
                 self._after[table.id] = table.tiles[-1].tile
         self._backlog.hurry((table.id for table in behind if table.awaited), now)
         self._backlog.keep_only({table.id for table in behind}, now)
-        if now >= self._uploads_at:
-            self._uploads_at = now + UPLOADS_EVERY_S
-            self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
+
+    async def _look_for_uploads(self) -> None:
+        """By itself, since the rest waits for marks, and those are slowest just when uploads are."""
+        await asyncio.sleep(UPLOADS_EVERY_S if self._backlog.tables else 2 * UPLOADS_EVERY_S)
+        self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
 
     def _is_able(self) -> bool:
         """An archiver that gets nowhere may be the one that is cut off. It then lets others try too."""
