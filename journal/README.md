@@ -71,6 +71,8 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Parity in idle time, and groups that never wait for few](parity-in-idle-time.md)
 - [Every ledger call is one message](one-message-transactions.md)
 - [What a tiny job costs, and what was taken off it](what-a-tiny-job-costs.md)
+- [Small jobs on a large pool](small-jobs-on-a-large-pool.md)
+- [Measuring the number](measuring-the-number.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
 - [Quick failovers](quick-failovers.md)
 - [A host with less memory than it declared](a-host-short-of-memory.md)
