@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import asdict
 from numpy.typing import NDArray
 
 import kinmul
@@ -185,4 +186,7 @@ def _record(job: Job, order: Order, outcome: Outcome) -> None:
         # A timeline costs the coordinator some time, so only the jobs that need explaining ask for theirs.
         was_slow = not outcome.running_s or outcome.running_s > order.slow * outcome.forecast_s
         timeline = [span.model_dump() for span in job.timeline()] if was_slow else None
-        order.record.write_text(json.dumps({"due": order.due, "report": report, "timeline": timeline}))
+        times = {name: value for name, value in asdict(outcome).items() if name.endswith("_s")}
+        order.record.write_text(
+            json.dumps({"due": order.due, **times, "report": report, "timeline": timeline})
+        )
