@@ -17,6 +17,7 @@ import msgspec
 from kinmul.config import Config
 from kinmul.coordinator.results.backlog import RELAY, Backlog, Call, Entry
 from kinmul.coordinator.results.losses import Losses
+from kinmul.coordinator.results.pacing import Pace
 from kinmul.engine.client import Engine
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.gateway import packing
@@ -78,7 +79,7 @@ class Archiver:
         self._marking: asyncio.Task[list[Entry]] | None = None
         self._unmarked_since = time.monotonic()  # every tile that awaits its mark was stored later
         self._lost: list[Entry] = []
-        self._losses = Losses()
+        self._losses, self._pace = Losses(), Pace()
         self._rereading = asyncio.Semaphore(REREADS_AT_ONCE)
         self._refusals: dict[str, str] = {}  # by table, until the ledger knows
         self._tasks: set[asyncio.Task[None]] = set()
@@ -174,6 +175,7 @@ class Archiver:
         self._start_calls()
 
     def _start_calls(self) -> None:
+        self._backlog.share = self._pace.share
         for call in self._backlog.start(time.monotonic()):
             self._tasks.add(task := asyncio.create_task(self._call(call)))
             task.add_done_callback(self._tasks.discard)
@@ -200,6 +202,8 @@ class Archiver:
             self._refusals[tiles[len(answer.stored) + len(answer.lacking)].table_id] = answer.no_room
         elif answer.unavailable:
             log.info("%s could not archive tiles: %s", call.holder, answer.unavailable)
+        elif len(answer.stored) + len(answer.lacking) < len(tiles):
+            self._pace.slow_down()  # the worker has run out of time, and its write goes on without a stream
         self._backlog.ended(call, answer, time.monotonic())
         self._start_calls()
         if not self._tasks - {asyncio.current_task()}:
@@ -272,6 +276,7 @@ class Archiver:
         except marks.Mismatch:
             self._backlog.forget(stored)
             raise
+        self._pace.marked(time.monotonic() - listed_at, is_held_back=self._backlog.is_held_back)
         if time.monotonic() - self._unmarked_since > RESTART_S:
             held = await self._are_here([entry.tile for entry in stored])
             self._backlog.forget(entry for entry, is_held in zip(stored, held, strict=True) if not is_held)
@@ -304,7 +309,9 @@ class Archiver:
         held = [(each, holding) for each in self._pool.sessions.values() for holding in each.holdings]
         if not held:
             return
-        needed = await self._ledger.archive.needed({holding.job for _, holding in held})
+        needed = await self._ledger.archive.needed(tables := {holding.job for _, holding in held})
+        self._backlog.drop(tables - needed)  # `_follow_ledger` may be waiting for a slow mark
+        self._lost = [entry for entry in self._lost if entry.tile.table_id in self._backlog.tables]
         for session, holding in held:
             release = Release(holding.job, up_to=holding.newest)
             if holding.job not in needed and release not in session.releases:

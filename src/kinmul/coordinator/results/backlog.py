@@ -1,9 +1,9 @@
 """Which holder is to copy which tiles next, and which tiles are lost. It has no clock and does no I/O.
 
 A call asks one worker to copy a batch of tiles, one after another. So the calls in flight are the streams
-that the store sees. Their number is fixed: enough to keep the store busy, and few enough that a reader's tile
-or a running job's input does not wait in a long queue there. That queue is one of bytes, so a large segment
-takes several streams.
+that the store sees. There are enough to keep the store busy, and few enough that an upload, a reader's tile
+or a job's input does not wait in a long queue there. That queue is one of bytes, so a large segment takes
+several streams.
 """
 
 import itertools
@@ -75,6 +75,7 @@ class Backlog:
     def __init__(self, streams: int) -> None:
         self.tables: dict[str, dict[int, Entry]] = {}
         self.yielding = False  # jobs need the store
+        self.share = 1.0  # of the streams, for tiles that nobody waits for: see `pacing`
         self._streams = streams
         self._calls: set[Call] = set()
         self._planned: deque[Call] = deque()
@@ -116,11 +117,21 @@ class Backlog:
         """Whether a job or a reader waits for one of the tables."""
         return bool(self._hurried_until or self._read_until)
 
+    @property
+    def is_held_back(self) -> bool:
+        """Whether calls wait for a stream."""
+        return bool(self._planned)
+
     def keep_only(self, table_ids: Set[str], now: float) -> None:
         self._hurried_until = {each: until for each, until in self._hurried_until.items() if until > now}
         self._read_until = {each: until for each, until in self._read_until.items() if until > now}
         for table_id in self.tables.keys() - table_ids - self._hurried_until.keys() - self._read_until.keys():
             del self.tables[table_id]
+
+    def drop(self, table_ids: Set[str]) -> None:
+        """For tables that need no archiving any more, as when they are deleted."""
+        self.tables = {name: table for name, table in self.tables.items() if name not in table_ids}
+        self._planned = deque(each for each in self._planned if each.entries[0].tile.table_id in self.tables)
 
     def forget(self, entries: Iterable[Entry]) -> None:
         for entry in entries:
@@ -170,7 +181,9 @@ class Backlog:
             streams[call.for_reader] += self._streams_of(call, now) * (call.holder not in self._failing)
         at_holder = Counter((call.holder, call.for_reader) for call in counted)
         # Late calls do not count towards a smaller share, or one slow holder could take all of that.
-        late = Counter(c.for_reader for c in counted if now > c.late_at and c.holder not in self._failing)
+        late: Counter[bool] = Counter()
+        for call in (each for each in counted if now > each.late_at and each.holder not in self._failing):
+            late[call.for_reader] += self._streams_of(call, now)
         started, passed = [], []
         while self._planned and (self._planned[0].for_reader or streams.total() < self._streams):
             call = self._planned.popleft()
@@ -178,14 +191,20 @@ class Backlog:
             hurried = self._is_hurried(call, now)
             call.awaited = call.for_reader or hurried
             most = self._streams * (YIELDING_SHARE if self.yielding and not hurried else 1)
-            most = min(self._streams, most + (late[True] if call.for_reader else late.total()))
+            paced = self._streams if call.awaited else max(2 * WIDEST_CALL, self._streams * self.share)
+            # Late writes may all be waiting at one slow disk, so they make room for only so many others.
+            most = min(
+                self._streams, 2 * paced, min(most, paced) + (late[True] if call.for_reader else late.total())
+            )
             count = failing if call.holder in self._failing else streams
             if (
-                (streams[True] if call.for_reader else streams.total()) >= most
+                (is_full := (streams[True] if call.for_reader else streams.total()) >= most)
                 or at_holder[place] >= CALLS_PER_HOLDER
                 or (count is failing and failing[call.for_reader] >= FAILING_SHARE * self._streams)
             ):
                 passed.append(call)
+                if is_full and not (call.packed or self._goes_first(call.entries[0].tile.table_id, now)):
+                    break  # none of the rest is more urgent
             elif self._begin(call, now):
                 count[call.for_reader] += 1 if count is failing else self._streams_of(call, now)
                 at_holder[place] += 1
@@ -233,8 +252,8 @@ class Backlog:
         return self._hurried_until.get(call.entries[0].tile.table_id, 0) > now
 
     def _streams_of(self, call: Call, now: float) -> int:
-        """What somebody waits for may fill the store's queue. A late call may be sending nothing."""
-        if call.for_reader or self._is_hurried(call, now) or now > call.late_at:
+        """What somebody waits for may fill the store's queue."""
+        if call.for_reader or self._is_hurried(call, now):
             return 1
         return min(WIDEST_CALL, round(max(call.sizes)))
 
