@@ -54,14 +54,41 @@ So they start only on pools of 64 workers.
 ## On the workers
 
 On six real one-core workers, 1,000 x 1,500 took 0.14 s until read, and 0.21 (at worst 0.31) beside 40,000². Its products took 73 ms for 58. So a small job does pass a large one there.
-Across machines a product of 20 ms ended after 0.3 s in heavy traffic. `benchmarks.waits` was written to say why.
+
+**It does not pass on the link.** `benchmarks.waits` on five machines of a pool of 600 gave these mean milliseconds for a small job's product:
+
+| | whole | the cohort's index | rows | its turn | threads | sync |
+| --- | --- | --- | --- | --- | --- | --- |
+| all cohorts cold | 1,167 | 112 | 736 | 66 | 216 | 24 |
+| the same traffic again | 213 | 5 | 35 | 49 | 110 | 9 |
+
+We had guessed that syncs waited behind the cache's writes. But an index of a few kilobytes took 112 ms while the machines moved 150 to 200 MB/s each way. Eight workers keep 48 chunks in flight, and a home serves them without regard to rank. That is not mended.
+In that run deputies kept accepting at 0.05 to 0.08 s in the median.
 
 ## Uploads
 
 Completing an upload is about eleven requests to the store, one after another: the bucket's owner, the index, and two marks. Neither mark can go without letting some old disk pass unnoticed.
 With an idle Ceph that took 0.2 to 0.4 s, and beside the archiving of a 5 GB table 1.5 to 5.5 s.
 
-ARCHIVE
+On 600 workers and 28 store nodes it was worse: a listing took up to 2 s, 20 MB took 8 to 20 s, and once three store nodes were short of CPU, 40 to 100. Reading the archiver showed five causes.
+
+| cause | now |
+| --- | --- |
+| Its streams, 140 for each coordinator, were sized for tiles of 2 MB. A segment has up to 64. | A large one takes up to four streams. |
+| A call was late by its number of tiles. So a large segment was always late, and was sent by both holders. | Lateness goes by bytes. |
+| Late calls did not count against the share for yielding, and a write that outlasted its call counted nowhere. Both would pile up at the slowest disk. | The share follows how long marks take (`pacing.py`), halves when a call runs out of time, and late calls at most double it. |
+| It looked for uploads in the loop that waits for marks. | It looks four times a second, whatever else it waits for. |
+| For the same reason it went on archiving deleted tables, and had two computed again. | They are dropped within a second. |
+
+They were timed only together, and only on one very busy machine: `busy_store --replicated --store-cores 2`, with tables of 26,000² and uploads of 12 MB.
+
+| seconds: median (worst) | before | after |
+| --- | --- | --- |
+| an upload | 2.0 (2.7), of 5 | 0.9 (1.7), of 7 |
+| a table, until archived | 11.3 (12.0) | 16.7 |
+| the machine's load | 61 | 191 |
+
+So a table that nobody waits for may be archived later. A first version ended the pacing once a table had waited 30 s; that would have brought the pile back just when the store is sick.
 
 Two smaller changes were not timed by themselves. The bucket's owner and its marks are listed side by side. And a gateway gives its next write to the user who has fewest under way, where a small upload had queued behind a large one's chunks.
 
