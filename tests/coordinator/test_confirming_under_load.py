@@ -28,7 +28,7 @@ CHUNK = bytes(chunk_rows(MARKERS))
 
 class Service:
     def __init__(self, workers=40):
-        self.reads = Counter()  # of staged chunks
+        self.reads = Counter()  # of chunks
         self.open = asyncio.Event()
         self.lost = False
         self.frozen = set()
@@ -63,7 +63,7 @@ class Service:
         )
 
     async def get_chunk(self, key, _, size=None):
-        self.reads[key] += key.startswith("staging/")
+        self.reads[key] += key.startswith("cohorts/")
         await self.open.wait()
         if self.lost:
             raise Missing(key)

@@ -203,14 +203,14 @@ class Report(Message, frozen=True):
 
 
 class Confirm(Message, frozen=True):
-    """Test a staged chunk, put it beyond the reach of the upload's URLs, and keep it for the pool."""
+    """Test a chunk of an upload, store it under the upload's prefix, and keep it for the pool."""
 
     cohort: str
     samples: int  # of the whole cohort
     markers: int
     index: int
     digest: str
-    earlier: str = ""  # a cohort of the same user's to take the chunk from, if it is not staged
+    earlier: str = ""  # a cohort of the same user's to take the chunk from, if it was not sent
     second: bool = False  # another worker has done that, so only count its calls again
 
 

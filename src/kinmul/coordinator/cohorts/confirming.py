@@ -1,6 +1,6 @@
 """Having those chunks of an upload confirmed that a gateway and a worker have not both counted already.
 
-They were derived, are to be copied from an earlier cohort, or met a fault. Each goes to its first home, or to
+They are to be copied from an earlier cohort, or met a fault. Each goes to its first home, or to
 the next if that worker is late.
 
 A client that has waited long asks another coordinator too. All coordinators therefore send a chunk to the
