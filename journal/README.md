@@ -12,6 +12,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [The check](the-check.md)
 - [A check that shares no code with the product](a-check-of-its-own.md)
 - [What an entry costs outside the kernel](what-an-entry-costs.md)
+- [Markers in spans](markers-in-spans.md)
 - [Who may check a tile](who-may-check.md)
 - [Multiplying genotypes by genotypes](multiplying-genotypes.md)
 - [Lists of single bits](one-bit-lists.md)
@@ -122,6 +123,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Reusing an earlier result](reusing-an-earlier-result.md)
 - [Filters on stored cohorts](filters-on-stored-cohorts.md)
 - [Views](views.md)
+- [Lookups in a resident panel](lookups-in-a-resident-panel.md)
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Files that list only variant sites](absent-sites.md)
 - [Quality control, and what stands out among pairs](quality-control.md)

@@ -23,7 +23,13 @@ def test_the_panel_alone_decides_how_it_is_cut(workers, shape):
     plans = [
         planner.plan(Request(a=cohort(*shape), b=cohort(few, shape[1], missing), reducer=reducer), pool)
         for few in (1, 9, 200, 1000, 2000)
-        for missing in (0, 0.2)
+        for missing in (0, 0.4)
         for reducer in (TableReducer(), KinshipReducer(0.0884))
     ]
     assert len({(plan.p, plan.q, plan.workers, plan.groups, plan.block_shape[0]) for plan in plans}) == 1
+
+
+@pytest.mark.parametrize(("lacking", "products"), [(0.1, 1), (0.2, 5), (0.9, 5)])
+def test_newcomers_who_lack_few_of_the_panels_markers_are_screened(lacking, products):
+    sides = {"a": cohort(100_000, 175_000), "b": cohort(1000, 175_000, lacking)}
+    assert len(planner.products_of(Request(**sides, reducer=KinshipReducer(0.0442)))) == products

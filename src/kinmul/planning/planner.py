@@ -199,6 +199,10 @@ def products_of(request: Request) -> tuple[Product, ...]:
         return (Product(CENTRED, CENTRED, -weight, weight, SCREEN),)
     codings = request.reducer.codings(has_missing=bool(request.a.missing or request.b.missing))
     missing_share = sum(side.missing / (side.samples * side.markers) for side in (request.a, request.b)) / 2
+    few, many = sorted((request.a.samples, request.b.samples))
+    if is_lookup(few, many, request.a.markers) and missing_share < 1 / 4:
+        # The few all lack the same markers, so the bound needs no allowance for the worse samples.
+        missing_share /= 2 - 4 * missing_share
     if request.reducer.screens(request.a.markers, missing_share):
         codings = codings[:1]
     bounds = request.rounding.bounds if request.rounding else ()
