@@ -229,6 +229,7 @@ class Inputs:
         """Nobody tells a worker that a cohort was deleted, so it keeps none that is not in use."""
         self.memory.expire(age_s)
         self._disk.expire(age_s)
+        self._checksums.expire(age_s)
 
     async def keep(self, digest: str, packed: Bytes) -> None:
         """For this worker's own use."""

@@ -41,6 +41,7 @@ class SketchKey(NamedTuple):
     rows: range
     codings: tuple[Coding, ...]
     second: bool = False  # for a tile that has these rows on both sides
+    missing: int = 0  # a panel's count of missing calls, which sketching tests
 
 
 class Awaited(NamedTuple):

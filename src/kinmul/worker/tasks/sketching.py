@@ -308,7 +308,7 @@ async def _tile_sketches(context: JobContext, tile: int, product: Required, effo
     )
     keys = [left, right._replace(second=left == right)]
     if (panel := context.plan.panel_side) is not None:
-        keys[panel] = keys[panel]._replace(job=ANY_JOB, epoch=0)
+        keys[panel] = keys[panel]._replace(job=ANY_JOB, epoch=0, missing=cohorts[panel].missing)
     return [await _band_sketch(context, side, key, effort) for side, key in enumerate(keys)]
 
 
