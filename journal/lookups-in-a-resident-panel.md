@@ -59,6 +59,7 @@ BENCH
 - **The kernel's own form.** Planes and tables are about a fifth of a tile of 512 rows, by the kernel's cost model, and keeping them would take half as much memory again. One person needs none. So the panel stays packed.
 - **The screens' first pass in C** took 0.8 ms of a tile where numpy takes 1.3. Memory bounds both, so it was dropped.
 - **Huge pages for the heap.** Loading a chunk from the disk cache takes 1.15 s a GB: 0.17 to copy, 0.65 for fresh pages, 0.22 for BLAKE3 and 0.1 to count. With `glibc.malloc.hugetlb` the fresh pages took 1.5.
+- **Spreading any small side.** A projection's loadings travel as a small cohort in which "no call" is a digit, so spreading them would have given wrong scores. Now each analysis must ask for it.
 - **Fewer bytes to the checker.** 1.26 an entry is within a sixth of their entropy.
 
 ## Left
