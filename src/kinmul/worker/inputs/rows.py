@@ -96,6 +96,7 @@ class Inputs:
         self._disk = disk
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
         self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
+        self._indexes: Recent[str, list[str]] = Recent(memory_bytes // 32)  # as they are when parsed
         self._peers = peers
         self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
         self._drill = Drill()
@@ -110,7 +111,8 @@ class Inputs:
     async def open(self, cohort: CohortFacts) -> Input:
         count = chunks.chunk_count(cohort.samples, cohort.markers)
         index = await self._get(cohort.id, cohort.digest, Routes(self.homes, self._name, count))
-        digests = chunks.read_index(index)
+        if (digests := self._indexes.get(cohort.digest)) is None:
+            self._indexes.put(cohort.digest, digests := chunks.read_index(index), 4 * len(index))
         source = Input(cohort, digests, Routes(self.homes, self._name, count, digests))
         if not (view := cohort.view):
             return source
@@ -230,6 +232,7 @@ class Inputs:
         self.memory.expire(age_s)
         self._disk.expire(age_s)
         self._checksums.expire(age_s)
+        self._indexes.expire(age_s)
 
     async def keep(self, digest: str, packed: Bytes) -> None:
         """For this worker's own use."""
