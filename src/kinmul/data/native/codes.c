@@ -228,3 +228,15 @@ int read_columns(const char *paths, const i64 *heights, i64 files, i64 width, i6
     }
     return 0;
 }
+
+/* Σ weight · word of each row, in words of 32 bits, of which zeros fill up the last. */
+VECTORISED int weigh_words(const u8 *in, i64 step, i64 rows, i64 bytes, const uint64_t *weights, uint64_t *out) {
+    for (i64 row = 0; row < rows; row++, in += step) {
+        uint32_t word = 0;
+        memcpy(&word, in + bytes / 4 * 4, bytes % 4);
+        uint64_t sum = word * weights[bytes / 4];
+        for (i64 at = 0; at < bytes / 4; at++) memcpy(&word, in + 4 * at, 4), sum += word * weights[at];
+        out[row] = sum;
+    }
+    return 0;
+}

@@ -97,6 +97,7 @@ class Inputs:
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
         self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
         self._indexes: Recent[str, list[str]] = Recent(memory_bytes // 32)  # as they are when parsed
+        self._bands: Recent[tuple[object, ...], marker_spans.Band] = Recent(memory_bytes // 16)
         self._peers = peers
         self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
         self._drill = Drill()
@@ -105,6 +106,7 @@ class Inputs:
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
         self._reading = [threading.Lock() for _ in range(64)]  # by the digest's first digits
         self._making = [asyncio.Lock() for _ in self._reading]
+        self._noting = [asyncio.Lock() for _ in self._reading]
         self._wanted: set[str] = set()  # of those that are arriving, the ones that a task here will use
         self._offers: set[asyncio.Task[None]] = set()
 
@@ -186,15 +188,22 @@ class Inputs:
                 self.memory.discard(digest)
             return checksums
 
-        known = []
-        for index in indices:
-            if (checksums := self._checksums.get((source.digests[index], width))) is None:
-                whole = await self._chunk(source, index)
-                checksums = await threads.run(effort, partial(put_on_disk, index, whole, False))
-            known.append((source.digests[index], checksums))
-        joined, unread = await threads.run(
-            effort, partial(marker_spans.read, self._disk, known, width, markers)
-        )
+        if not indices:
+            return np.empty((0, chunks.row_bytes(len(markers))), np.uint8)
+        if not (band := self._bands.get(key := (source.cohort.digest, *indices))):
+            known = {}
+            for index in random.sample(indices, len(indices)):  # tasks that start together share the work
+                async with self._noting[index % len(self._noting)]:
+                    if (checksums := self._checksums.get((source.digests[index], width))) is None:
+                        whole = await self._chunk(source, index)
+                        checksums = await asyncio.to_thread(put_on_disk, index, whole, False)
+                known[index] = source.digests[index], checksums
+            self._bands.put(
+                key,
+                band := marker_spans.Band(self._disk, [known[index] for index in indices], width),
+                band.size,
+            )
+        joined, unread = await threads.run(effort, partial(band.read, markers))
         for at in unread:  # evicted or rotten, or the disk is full
             whole = await self._chunk(source, indices[at])
             joined[at * step : (at + 1) * step] = whole[:, marker_spans.columns_of(markers)]
@@ -231,8 +240,8 @@ class Inputs:
         """Nobody tells a worker that a cohort was deleted, so it keeps none that is not in use."""
         self.memory.expire(age_s)
         self._disk.expire(age_s)
-        self._checksums.expire(age_s)
-        self._indexes.expire(age_s)
+        for kept in self._checksums, self._bands, self._indexes:
+            kept.expire(age_s)
 
     async def keep(self, digest: str, packed: Bytes) -> None:
         """For this worker's own use."""
