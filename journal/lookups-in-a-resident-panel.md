@@ -52,8 +52,6 @@ passes with probability under 2⁻⁷⁰. They are then forgotten. Within a job 
 
 By itself the count takes 10 ms for one row, and 63 for eight. It wins below 2.5 rows a product. Without a vector popcount it takes 29 ms a row, and wins only for KING's five products.
 
-BENCH
-
 ## What failed, or was not worth it
 
 - **The kernel's own form.** Planes and tables are about a fifth of a tile of 512 rows, by the kernel's cost model, and keeping them would take half as much memory again. One person needs none. So the panel stays packed.

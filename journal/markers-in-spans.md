@@ -32,8 +32,6 @@ when its chunk is hashed. One C call reads a band's files, since Python would gi
 
 We had expected a third more for the reading. It shows in a profile, but the kernel then finds its rows in the cache.
 
-GENOMES
-
 ## Memory by the kind of task
 
 Tiles were sized so that every thread could make a parity or decode at once, with all the tile's rows. Now every thread must have room for a raw tile or a check, which recounts a few chunks at a time, and a

@@ -78,7 +78,8 @@ def origin() -> Iterator[Origin]:
         cluster.connect(colleague).cohort(b.id).filter(maf=0.2)
         cluster.workers[-1].kill()
         cluster.wait_for_state("down", cluster.workers[-1])
-        waiting = client.submit(b, b, p=2, q=2, workers=4)
+        waiting = client.submit(view := b.filter(geno=0), p=2, q=2, workers=4)
+        view.rename("copied")  # the plan still has it as a view
         yield Origin(cluster, token, a.id, done.id, reused.id, waiting.id, colleague)
 
 

@@ -75,6 +75,8 @@ def test_views_fit_where_a_copy_is_refused(client):
     views = [parent.filter(maf=share) for share in (0.1, 0.2)]
     with pytest.raises(kinmul.Refused, match="quota"):
         views[0].rename("kept")
+    with pytest.raises(kinmul.Refused, match="neither a user"):
+        views[0].share_with("nobody")
     assert client.cohort(views[0].id).info == views[0].info and (views[0].counts()[:, 1] == 2000).all()
 
 

@@ -110,7 +110,8 @@ def download_pairs(
     with bar(f"fetch {out.name}") as progress:
         count, review = save(pairs, pairs.tiles(progress), out, poor, reviewer_of(pairs), lists)
     answer = {**job.info.model_dump(), "out": out, "pairs": count, "poorly_called": poor, "review": review}
-    told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, "
+    markers = pairs.provenance.get("markers_compared", job.info.markers)
+    told = f"Wrote {out}: {count:,} pairs over {markers:,} markers, "
     told += (
         f"by PC-Relate, checked.{relating.describe_model(pairs)}"
         if has_model(pairs)

@@ -95,6 +95,10 @@ class InputRecord(TypedDict):
     sources: list[str]  # the names of its files
     alignment: dict[str, int] | None  # counts of the markers and samples that were dropped or corrected
     steps: list[StepRecord]  # from its files to this cohort, in order
+    compared_digest: NotRequired[
+        str | None
+    ]  # in a lookup: its hash at the markers compared, if that is known
+    view: NotRequired[dict[str, object]]  # its parent and the digest of its choice, if it was a view
 
 
 class RoundingRecord(TypedDict):
@@ -116,6 +120,7 @@ class Provenance(TypedDict):
     computed_at: str
     transposed: bool  # the result is the transpose of what that job computed
     inputs: list[InputRecord]
+    markers_compared: int  # fewer than the inputs have, if a lookup left some of its panel's out
     model: NotRequired[InputRecord]  # PC-Relate's model of ancestry. Its steps record each choice
     plan: dict[str, object]
     primes: list[int]

@@ -53,7 +53,9 @@ SELECT id, facts->>'digest', CASE WHEN facts->'view' IS NULL THEN shared_samples
 FROM cohorts
 WHERE {_KEPT}
 """
-_CHOICES = f"SELECT id, facts->'view'->>'choice' FROM cohorts WHERE ({_KEPT}) AND facts->'view' IS NOT NULL"
+# Also of a view that has been copied since, as the plans of its earlier jobs still name it.
+_CHOICES = f"""SELECT id, split_part(choice, ' ', 1) FROM cohorts
+WHERE ({_KEPT}) AND choice IS NOT NULL AND facts IS NOT NULL"""
 
 # A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
 # A tile that was given up for lost counts: the store may have it again, or an earlier backup the last copy.

@@ -185,7 +185,7 @@ def poorly_called(
     pairs: Described, calls: Iterable[NDArray[np.void]], threshold: float | None
 ) -> list[PoorlyCalled]:
     """Names the poorly called samples among the tiles' CALLS records."""
-    markers = cast(int, pairs.provenance.get("markers_compared", pairs.outline.markers))
+    markers = pairs.provenance.get("markers_compared", pairs.outline.markers)
     found = kinship.poorly_called(np.concatenate([np.empty(0, CALLS), *calls]), markers, threshold)
     named = []
     for side, ids in enumerate(pairs.ids if len(found) else ()):

@@ -28,7 +28,8 @@ async def share(
     """
     is_job = subject.startswith("j-")
     cohort = None if is_job else (await service.ledger.cohorts.find(user.name, subject)).get(subject)
-    if cohort and cohort.user == user.name and not cohort.borrowed_from:
+    is_own_view = cohort and cohort.facts.view and cohort.user == user.name and not cohort.borrowed_from
+    if cohort and is_own_view and await service.ledger.sharing.knows(user.name, recipient):
         await views.make_real(service, user.name, cohort.facts)
     if not await service.ledger.sharing.share(user.name, subject, recipient, key):
         if cohort:

@@ -7,9 +7,10 @@ Only its chunks are not stored. Workers make them from the parent's, and hold th
 from collections.abc import Sequence
 
 from kinmul.coordinator.cohorts import choosing
+from kinmul.coordinator.cohorts.confirming import stored_digests
 from kinmul.coordinator.service import Service
 from kinmul.data import chunks
-from kinmul.errors import Corrupt, Refused
+from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.integrity import bucket, marks
 from kinmul.ledger.records.cohorts import UploadRecord
 from kinmul.planning.plan import CohortFacts, ViewOf
@@ -69,8 +70,11 @@ async def make_real(service: Service, user: str, cohort: CohortFacts) -> None:
     answers = await service.runner.deriver.derive(
         user, await service.aside(_requests, cohort, view.parent, choice)
     )
-    if [answer.split()[0] for answer in answers] != chunks.read_index(index):
+    if [answer.split()[0] for answer in answers] != (digests := chunks.read_index(index)):
         raise Corrupt(f"view {cohort.id} does not follow from its parent; delete it, and filter again")
+    # The store may have come back on an old disk meanwhile, or a worker may still write to a former one.
+    if not set(digests) <= await stored_digests(service.store, cohort.id):
+        raise Unavailable(f"the store lacks chunks that were just made for cohort {cohort.id}; try again")
     await marks.mark(service.ledger.marks, service.store)
     await service.ledger.views.detach(user, cohort.id)
 

@@ -191,6 +191,12 @@ class Sharing:
     def __init__(self, database: Database) -> None:
         self._database = database
 
+    async def knows(self, user: str, recipient: str) -> bool:
+        """Whether that is a user, or one of this user's groups."""
+        return bool(
+            await self._database.run(f"SELECT 1 WHERE {_KNOWN}", {"user": user, "recipient": recipient})
+        )
+
     async def share(self, user: str, subject: str, recipient: str, key: str | None = None) -> bool:
         """False if the user owns no such cohort or job."""
         values = {"id": subject, "recipient": recipient} | _asked_by(user, key)
