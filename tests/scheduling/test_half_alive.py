@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Fault, Multiply, Outcome
+from kinmul.scheduling.health import Health
 from kinmul.scheduling.job import JobScheduler
 from kinmul.scheduling.policies.lateness import HUNG_S
 from kinmul.worker.peers import TRICKLE_TIMEOUTS
@@ -221,10 +222,10 @@ def test_a_job_ends_without_a_source_whose_pieces_are_always_gone(basis):
 
 
 def test_small_jobs_together_catch_a_worker_that_damages_all_that_it_receives():
-    misheard, caught = {}, set()
+    health, caught = Health(), set()
     for seed in range(12):
         world = Calm(seed, None, machines=3, each=1, sick=0, p=1, q=2, basis="lagrange", stripes=1)
-        world.misheard, world.workers["w0"].vice = misheard, "mishear"
+        world.health, world.workers["w0"].vice = health, "mishear"
         assert ends(world)
         caught |= world.quarantined
     assert caught == {"w0"}
@@ -242,7 +243,7 @@ def test_errors_of_recruits_from_two_sick_machines_do_not_fail_a_job_that_two_ot
             slot.tile_tasks.clear()
         job.state.now = now
         for name in "w0", "w1", "w2", "w3":
-            job._note_trouble(job.state.by_name[name], Outcome("job", 1, 0, "error", detail="no thread"))
+            job._troubles.note(job.state.by_name[name], Outcome("job", 1, 0, "error", detail="no thread"))
     assert job.failure is None
 
 

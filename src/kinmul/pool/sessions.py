@@ -101,7 +101,6 @@ class Pool:
     def __init__(self, name: str, engine: Engine, link_bytes_s: float) -> None:
         self.sessions: dict[str, WorkerSession] = {}
         self.topology = Topology()
-        self.misheard: dict[str, list[str]] = {}  # which the jobs' schedulers keep between them
         self.health = Health()
         self.homes = Homes(())
         self.lag_s = 0.0  # how far behind this coordinator's event loop has lately been

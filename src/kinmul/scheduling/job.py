@@ -5,7 +5,6 @@ workers that it touched. `products` and `tiles` then give them whatever tasks th
 """
 
 import math
-from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from functools import cache, partial
 
@@ -31,6 +30,7 @@ from kinmul.scheduling.events import (
     WorkerSilent,
     WorkerUp,
 )
+from kinmul.scheduling.health import Health
 from kinmul.scheduling.policies.covering import Covering
 from kinmul.scheduling.policies.groups import Groups
 from kinmul.scheduling.policies.judging import Judging
@@ -39,12 +39,9 @@ from kinmul.scheduling.policies.links import Links
 from kinmul.scheduling.policies.probing import Probing
 from kinmul.scheduling.policies.products import Products
 from kinmul.scheduling.policies.tiles import Tiles
+from kinmul.scheduling.policies.troubles import Troubles
 from kinmul.scheduling.state import DEEPEST_QUEUE, JobState, Run, RunState, Slot, SlotState, Stripe, TileState
 
-REST_S = 1.0  # for a worker whose task ended in an error
-LONGEST_REST_S = 32.0  # the rest doubles for as long as it fails while others get tiles done
-# A job fails once it has met nothing but errors, this many for this long, on several machines.
-FATAL_ERRORS, FATAL_AFTER_S = 10, 15.0
 # A worker gathers outcomes for this share of the job's remaining time, so a job costs it a few reports.
 REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
 LONGEST_BATCH_S = 2.0  # about what a lost task costs
@@ -64,14 +61,14 @@ class JobScheduler:
         now: float,
         *,
         machines: Collection[str] = (),
-        misheard: dict[str, list[str]] | None = None,
+        health: Health | None = None,
         first_task: int = 0,
         lost: Sequence[Sequence[int]] = (),
         segment_bytes: int = LARGEST_SEGMENT,
     ) -> None:
         """`pool` must have a live worker. `machines` are as in `PoolSeen`.
 
-        Jobs share `misheard`: the machines whose tiles each checker has found damaged since it passed one.
+        Jobs share `health`, and add to it what they find out.
         `lost` has the tiles of each segment that is to be made again. No other takes over `segment_bytes`.
         """
         self.id, self.epoch, self.plan = job_id, epoch, plan
@@ -80,13 +77,6 @@ class JobScheduler:
         self.state = state = JobState(plan, typical, now, first_task)
         self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
         self.cpu_s: dict[str, float] = {}
-        self.failure: str | None = None
-        self._errors: Counter[Slot] = Counter()
-        self._first_error = 0.0
-        self._trouble: str | None = None
-        self._rests: dict[
-            str, tuple[float, int]
-        ] = {}  # each worker's last, and the tiles that were left then
         self._outside: list[WorkerView] = []  # the pool's live workers that had no slot when it was last seen
         self._stalled: dict[Stripe, None] = {}  # they lack a worker, and are tried again as time passes
         timing = costs.timing(plan, live)
@@ -105,7 +95,8 @@ class JobScheduler:
         self._covering = Covering(state, self._products, self._tiles)
         self._links = Links(state)
         self._probing = Probing(state)
-        self._judging = Judging(state, self._tiles, self._links, {} if misheard is None else misheard)
+        self._judging = Judging(state, self._tiles, self._links, health := health or Health())
+        self._troubles = Troubles(state, health, self._lateness.hung)
         self._has_room = cache(partial(has_room, plan))
         roomy = [worker for worker in pool if self._has_room(worker.memory_bytes)]
         self._groups.form(roomy if any(worker.live for worker in roomy) else pool, done, lost)
@@ -140,6 +131,8 @@ class JobScheduler:
             self._groups.fill_vacancies()
         self._hand_out_tasks()
         self._abandon_dropped()
+        if self.finished and state.instructions.commit:
+            self._troubles.job_ended()
         state.instructions.send.update(slot.name for slot in reporters if slot.newest > slot.sent_up_to)
         instructions, state.instructions = state.instructions, Instructions()
         for slot in map(state.by_name.__getitem__, instructions.send):
@@ -177,6 +170,10 @@ class JobScheduler:
         return not self.state.stripes
 
     @property
+    def failure(self) -> str | None:
+        return self._troubles.failure
+
+    @property
     def stripes_done(self) -> int:
         return max(0, self.plan.stripe_count - self.state.stripes_left)
 
@@ -197,7 +194,7 @@ class JobScheduler:
             return None
         if not up:
             return f"workers: none of its {len(slots)} is answering, and the pool has no others"
-        if not self._trouble and all(map(self.state.has_room_for_tile_task, slots)):
+        if not self._troubles.latest and all(map(self.state.has_room_for_tile_task, slots)):
             for tile in (tile for stripe in self._stalled for tile in stripe.tiles.values()):
                 if tile.state is TileState.DISPUTED:
                     return f"a worker on another machine, to settle why tile {tile.index} failed its check"
@@ -206,7 +203,7 @@ class JobScheduler:
                     return "a worker on another machine, to check what has been computed"
         if sum(slot.answers for slot in slots) < self.plan.needed and not self.state.obstacle:
             return f"workers: a stripe takes {self.plan.needed}; the {up} that answer share its points"
-        return self.state.obstacle or self._trouble
+        return self.state.obstacle or self._troubles.latest
 
     def _see(self, pool: Iterable[WorkerView], remembered: Collection[str]) -> None:
         state = self.state
@@ -247,6 +244,8 @@ class JobScheduler:
                     self._do_without(slot, for_good=False)
                 else:
                     self._count_on(slot)
+            if slot.cut_off:
+                self._troubles.suspect(slot)
         return avoided
 
     def _time_passed(self, lag_s: float) -> None:
@@ -302,7 +301,7 @@ class JobScheduler:
             return  # a repeated report, or a task that was cancelled
         self._count(run, outcome.cpu_s)
         if outcome.status in ("unavailable", "error"):
-            self._note_trouble(slot, outcome)
+            self._troubles.note(slot, outcome)
             self.state.fail(run)
         elif outcome.status == "done":
             self._lateness.observe(run, outcome.wall_s)
@@ -354,21 +353,20 @@ class JobScheduler:
             if slot.state is not SlotState.QUARANTINED:
                 slot.state, self.quarantined[slot.name] = SlotState.QUARANTINED, reason
                 self._worker_down(slot, for_good=True)
-                if self._errors.pop(slot, 0):  # what it reported says nothing about the job
-                    self._trouble = None
+                self._troubles.quarantined(slot)
                 self.state.instructions.quarantine.append((slot.name, reason))
         self._judging.accused.clear()
 
     def _hand_out_tasks(self) -> None:
         state = self.state
         if state.instructions.commit:
-            self._errors.clear()
-            self._trouble = state.obstacle = None
+            self._troubles.verified(
+                {state.by_name[n] for each in state.instructions.commit for n in each.holders}
+            )
+            state.obstacle = None
             self._lateness.hung.clear()
             for each in state.instructions.commit:
                 self._products.note_size(each)
-            for name in (name for tile in state.instructions.commit for name in tile.holders):
-                self._rests.pop(name, None)
         ahead_s = self.report_delay_s() + ROUND_TRIP_S
         self._products.depth = min(DEEPEST_QUEUE, 1 + math.ceil(ahead_s / self._product_s))
         while state.underfilled or state.unsettled:
@@ -386,6 +384,7 @@ class JobScheduler:
             raw_tile = isinstance(run.task, Multiply) and plan.systematic and run.point < plan.needed
             if (raw_tile or isinstance(run.task, Decode | Check)) and not run.copy_counts:
                 state.instructions.abandon.append((run.slot.name, run.task.id))
+                self._troubles.went_unused(run)
         state.dropped.clear()
 
     def _settle(self, stripe: Stripe) -> None:
@@ -394,42 +393,3 @@ class JobScheduler:
             self._tiles.forget_lost(tile)
         if stripe.tiles and not all([self._products.repeat_lost(stripe), self._tiles.staff(stripe)]):
             self._stalled[stripe] = None
-
-    def _note_trouble(self, slot: Slot, outcome: Outcome) -> None:
-        now = self.state.now
-        rest_s, tiles_left = self._rests.get(slot.name, (REST_S, 0))
-        if self.state.tiles_left < tiles_left and now >= slot.resting_until:
-            rest_s = min(2 * rest_s, LONGEST_REST_S)
-        self._rests[slot.name] = rest_s, self.state.tiles_left
-        slot.resting_until = now + rest_s
-        self._trouble, self.state.obstacle = outcome.detail, None  # the report gives the later of the two
-        if outcome.status == "error":
-            if not self._errors:
-                self._first_error = now
-            self._errors[slot] += 1
-            lasting = self._errors.total() >= FATAL_ERRORS and now - self._first_error > FATAL_AFTER_S
-            if lasting and self._is_the_jobs_fault():
-                self.failure = outcome.detail
-
-    def _is_the_jobs_fault(self) -> bool:
-        """Not if one machine would explain the errors, or as many as the code can spare while two remain.
-
-        Nor while another worker is at a task, which may take long or wait behind other jobs.
-        """
-        state, plan, erring = self.state, self.plan, self._errors
-        spared = min(plan.workers - plan.needed, len(state.slots) - 1)
-        several = len(erring) >= min(3, plan.workers - 1) and len(erring) > spared
-        usable = len(state.reserve) + sum(slot.state is not SlotState.QUARANTINED for slot in state.slots)
-        # Then no second worker can meet a check's error.
-        only_checker = state.topology.on_one_machine and usable <= 2
-        if not several or (len(set(map(state.domain, erring))) < 2 and not only_checker):
-            return False
-        others = [s for s in state.slots if s.up and s not in erring and s not in self._lateness.hung]
-        sick = set(map(state.domain, erring))
-        if (
-            len(sick) <= spared
-            and len({*map(state.domain, others), *map(state.domain, state.reserve)} - sick) > 1
-        ):
-            return False
-        runs = (run for slot in others for run in (*slot.products.values(), *slot.tile_tasks.values()))
-        return all(run.state is RunState.WAITING for run in runs)

@@ -140,7 +140,7 @@ class OwnedJob:
                 workers,
                 now,
                 machines=self._pool.topology.machines,
-                misheard=self._pool.misheard,
+                health=self._pool.health,
                 # A ledger that has lost a claim gives its epoch again, and tiles are released by task.
                 first_task=secrets.randbits(30) << 32,
                 lost=claim.lost,
