@@ -1,6 +1,7 @@
 """What cold readers pay when the pool changes, or when some homes of their chunks are paused.
 
 The workers' fetching and HTTP are real, in one process on loopback. The store takes 50 ms for a chunk.
+In the last scenes, eight workers that share a cache read at once, through a link that takes 10 ms for one.
 """
 
 import argparse
@@ -11,11 +12,14 @@ import random
 import statistics
 import tempfile
 import time
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from kinmul.data import chunks
 from kinmul.net import http
+from kinmul.net.policy import Policy
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address
@@ -25,6 +29,9 @@ from kinmul.worker.inputs.rows import Inputs
 from kinmul.worker.resources.turns import Effort
 
 STORE_S, PART_BYTES, READERS = 0.05, 4096, 20
+LINK_S, NEIGHBOURS = 0.01, 8
+SCENES = ["unchanged", "grown fourfold", "30% lost", "5% paused, unknown", "5% paused, known"]
+SCENES += ["neighbours", "neighbours, 1 paused"]
 
 
 class Store:
@@ -43,13 +50,28 @@ class Store:
         return chunks.expand(self._objects[digest], digest)
 
 
+class Link:
+    def __init__(self) -> None:
+        self.chunks, self._free_at = 0, 0.0
+
+    async def carry(
+        self, fetch: Callable[..., Awaitable[http.Bytes | None]], *asked: Any
+    ) -> http.Bytes | None:
+        if chunk := await fetch(*asked):
+            self.chunks += 1
+            self._free_at = max(self._free_at, time.monotonic()) + LINK_S
+            await asyncio.sleep(self._free_at - time.monotonic())
+        return chunk
+
+
 class Worker:
     address: Address
 
-    def __init__(self, name: str, folder: Path, store: Any) -> None:
+    def __init__(self, name: str, folder: Path, store: Any, neighbours: Sequence[str] = ()) -> None:
         self.name, self.store, self.paused = name, store, False
         self.peers = peers.Peers(http.HttpClient("key", None))
-        self.inputs = Inputs(name, DiskCache(folder / name, 1 << 30), 1 << 24, self.peers, store)
+        disk = DiskCache(folder / name, 1 << 30, lambda: [folder / n for n in neighbours if n != name])
+        self.inputs = Inputs(name, disk, 1 << 24, self.peers, store)
         routes = peers.routes(self._answer, lambda _: asyncio.sleep(0), store, self.inputs.has)
         self.server = http.HttpServer("key", None, routes)
 
@@ -83,6 +105,10 @@ async def scene(name: str, size: int, chunk_count: int) -> None:
         list_pool(pool[: size // 4] if name == "grown fourfold" else pool)
         await pool[0].read()
         list_pool(pool)
+        if "neighbours" in name:
+            await read_together(pool, folder, store, stalls="paused" in name, name=name)
+            await asyncio.gather(*(each.server.close() for each in pool))
+            return
         store.reads, readers, others = 0, pool[-READERS:], pool[:-READERS]
         lost = random.sample(others, round(0.3 * size)) if name == "30% lost" else []
         for each in lost:
@@ -97,12 +123,30 @@ async def scene(name: str, size: int, chunk_count: int) -> None:
         await asyncio.gather(*(each.server.close() for each in pool if each not in lost))
 
 
+async def read_together(pool: list[Worker], folder: Path, store: Store, *, stalls: bool, name: str) -> None:
+    link, names = Link(), [f"neighbour-{n}" for n in range(NEIGHBOURS)]
+    readers = [Worker(each, folder, store, names) for each in names]
+    for each in readers:
+        each.inputs.homes = pool[0].inputs.homes
+        # No backups, since this link, unlike TCP, is silent to all requests but one.
+        each.peers.chunks = Policy("peer", min_delay_s=60)
+    sources = [await each.inputs.open(store.cohort) for each in readers]
+    for each in readers:
+        vars(each.peers)["chunk"] = partial(link.carry, each.peers.chunk)
+    for digest in sources[0].digests[: 12 * stalls]:  # as the first would leave them, if paused just now
+        (folder / names[0] / f"{digest}.coming").touch()
+    seconds = max(await asyncio.gather(*(each.read() for each in readers[stalls:])))
+    print(f"{name:20} {seconds:.3f} s; the link carried {link.chunks / len(store.parts):.0%} of the cohort")
+    await asyncio.gather(*(each.peers.close() for each in readers))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.homes", description=__doc__)
     parser.add_argument("--workers", type=int, default=100)
     parser.add_argument("--chunks", type=int, default=100)
+    parser.add_argument("--scene", action="append", choices=SCENES, metavar="NAME", help="default: all")
     options = parser.parse_args()
-    for name in "unchanged", "grown fourfold", "30% lost", "5% paused, unknown", "5% paused, known":
+    for name in options.scene or SCENES:
         asyncio.run(scene(name, options.workers, options.chunks))
 
 

@@ -45,6 +45,12 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [What a pool of a thousand costs its coordinators and Ray](a-thousand-workers.md)
 - [Forecasts, the time left, and why a job is slow](forecasts-and-slow-jobs.md)
 - [Input chunks have homes, and travel compressed](homes-for-input-chunks.md)
+- [Chunks in a pool that changes](homes-in-a-changing-pool.md)
+- [Wrong together, and lost together](racks.md)
+- [Placing jobs on unequal workers](placing-unequal-workers.md)
+- [What a coordinator knows of its workers' health](one-health-model.md)
+- [One way for two machines to agree](one-way-to-agree.md)
+- [The textbook code under churn](the-textbook-code-under-churn.md)
 - [Workers talk to each other over HTTP](http-between-workers.md), which replaces the next
 - [Workers talk to each other over TCP, not through Ray](lanes.md)
 - [Orders take lanes too](orders-take-lanes.md)

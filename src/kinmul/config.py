@@ -132,10 +132,10 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
     memory_bytes: Annotated[int, Range(32 * MIB, _MOST_WORKER_BYTES)] = 2 * GIB
     cache_bytes: Annotated[int, Range(0, _MOST_BYTES)] = 20 * GIB  # on disk
     tile_bytes: Annotated[int, Range(MIB, _MOST_WORKER_BYTES)] = 20 * GIB  # on disk, until they are archived
-    # Shares input chunks, as hard links, with the workers whose folders lie beside its own. With 16 workers
-    # on a machine, it cut the unwritten data from 10 GB to at most 3. It is off since a worker usually has
-    # its machine to itself. Turn it on for several on one disk, as `kinmul up` does. See
-    # journal/slow-runs.md.
+    # Shares input chunks, as hard links, with the nodes whose folders lie beside its own. With 16 workers on
+    # a machine, it cut the unwritten data from 10 GB to at most 3. It is off since a node usually has its
+    # machine to itself, and its own workers always share. Turn it on for several nodes on one disk, as
+    # `kinmul up` does. See journal/slow-runs.md.
     share_cache: bool = False
     # Between two workers. Over slower links, a job gets fewer workers.
     link_bytes_s: Annotated[float, Range(100_000, 10**13)] = 500e6

@@ -316,9 +316,10 @@ class Worker:
                     del self._callers[name]
 
 
-def _caches_beside(directory: Path) -> list[Path]:
-    """Those of its node's other workers, and of the nodes whose folders lie beside that one's."""
-    return [cache for cache in directory.parents[1].glob("*/*/cache") if cache.parent != directory]
+def _caches_beside(directory: Path, *, other_nodes: bool) -> list[Path]:
+    """Those of its node's other workers, and perhaps of the nodes whose folders lie beside that one's."""
+    caches = directory.parents[1].glob("*/*/cache") if other_nodes else directory.parent.glob("*/cache")
+    return [cache for cache in caches if cache.parent != directory]
 
 
 def _server(
@@ -340,7 +341,7 @@ def _equip(config: Config, site: Site) -> Equipment:
     budget, cores = MemoryBudget(config.worker.memory_bytes, threads), Cores(threads)
     store, demand = Store(config, deadline_s=STORE_DEADLINE_S), Demand(threads)
     others = peers.Peers(http.HttpClient(config.secrets.pool_key, tls.client_context(config)))
-    neighbours = partial(_caches_beside, directory) if config.worker.share_cache else tuple
+    neighbours = partial(_caches_beside, directory, other_nodes=config.worker.share_cache)
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
     return Equipment(
         name=site.name,

@@ -94,24 +94,24 @@ class DiskCache:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.directory = directory
         self._find_neighbours = neighbours
-        self._neighbours = list(neighbours())
+        self.neighbours = list(neighbours())
         self._files: Recent[str, bool] = Recent(limit, self._remove)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
             self._files.put(entry.name, True, entry.stat().st_size, entry.stat().st_mtime)
 
     def expire(self, age_s: float) -> None:
         self._files.expire(age_s)
-        self._neighbours = list(self._find_neighbours())
+        self.neighbours = list(self._find_neighbours())
 
     @property
     def is_shared(self) -> bool:
-        return bool(self._neighbours)
+        return bool(self.neighbours)
 
     def shrink(self, size: int) -> bool:
         return self._files.shrink(size)
 
     def has(self, digest: str) -> bool:
-        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self._neighbours)
+        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self.neighbours)
 
     def read(self, digest: str) -> Bytes | None:
         """The packed bytes, from whichever form is here."""

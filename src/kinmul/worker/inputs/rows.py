@@ -28,6 +28,7 @@ from kinmul.worker.inputs import spans as marker_spans
 from kinmul.worker.inputs.cache import DiskCache, Recent, stored_name
 from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered
 from kinmul.worker.inputs.fetching import Fetcher
+from kinmul.worker.inputs.neighbours import Neighbours
 from kinmul.worker.inputs.views import Recipe
 from kinmul.worker.peers import Peers
 from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
@@ -99,6 +100,7 @@ class Inputs:
         self._indexes: Recent[str, list[str]] = Recent(memory_bytes // 32)  # as they are when parsed
         self._bands: Recent[tuple[object, ...], marker_spans.Band] = Recent(memory_bytes // 16)
         self._peers = peers
+        self._neighbours = Neighbours(disk)
         self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
         self._drill = Drill()
         self._threads = Threads(3, niceness=0)
@@ -135,14 +137,21 @@ class Inputs:
 
         async def bring(index: int) -> None:
             cohort, digest = source.cohort.stored_under(index), source.digests[index]
+            patient = True
             while not (digest in self._arriving or self.has(digest)):
                 await self._demand.give_way(effort.rank, latest - time.monotonic())
                 async with self._transfers.turn(effort.rank, size=1 / 2):  # so an urgent job need not wait
                     if digest in self._arriving or self.has(digest):
                         break
-                    if time.monotonic() >= latest or not self._demand.holds_back(effort.rank):
-                        await self._get(cohort, digest, source.routes)
+                    notice = patient and self._neighbours.notice_of(digest)
+                    if not notice and (
+                        time.monotonic() >= latest or not self._demand.holds_back(effort.rank)
+                    ):
+                        with self._neighbours.fetching(digest):
+                            await self._get(cohort, digest, source.routes)
                         break
+                if notice:
+                    patient = await self._neighbours.wait_for(notice)
             if digest in self._arriving:  # for another task, so waiting for it takes no turn
                 await self._get(cohort, digest, source.routes)
 
