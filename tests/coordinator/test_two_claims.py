@@ -10,6 +10,7 @@ from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.planning.topology import Topology
 from kinmul.protocol.tasks import Multiply, Outcome
+from kinmul.scheduling.health import Health
 from kinmul.worker.segments.tile_files import TileFiles
 from tests.scheduling.examples import cohort, pool
 
@@ -24,7 +25,12 @@ def claim():
         for view in VIEWS
     }
     workers = Mock(
-        sessions=sessions, views=lambda *_: VIEWS, round_trip_s=0, lag_s=0, topology=Topology({"m0", "m1"})
+        sessions=sessions,
+        views=lambda *_: VIEWS,
+        round_trip_s=0,
+        lag_s=0,
+        topology=Topology({"m0", "m1"}),
+        health=Health(),
     )
     owner = OwnedJob(Claim("job", "ada", 1, PLAN, 0, {}), workers, AsyncMock(), Watchdog())
     owner.tick()
