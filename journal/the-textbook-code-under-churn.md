@@ -12,13 +12,16 @@ Simulated seconds for 100 stripes, or the stripes done when the run was given up
 | no churn | 52 | 52 | 255 |
 | as it was | 43 stripes | 40 stripes | 23 stripes |
 | A: everybody takes the point that is furthest behind | 44 stripes | 32 stripes | 32 stripes |
-| B: a lost reply goes to the shortest queue | 77 | 14 stripes | 41 stripes |
+| **B: a lost reply goes to the shortest queue** | 77 | 14 stripes | 41 stripes |
 | C: no stripe is opened while a lost reply waits | 119 | 38 stripes | 85 stripes |
-| **B and C** | 84 | 32 stripes | 449 |
+| B and C | 84 | 32 stripes | 449 |
 | A, B and C | 79 | 69 stripes | 465 |
 
 A was the first guess, and does nothing by itself. It helps only where no choice is enough, so it was left out. None of them changes a job without churn.
 
-**On real nodes**, kinship of 50,000 x 30,000, one run each, with exactly the planted pairs: the textbook code took 24 s, and 41 s under churn. The grid code took 15 s and 26 s.
+B and C went in together. Measured again after other changes to the scheduler, among them a new last wave for textbook codes, C only cost time: 1.77, 2.00 and 2.05 times the job without churn
+(a death every 2, 1.5 and 5 s), against 1.69, 1.91 and 1.80 with B alone. So it went out again, and the fix is one condition.
+
+**On real nodes**, kinship of 50,000 x 30,000, one run each, with exactly the planted pairs. With B and C, the textbook code took 24 s, and 41 s under churn. The grid code took 15 s and 26 s.
 
 **Left.** Where a worker lives for only about eight products, four seldom outlive a stripe, its decode and its check, and the job crawls. A grid code needs only a maker and a checker to survive.

@@ -535,10 +535,10 @@ POLICIES = {
         "test_placement.py",
     ),
     "jobs spread over machines": ("placement.py", "FULL = 1.05", "FULL = 0", "test_placement.py"),
-    "lost replies come before new stripes": (
+    "a lost reply goes to the shortest queue": (
         "policies/products.py",
-        "not self._is_mending(slot.group)",
-        "True",
+        "ending = not (self._plan.systematic and",
+        "ending = not (True and",
         "test_churn.py",
     ),
     "jobs tell of whom they passed": (

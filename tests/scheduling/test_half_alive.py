@@ -146,7 +146,8 @@ def test_a_single_tile_does_not_wait_for_hung_disks_four_by_four():
 
 
 def test_workers_whose_tasks_raise_are_passed_over_in_every_stripe():
-    assert all(ends(nearly_all(seed, RAISES)) for seed in range(6))
+    worlds = [nearly_all(seed, RAISES) for seed in range(8)]
+    assert all(map(ends, worlds)) and max(world.now for world in worlds) < 4.5
 
 
 @BASES

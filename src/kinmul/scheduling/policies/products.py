@@ -185,7 +185,6 @@ class Products:
                 queue
                 and (stripe := self._next_for(slot, slot.group, point))
                 and self._may_hold(slot, stripe, slot.group.members[point])
-                and (self._plan.systematic or stripe.replies or not self._is_mending(slot.group))
             ):
                 queue.remove(stripe)
                 self._issue(slot, stripe, point, AHEAD if point >= self._plan.needed else ORDINARY)
@@ -208,17 +207,6 @@ class Products:
             if stripe.is_loose:
                 return split(self._state, group, stripe, slot.threads)[0]
         return None
-
-    def _is_mending(self, group: Group) -> bool:
-        """Whether a lost reply has yet to be begun again. A textbook code opens no stripe meanwhile.
-
-        A lost worker costs it a reply of each open stripe. If those grew in number, the next loss would come
-        before any of them had all its replies again.
-        """
-        runs = (run for slot in group.present() for run in slot.products.values())
-        return any(
-            run.state is RunState.WAITING and getattr(run.task, "priority", 0) == URGENT for run in runs
-        )
 
     def _may_hold(self, slot: Slot, stripe: Stripe, owner: Slot | None) -> bool:
         """Parity for the last wave is held until the end, so it must not fill the window."""
