@@ -392,6 +392,7 @@ class Pool:
         if SILENT_S / 5 < now - due_at < GRACE_S:  # this process was held up, so the answer may lie unread
             self._expect_answer(session, LOOP_TURNS * min(now - due_at, SILENT_S))
         elif session.live and now - due_at < GRACE_S:
+            log.info("%s is silent", name)
             self.health.fell_silent(name)
             self._shunned = None
             for tenant in list(session.tenants.values()):
