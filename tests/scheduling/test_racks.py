@@ -11,6 +11,8 @@ from kinmul.planning.plan import Request
 from kinmul.scheduling import placement
 from kinmul.scheduling.steps import crew_order
 from tests.scheduling.examples import cohort, pool
+from tests.scheduling.lasting import Lasting
+from tests.scheduling.simulator import World
 from tests.scheduling.timed import Timed
 
 
@@ -62,3 +64,12 @@ def test_the_racks_take_turns_in_the_crew_of_a_job_of_several_steps():
 def test_one_rack_costs_the_schedule_nothing():
     plan = planned(plain := pool(48, per_machine=2))
     assert Timed(plan, in_racks(48, 1)).run() == Timed(plan, plain).run()
+
+
+@pytest.mark.parametrize(("world", "seeds"), [(World, 60), (Lasting, 20)])
+def test_every_promise_holds_in_racks(world, seeds):
+    for seed in range(seeds):
+        for worker in (run := world(seed)).workers.values():
+            worker.view = replace(worker.view, rack=f"r{int(worker.view.machine[1:]) % (2 + seed % 2)}")
+        run.run()
+        assert run.done
