@@ -22,6 +22,9 @@
 
 **What it costs.** A probe takes 1.5 ms of CPU at both ends together on a busy machine, so watching now takes 1.5% of a core for 0.4%. Workers that share a core, or whose probes are answered slowly, go back towards 0.4 s.
 
+**False alarms.** Full links delay a few answers by far more than five times the usual. So patience also covers 99% of the recent delays under 0.3 s. Its gain is not measured; a coordinator now logs each silence.
+Each alarm of a watcher also has the ring searched for partitions, which took 3.0 ms at 1,000 workers and now takes 0.6.
+
 **Not chosen**
 
 - *One record for each worker, in place of each job's rests, strikes and links.* A job whose input the store has lost fails on every worker, and would rest the whole pool for all users. So a job keeps its evidence, and shares only what

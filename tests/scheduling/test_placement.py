@@ -110,6 +110,13 @@ def test_no_machine_has_more_than_its_share_of_the_spares():
     assert max(spares.values()) == 3
 
 
+def test_on_a_busy_pool_a_large_job_moves_only_as_many_workers_as_are_left_over():
+    plan, draw = planned(96, p=2, q=2, workers=6), random.Random(1)
+    busy = [replace(each, backlog_s=5 * draw.random()) for each in POOL]
+    moved = sum(one != other for one, other in zip(names(plan, POOL), names(plan, busy), strict=True))
+    assert 0 < moved <= len(POOL) - plan.slots
+
+
 def test_a_job_uses_as_many_machines_links_as_it_can():
     workers = pool(600, per_machine=8)
     for groups, most in (8, 1), (24, 2):

@@ -304,7 +304,7 @@ class Pool:
             hold_s = min(hold_s / 4, SHORTEST_HOLD_S)
         session.due_at = min(session.due_at, now) if len(session.calls) > 1 else now + hold_s
         if len(session.calls) > 1 and session.live and not session.patience:
-            self._expect_answer(session, SILENT_S + self._timeout.extra_s)
+            self._expect_answer(session, SILENT_S + self._timeout.extra_for_silence_s)
         if not session.sequence:  # it may have to wait until all the others are connected
             session.due_at += HANDSHAKE_S * (len(self.sessions) - len(self._live))
         self._look_by(session, session.due_at + GRACE_S)

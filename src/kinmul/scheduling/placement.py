@@ -30,7 +30,7 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
 
     Rendezvous hashing on the larger cohort gives a machine the same rows of it each time, whatever the other
     cohort is. So a popular panel stays resident on the pool, in slices. Places are first drawn as if all
-    workers were well, so that one that is not costs one cache, and does not displace a chain of others.
+    workers were well and idle, so that one that is not costs one cache, and displaces no chain of others.
 
     A machine's workers share its link and its cache. So they serve neighbouring groups, whose regions have
     most of their rows in common.
@@ -44,9 +44,9 @@ def choose(plan: Plan, pool: Sequence[WorkerView], groups: int) -> list[list[Wor
     # Where the pool is short, it is the spares that are left out.
     places = [(group, point) for point in range(plan.workers) for group in range(groups)]
     places = draw.in_order(places[: sum(each.live for each in pool)])
-    chosen = draw.fill(places, {}, waiting)
-    if len(well := {place: at for place, at in chosen.items() if not impaired[at]}) < len(chosen):
-        chosen = draw.fill(places, well, waiting + impaired)
+    chosen = draw.fill(places, {}, np.zeros(len(pool)))
+    if leaving := _worth_replacing(list(chosen.values()), cost := waiting + impaired):
+        chosen = draw.fill(places, {place: at for place, at in chosen.items() if at not in leaving}, cost)
     members = ([chosen.get((group, point)) for point in range(plan.workers)] for group in range(groups))
     return [[None if at is None else pool[at] for at in draw.fastest_as_spares(each)] for each in members]
 
@@ -136,6 +136,13 @@ def panel_of(plan: Plan) -> str:
     """The digest of the larger cohort, or of its parent if it is a view, which decides where the job runs."""
     panel = max(plan.a, plan.b, key=lambda cohort: (cohort.samples, cohort.digest))
     return (panel.view.parent if panel.view else panel).digest
+
+
+def _worth_replacing(chosen: list[int], cost: Scores) -> set[int]:
+    """The worst of the chosen, for as long as there is a better one among the rest."""
+    costs = cost.tolist()
+    pairs = zip(sorted(chosen, key=lambda at: -costs[at]), np.sort(np.delete(cost, chosen)), strict=False)
+    return {at for at, other in pairs if costs[at] > other}
 
 
 def _keys(names: Iterable[str], seed: int = 0) -> NDArray[np.uint64]:

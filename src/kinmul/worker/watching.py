@@ -16,8 +16,6 @@ from kinmul.protocol.tasks import Address, Report
 PROBE_EVERY_S, RAREST_PROBE_S = 0.1, 0.4
 SILENT_S = 0.05  # without an answer, where most probes are answered promptly
 STEP_S = 0.025
-# A probe that was only late has cost every coordinator two calls. Later ones get as long, up to this.
-FALSE_ALARM_S, ALARM_MEMORY = 0.3, 0.99
 AGAIN_S = 3.0  # a worker that keeps stopping and starting is news only so often
 MORE_STALLED = 0.2  # of its time
 BUSY_S = 1.0  # of other coordinators' jobs. A shorter backlog would be over before it was known
@@ -32,7 +30,6 @@ class Watch:
         self._missed_at: dict[str, float] = {}  # when each was last announced
         self._announced: set[str] = set()  # those that have not answered since
         self._timeout = AdaptiveTimeout()
-        self._slack_s = 0.0  # from false alarms
 
     @property
     def silent(self) -> tuple[tuple[str, float], ...]:
@@ -69,8 +66,7 @@ class Watch:
     async def _answers(self, peer: Address) -> bool:
         """It counts steps and not seconds, so that a pause of this worker's own is held against nobody."""
         began, probe = time.monotonic(), asyncio.ensure_future(self._probe(peer))
-        self._slack_s *= ALARM_MEMORY
-        patience_s = SILENT_S * self.pause_s / PROBE_EVERY_S + max(self._slack_s, self._timeout.extra_s)
+        patience_s = SILENT_S * self.pause_s / PROBE_EVERY_S + self._timeout.extra_for_silence_s
         for _ in range(round(patience_s / STEP_S)):
             if (await asyncio.wait([probe], timeout=STEP_S))[0]:
                 self._timeout.observe(time.monotonic() - began)
@@ -80,8 +76,8 @@ class Watch:
         return False
 
     def _ended_late(self, took_s: float) -> None:
-        if took_s < FALSE_ALARM_S:
-            self._slack_s = max(self._slack_s, took_s)
+        if took_s < self._timeout.BRIEF_S:  # a false alarm, which has cost every coordinator two calls
+            self._timeout.observe(took_s)
 
 
 def is_news(told: Report, now: Report) -> bool:
