@@ -392,7 +392,7 @@ POLICIES = {
         "policies/judging.py",
         "self._links.failed(run, source.slot)",
         "pass",
-        f"{HALF_ALIVE} large_code",
+        f"{HALF_ALIVE} does_without_a_worker",
     ),
     "a job that stands still probes": (
         "policies/probing.py",

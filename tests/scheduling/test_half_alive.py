@@ -260,6 +260,16 @@ def test_a_worker_with_a_full_disk_gets_few_tasks():
     assert world.given[next(iter(world.sick))] < len(world.plan.tiles) / 6
 
 
+def test_a_long_job_does_without_a_worker_that_is_cut_off():
+    world = Calm(0, "cut off", machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=24)
+    for each in world.workers.values():
+        each.slowness = 8
+    world.health, [worker] = Health(), world.sick
+    assert ends(world)
+    assert [slot.name for slot in world.owners[-1].job.state.slots if slot.cut_off] == [worker.view.name]
+    assert world.health.unwell(world.now) == [worker.view.name]
+
+
 def test_a_worker_is_used_again_when_its_link_is_mended():
     world = Calm(0, "cut off", machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=250)
     world.limit_s, [worker] = 900, world.sick
