@@ -25,6 +25,7 @@ Nobody may wait for a lower rank, or two could wait for each other. A former hom
 
 We guessed that this was the tail of cold jobs. It was a small part of it. With 5% of the workers paused, 16 chunks took a median of 0.115 to 0.123 s for 0.077 to 0.094, which is the backup on an idle link.
 Once readers are told, it costs nothing that shows (0.077 to 0.090 s). They were told only of workers that were down. Assignments now also name those that are [silent, slow or failing](one-health-model.md).
+On 12 real workers of a busy machine, twelve cold jobs of 2,000² x 30,000 took a median of 0.62 s until read, at worst 1.02. With one worker paused 0.3 s before, they took 0.72 s, at worst 0.89.
 
 ## Neighbours fetched the same chunks
 

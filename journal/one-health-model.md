@@ -15,7 +15,7 @@
 
 | change | before | after | how it was measured |
 | --- | --- | --- | --- |
-| probes every 0.1 s with 0.05 s of patience, in place of 0.4 and 0.25 | avoided after 0.27 to 0.66 s | @@PAUSE@@ | real workers paused, until `kinmul workers` showed it |
+| probes every 0.1 s with 0.05 s of patience, in place of 0.4 and 0.25 | avoided after 0.27 to 0.66 s | 0.11 to 0.25 s, median 0.16 | twelve pauses of real workers, until the API showed it; the first figure is from [an earlier run](a-thousand-workers.md). They were in use again 0.8 to 1.2 s after resuming |
 | sharing errors | 60 of 60 jobs met a worker with a full disk | 5 | `tests/scheduling/test_shared_health.py`: a small job every 0.5 s |
 | counting the jobs that passed a worker | 60 of 60 met one whose products hang, and took 0.248 s for 0.181 | 6 | the same. It was used again 2.5 to 3 s after it had recovered |
 | 32 landmarks, in place of everybody probing everybody | 999,000 probes for a stalled job on 1,000 workers | 62,944 | counted |
