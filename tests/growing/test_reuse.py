@@ -1,5 +1,7 @@
 """A job on a grown cohort computes only what is new, and its answer is a fresh job's."""
 
+import json
+
 import numpy as np
 import pytest
 
@@ -111,7 +113,7 @@ def test_the_same_filters_on_a_later_version_adopt_unless_somebody_has_left(clie
 
 
 def test_nothing_is_adopted_from_another_user_or_for_a_standardised_matrix(cluster, client, calls):
-    client.upload(calls[:3000], "york", shared=True)
+    client.upload(calls[:4400], "york", shared=True)
     client.submit("york").result(), kinmul.grm("york", client, sparse=0.3)
     grown = client.append("york", calls[OLD:])
     assert "earlier" not in kinmul.grm("york", client, sparse=0.3).provenance["plan"]
@@ -120,8 +122,8 @@ def test_nothing_is_adopted_from_another_user_or_for_a_standardised_matrix(clust
 
 
 def test_adopted_tiles_outlast_their_result_and_go_with_the_last(cluster, client, token, calls, tmp_path):
-    jobs = [client.submit(client.upload(calls[:3000], "york"))]
-    for start, end in ((3000, 4600), (4600, 4700)):
+    jobs = [client.submit(client.upload(calls[:4400], "york"))]
+    for start, end in ((4400, 4600), (4600, 4700)):
         jobs[-1].result()
         jobs.append(client.submit(client.append("york", calls[start:end])))
         assert adopted(jobs[-1])
@@ -183,7 +185,9 @@ def test_the_command_lists_the_new_pairs_and_keeps_an_earlier_choice(client, env
     header, *lines = at("pairs.kin0").read_text().splitlines(keepends=True)
     assert [sorted(line.split()[1:4:2]) for line in lines] == [["s2", "s50"], ["s52", "s53"]]
     everybody = write(data, at("all.bed"))
-    assert kinmul.verify(at("pairs.kin0"), everybody, remove=at("gone.txt")).pairs == 2
+    in_batches = at("old.bed"), "--batch", at("new.bed"), "--remove", at("gone.txt")
+    assert json.loads(run(env, "verify", at("pairs.kin0"), *in_batches, "--json").stdout)["pairs"] == 2
+    assert kinmul.verify(at("pairs.kin0"), everybody, remove=at("gone.txt"), sample=30).sampled
     at("pairs.kin0").write_text(header + lines[1])
     with pytest.raises(kinmul.Corrupt, match="left out"):
         kinmul.verify(at("pairs.kin0"), everybody, remove=at("gone.txt"))

@@ -127,6 +127,15 @@ async def test_an_append_that_waits_for_its_bases_deletion_is_dropped(desk, ledg
     assert await collected(desk) == {first.id, second.id}
 
 
+async def test_a_batch_whose_base_was_collected_is_gone_and_frees_its_key(desk, ledger):
+    first, second = await versions(desk, 2)
+    orphan = await ledger.cohorts.begin("ann", "key", 8, 40, BATCH, base=second.id)
+    await ledger.cohorts.delete("ann", second.id)
+    assert await collected(desk) == {second.id}
+    assert await ledger.cohorts.touch("ann", orphan.id) is None
+    assert (await ledger.cohorts.begin("ann", "key", 8, 40, BATCH, base=first.id)).base == first
+
+
 async def test_shares_pass_on_and_end_on_all_versions(desk, ledger):
     [first] = await versions(desk, 1)
     await ledger.sharing.share("ann", first.id, "bob")

@@ -30,6 +30,9 @@ _OUT = typer.Option("--out", "-o", help="The .zarr or .npy to write. The labels 
 _FETCHED = typer.Option("--out", "-o", help="The file or prefix to write, as for the job's own command.")
 _UNRELATED = typer.Option(help="For kinship: also write a set of samples of which no two are related.")
 _FORMAT = typer.Option(help="For a relationship matrix, as in `kinmul grm`.")
+_BATCH = typer.Option(
+    help="A file or pattern that was appended to A. Give it for each batch, in their order."
+)
 _ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
 _SAMPLE = typer.Option(
     metavar="N", help="Check only N random entries, such as 300, and the pairs around them."
@@ -108,6 +111,7 @@ def verify(
     ],
     minimum: Annotated[float | None, _MIN] = None,
     sample: Annotated[int | None, _SAMPLE] = None,
+    batch: Annotated[list[str] | None, _BATCH] = None,
     onto: Annotated[Path | None, typer.Option(help="For a projection, the prefix of its components.")] = None,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
@@ -128,6 +132,7 @@ def verify(
             progress=progress,
             min=minimum,
             sample=sample,
+            batches=batch or (),
             onto=onto,
             all_chromosomes=all_chromosomes,
             **options.keywords(reading),

@@ -57,9 +57,7 @@ async def plan_around(
     capacity = service.runner.census().capacity
     for table in await service.ledger.jobs.first_stored(user, wanted):
         if plan := growth.adopting(fresh[0], table.id, table.plan, same[table.content], capacity):
-            planned = await service.aside(growth.cheapest, [plan, fresh[0]], capacity)
-            if planned[0].earlier:
-                return planned, table.table_bytes
+            return await service.aside(growth.cheapest, [plan], capacity), table.table_bytes
     return fresh, 0
 
 

@@ -8,7 +8,7 @@ journal/ten-million-labels.md.
 import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import chain, compress, count, islice, pairwise, repeat
-from typing import overload
+from typing import NamedTuple, overload
 
 import msgspec
 import numpy as np
@@ -34,6 +34,13 @@ Lists = tuple[list[str], list[str] | None]  # IIDs and FIDs
 Fetch = Callable[[list[int]], Iterable[bytes]]  # the sealed blocks with these numbers
 
 
+class Unsealed(NamedTuple):
+    """A block of IDs, as another cohort can take it over."""
+
+    data: bytes
+    hashes: NDArray[np.uint32]  # of its IIDs
+
+
 def block_count(samples: int) -> int:
     """Of IDs. The index has as many again."""
     return -(-samples // ROWS)
@@ -43,9 +50,11 @@ def blocks_of(rows: ArrayLike) -> list[int]:
     return list(map(int, np.flatnonzero(np.bincount(np.asarray(rows, np.int64) // ROWS))))
 
 
-def pack(samples: Iterable[str], families: Iterable[str] | None, digest: str) -> list[bytes]:
-    """All sealed blocks, in order."""
-    blocks, hashes = [], []
+def pack(
+    samples: Iterable[str], families: Iterable[str] | None, digest: str, before: Sequence[Unsealed] = ()
+) -> list[bytes]:
+    """All sealed blocks, in order. The full blocks `before` come first."""
+    blocks, hashes = [each.data for each in before], [each.hashes for each in before]
     for iids, fids in zip(in_parts(samples), in_parts(families) if families else repeat(None), strict=False):
         if len(text := msgspec.json.encode([iids, fids])) > LARGEST_TEXT:
             raise _too_long(len(text), LARGEST_TEXT, "as JSON")
@@ -115,6 +124,12 @@ class BlockedIds:
             found = self._expanded[number] = read(self.samples, number, self._sealed[number])
             self._expanded_bytes += max(32 * ROWS, sum(len("".join(ids or ())) for ids in found))
         return found
+
+    def unsealed(self) -> Iterator[Unsealed]:
+        self.need(self.numbers)
+        for number in self.numbers:
+            iids = msgspec.json.decode(self._raw(number, families=False))
+            yield Unsealed(self._sealed[number][_SEAL_BYTES:], _hashes(iids))
 
     def have_families(self) -> bool:
         return self.lists(0)[1] is not None
@@ -194,6 +209,12 @@ def find(iids: Sequence[str], wanted: Collection[str]) -> list[int]:
         return list(compress(count(), map(is_wanted, iids)))
     iids.blocks.need(numbers := iids.blocks.blocks_with(wanted))
     return [row for n in numbers for row in compress(count(n * ROWS), map(is_wanted, iids.of_block(n)))]
+
+
+def rows_like(blocks: Sequence[Unsealed], iids: Collection[str]) -> list[int]:
+    """Those whose IID has the hash of one of these."""
+    hashes, wanted = np.concatenate([each.hashes for each in blocks]), np.sort(_hashes(iids))
+    return list(map(int, np.flatnonzero(wanted.take(wanted.searchsorted(hashes), mode="clip") == hashes)))
 
 
 def repeated(iids: Sequence[str]) -> set[str]:

@@ -14,20 +14,24 @@ from kinmul.planning.planner import GROUP_COUNTS, SHARING
 
 
 def adopting(fresh: Plan, job: str, old: Plan, same: tuple[int, int], capacity: Capacity) -> Plan | None:
-    """`fresh` with the tile shape of an earlier job's plan, of whose samples the first are the `same`."""
+    """`fresh` with the tile shape of an earlier job's plan, of whose samples the first are the `same`.
+
+    None if that saves no work, as when a small cohort with small tiles has become a large one.
+    """
     if not fresh.systematic or fresh.symmetric != old.symmetric:
         return None
+    whole = costs.predict(fresh, capacity)
     earlier = Earlier(
         job=job,
         samples=same,
         across=old.grid[1],
         same_code=old.systematic and old.stripe_bands == fresh.stripe_bands,
         same_lists=old.reducer == fresh.reducer,
-        saves_s=round(costs.predict(fresh, capacity).seconds),
+        saves_s=round(whole.seconds),
     )
     plan = replace(fresh, block_shape=old.tile_shape, earlier=earlier)
     fits = costs.tile_count(plan) <= most_tiles(plan) and has_room(plan, capacity.least_memory_bytes)
-    return plan if fits and plan.old_tiles else None
+    return plan if fits and plan.old_tiles and forecast(plan, capacity).effort < whole.effort else None
 
 
 def for_new_pairs(fresh: Plan, capacity: Capacity) -> tuple[Plan, Forecast]:

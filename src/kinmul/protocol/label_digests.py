@@ -1,21 +1,28 @@
 """The digests of a cohort's labels. The ledger keeps them from the upload on, and readers check them."""
 
 from collections.abc import Iterable
+from itertools import pairwise
 
 import msgspec
 from blake3 import blake3
 
 from kinmul.data.chunks import digest
-from kinmul.data.id_blocks import MOST_IN_ONE_PIECE, in_parts
+from kinmul.data.id_blocks import MOST_IN_ONE_PIECE, BlockedIds, in_parts
 from kinmul.protocol import models
 
 
-def of_ids(samples: Iterable[str] | None, families: Iterable[str] | None) -> str:
-    """The hash of the two lists as compact JSON. The web page computes it too."""
+def of_ids(
+    samples: Iterable[str] | None, families: Iterable[str] | None, before: BlockedIds | None = None
+) -> str:
+    """The hash of the two lists as compact JSON, with any IDs `before` them. The web page computes it too."""
     hashed = blake3(b"[")
     for ids, ending in (samples, b","), (families, b"]"):
-        hashed.update(b"null" if ids is None else b"[")
-        for number, part in enumerate(in_parts(ids or (), MOST_IN_ONE_PIECE)):
+        if before and ids is not None:
+            for text, _ in pairwise(before.as_json(families=ending == b"]")):  # without the closing bracket
+                hashed.update(text)
+        else:
+            hashed.update(b"null" if ids is None else b"[")
+        for number, part in enumerate(in_parts(ids or (), MOST_IN_ONE_PIECE), bool(before)):
             hashed.update(b"," * bool(number) + msgspec.json.encode(part)[1:-1])
         hashed.update(b"]" * (ids is not None) + ending)
     return hashed.hexdigest()

@@ -8,13 +8,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from kinmul.arithmetic.kernel import Packed
 from kinmul.client.cohorts.deriving import open_stored
 from kinmul.client.cohorts.upload import Uploader, has_markers, labels_of, remembered_key
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, path_of, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
-from kinmul.data.cohorts.batches import fit
+from kinmul.data.cohorts.batches import fit, stacked
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused, Unavailable
@@ -103,11 +102,9 @@ def _send(
 def _after(seam: bytes, batch: Source) -> Source:
     """The seam's packed rows, and then the batch's."""
     rows = np.frombuffer(seam, np.uint8).reshape(-1, chunks.row_bytes(batch.markers))
-
-    def read(lo: int, hi: int) -> Packed:
-        if hi <= len(rows):
-            return rows[lo:hi]
-        new = batch.packed(max(0, lo - len(rows)), hi - len(rows))  # which refuses its missing calls
-        return np.concatenate([rows[lo:], new]) if lo < len(rows) else new
-
-    return replace(batch, samples=len(rows) + batch.samples, read=read, missing="pairwise")
+    before = (
+        [replace(batch, samples=len(rows), read=lambda lo, hi: rows[lo:hi], missing="pairwise")]
+        if seam
+        else []
+    )
+    return stacked([*before, batch])

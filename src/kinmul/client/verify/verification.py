@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import product
@@ -21,6 +21,8 @@ from kinmul.client.verify import grm_verification, pca_verification, recheck, re
 from kinmul.client.verify.pair_verification import listed_in, verify_adjusted, verify_entries, verify_pairs
 from kinmul.client.verify.sampling import Sample, Sampled, only
 from kinmul.data import chunks
+from kinmul.data.cohorts.batches import read_grown
+from kinmul.data.cohorts.name_lists import read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.sources import Genotypes
@@ -69,6 +71,7 @@ def verify(
     progress: Progress | None = None,
     min: float | None = None,
     sample: int | None = None,
+    batches: Sequence[Genotypes] = (),
     onto: str | os.PathLike[str] | None = None,
     missing: Missing | None = None,
     align: bool = False,
@@ -95,11 +98,16 @@ def verify(
             provenance says.
         sample: Checks only so many random entries, and in a list or matrix all pairs among their samples and
             as many others. The inputs are still read whole. Printing `.sampled` says what that proves.
+        batches: What was appended to A, in that order.
         onto: For a projection, the prefix of the components that it was made on.
         all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
     part = Sample(sample)
+    if isinstance(batches, str | os.PathLike) or hasattr(batches, "shape"):
+        raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
+    if batches:
+        a = read_grown(a, batches, reading := read_lists(reading))
     if Path(path).suffix == ".eigenvec":
         if sample:
             raise Refused("bad-input", "components can only be checked as a whole; leave out --sample")

@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Iterator
-from itertools import chain, compress, count, repeat
+from itertools import chain, repeat
 
 import msgspec
 
@@ -10,7 +10,7 @@ from kinmul.coordinator import ids
 from kinmul.coordinator.cohorts import labels
 from kinmul.data import id_blocks
 from kinmul.data.cohorts.duplicates import refuse_duplicate_ids
-from kinmul.data.id_blocks import BlockedIds, IdList
+from kinmul.data.id_blocks import BlockedIds, IdList, Unsealed
 from kinmul.data.labels import SourceLabels, pedigree_of
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.records.cohorts import PackedLabels
@@ -38,14 +38,16 @@ def join(
         raise Refused(
             "bad-input", f"the {named} has sample IDs and the {bare} has none; give both IDs, or neither"
         )
+    blocks = list(base_ids.unsealed()) if base_ids else []
     if not allow_duplicate_ids:
-        _refuse_repeated(old, new)
+        _refuse_repeated(old, blocks, new)
     has_families = bool(old.families or new.families)
 
-    def all_ids() -> tuple[Iterator[str], Iterator[str] | None]:
-        """PLINK writes 0 for no family."""
-        families = chain(old.families or repeat("0", base.samples), new.families or repeat("0", added))
-        return chain(old.samples or (), new.samples or ()), families if has_families else None
+    def all_ids(start: int = 0) -> tuple[Iterator[str], Iterator[str] | None]:
+        """From this row on. PLINK writes 0 for no family."""
+        iids, fids = (each[start:] if each and start else each for each in (old.samples, old.families))
+        families = chain(fids or repeat("0", base.samples - start), new.families or repeat("0", added))
+        return chain(iids or (), new.samples or ()), families if has_families else None
 
     is_apart = bool(base_ids or (old.samples and base.samples + added > id_blocks.MOST_IN_ONE_PIECE))
     samples, families = (None, None) if is_apart else (list(each or ()) or None for each in all_ids())
@@ -77,8 +79,10 @@ def join(
     )
     if not is_apart:
         return whole, []
-    digest = label_digests.of_ids(*all_ids())
-    return labels.with_ids_in_blocks(whole, digest, has_families), id_blocks.pack(*all_ids(), digest)
+    digest = label_digests.of_ids(*all_ids(base.samples if base_ids else 0), base_ids)
+    kept = blocks[: base.samples // id_blocks.ROWS] if bool(old.families) == has_families else []
+    sealed = id_blocks.pack(*all_ids(len(kept) * id_blocks.ROWS), digest, kept)
+    return labels.with_ids_in_blocks(whole, digest, has_families), sealed
 
 
 def _read(packed: PackedLabels, blocks: BlockedIds | None = None) -> models.Labels:
@@ -94,11 +98,13 @@ def _read(packed: PackedLabels, blocks: BlockedIds | None = None) -> models.Labe
     return found
 
 
-def _refuse_repeated(old: models.Labels, new: models.Labels) -> None:
+def _refuse_repeated(old: models.Labels, blocks: list[Unsealed], new: models.Labels) -> None:
     """Duplicates among the old samples were allowed before. If one side has no families, IIDs alone count."""
     if not (old.samples and new.samples):
         return
-    rows = list(compress(count(), map(set(new.samples).__contains__, old.samples)))
+    iids = set(new.samples)
+    suspects = id_blocks.rows_like(blocks, iids) if blocks else range(len(old.samples))
+    rows = [row for row in suspects if old.samples[row] in iids]
     alike = SourceLabels(old.samples, old.families).of_samples(rows)
     families = [*(alike.families or ()), *new.families] if old.families and new.families else None
     refuse_duplicate_ids(

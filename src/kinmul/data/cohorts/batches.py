@@ -1,15 +1,23 @@
-"""Gives a batch of new samples the markers of the cohort that it is to join."""
+"""Gives a batch of new samples the markers of the cohort that it is to join, and joins their rows."""
 
+from collections.abc import Sequence
 from dataclasses import replace
+from functools import cache
+from itertools import accumulate
+from typing import Any
 
 import numpy as np
 
+from kinmul.arithmetic.kernel import Packed
 from kinmul.data.cohorts import absent
 from kinmul.data.cohorts.alignment import match
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source, describe
-from kinmul.data.cohorts.view import View
+from kinmul.data.cohorts.sources import Genotypes, read_source
+from kinmul.data.cohorts.view import Numbers, View
+from kinmul.data.labels import SourceLabels, pedigree_of
 from kinmul.data.packing import MISSING, ZEROS, pack
+from kinmul.data.tallies import Weights
 from kinmul.errors import Refused
 
 
@@ -44,3 +52,51 @@ def fit(cohort: View, batch: Source, reading: Reading) -> Source:
         labels=replace(batch.labels, markers=cohort.labels.markers),
     )
     return whole.after("append", cohort.origin, {"markers_without_calls": lacking})
+
+
+def stacked(parts: Sequence[Source]) -> Source:
+    """Their rows one below the other, without labels. Each part still refuses its own missing calls."""
+    *starts, end = accumulate((part.samples for part in parts), initial=0)
+
+    def read(lo: int, hi: int) -> Packed:
+        rows = [
+            part.packed(max(0, lo - start), hi - start)
+            for part, start in zip(parts, starts, strict=True)
+            if lo <= start + part.samples and start <= hi
+        ]
+        return np.concatenate(rows) if rows[1:] else rows[0]
+
+    return replace(parts[0], samples=end, read=read, missing="pairwise", labels=SourceLabels())
+
+
+def read_grown(first: Genotypes, batches: Sequence[Genotypes], reading: Reading) -> Source:
+    """What uploading and appending these has made. Its samples and calls are yet to be filtered."""
+    each = replace(reading.by_calls(), keep=None, remove=None)
+    old = read_source(first, replace(each, align=False))
+    described: dict[str, Any] = {name: getattr(old, name) for name in ("name", "labels", "report", "steps")}
+    cohort = View.of(_AllSamples(old), np.arange(old.samples), **described)
+    parts = [old, *(fit(cohort, read_source(batch, each), each) for batch in batches)]
+    ids = [part.labels for part in parts]
+    labels = SourceLabels(
+        [iid for own in ids for iid in own.samples or ()] if all(own.samples for own in ids) else None,
+        [fid for part in parts for fid in part.labels.families or ["0"] * part.samples]
+        if any(own.families for own in ids)
+        else None,
+        old.labels.markers,
+        pedigree_of(part.labels.pedigree or "U" * part.samples for part in parts),
+    )
+    return replace(stacked(parts), labels=labels)
+
+
+class _AllSamples:
+    """A source as a `Countable`, for a view that has all its samples."""
+
+    def __init__(self, source: Source) -> None:
+        self._source, self.markers = source, source.markers
+        self._counts = cache(source.count_codes)
+
+    def count_codes(self, rows: Numbers, columns: Numbers) -> Numbers:
+        return self._counts()[columns]
+
+    def tally(self, rows: Numbers, weights: Weights) -> Numbers:
+        return self._source.tally(weights)

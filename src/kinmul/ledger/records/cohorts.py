@@ -87,9 +87,15 @@ ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free"
 
 # The server draws the ID, so that a late copy of this call cannot bring back one that has been deleted.
 _NEW_ID = "'c-' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 20)"
+# A batch whose cohort has been deleted and forgotten must not pass for an ordinary upload.
+_HAS_LOST_BASE = (
+    "(base IS NOT NULL AND NOT EXISTS (SELECT FROM cohorts b WHERE b.id = cohorts.base OFFSET 0))"
+)
 _BEGIN = f"""
 {ONE_AT_A_TIME}
 {RESERVING}
+UPDATE cohorts SET state = 'deleted', key = NULL
+WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging' AND {_HAS_LOST_BASE};
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
 WITH made AS (
     INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
@@ -367,7 +373,8 @@ class Cohorts:
 
     async def touch(self, user: str, upload_id: str) -> UploadRecord | None:
         """The upload, which now counts as alive."""
-        sql = f"{TOUCH} SELECT {_UPLOAD} FROM cohorts WHERE {OWN} AND state IN ('staging', 'ready')"
+        sql = f"""{TOUCH} SELECT {_UPLOAD} FROM cohorts
+            WHERE {OWN} AND state IN ('staging', 'ready') AND NOT {_HAS_LOST_BASE}"""
         return next(iter(await self._database.read(UploadRecord, sql, {"user": user, "id": upload_id})), None)
 
     async def complete(
