@@ -27,6 +27,7 @@ Such a segment has no hash of its entries, like those of the first version. That
 
 Kinship over missing calls lists the calls of duplicates and of poorly called samples after a tile's pairs, and adopted tiles lack those lists. But their samples have all their calls: none is poorly called, and
 neither of two duplicates is the worse. A duplicate of a newcomer is listed in the newcomer's tile. So the pairs, the notes and the unrelated set are the same. A repair would add the lists, so such segments get no hash of their entries either.
+That argument fails for a result of 9484253 over missing calls, which has no lists either, and so is not adopted (N500).
 
 ## Whose bytes
 

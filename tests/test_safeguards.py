@@ -40,6 +40,13 @@ SAFEGUARDS = {
         SIMULATOR,
         "promise 4: a reply spoiled by duplicate was used",
     ),
+    "chunks that a later version shares": Sabotage(
+        "ledger/migrations/400_versions.sql",
+        "RETURN FOUND;",
+        "RETURN false;",
+        "ledger/test_versions.py::test_deleted_versions_stay_and_count_until_their_last_heir_goes",
+        "assert 240 ==",
+    ),
     "Freivalds' test": Sabotage(
         "check/freivalds.py",
         "return observed(entries, left.weights, right.weights) == (expectation or expected)(left, right)",

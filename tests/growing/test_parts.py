@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from kinmul import Refused
 from kinmul.analyses.kinship import KinshipReducer
+from kinmul.analyses.review import Reviewer
 from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.coordinator.cohorts import joining, labels
 from kinmul.coordinator.jobs.adopting import renumbered
@@ -16,6 +17,7 @@ from kinmul.data import id_blocks
 from kinmul.data.chunks import digest
 from kinmul.data.cohorts.batches import read_grown
 from kinmul.data.cohorts.reading import Reading
+from kinmul.data.labels import SourceLabels
 from kinmul.ledger.records.adoption import OldSegment
 from kinmul.planning import costs, growth
 from kinmul.planning.census import Census
@@ -74,6 +76,21 @@ def test_a_batch_of_a_fortieth_is_planned_as_a_twentieth_of_the_work():
 def test_a_small_cohorts_tiles_are_not_forced_on_a_large_one():
     old, fresh, capacity = plans(200, 50_000, 24)
     assert growth.adopting(fresh, "j", old, (200, 200), capacity) is None
+
+
+def test_pairs_over_missing_calls_are_not_adopted_without_the_samples_calls():
+    old, fresh, capacity = plans(20_000, 21_000, 24)
+    fresh = replace(fresh, reducer=fresh.reducer.as_planned(has_missing=True))
+    assert growth.adopting(fresh, "j", old, (20_000, 20_000), capacity)
+    of_9484253 = replace(old, a=replace(old.a, missing=1), b=replace(old.b, missing=1))
+    assert growth.adopting(fresh, "j", of_9484253, (20_000, 20_000), capacity) is None
+
+
+def test_an_id_whose_pair_was_not_computed_is_not_called_swapped():
+    sides = [SourceLabels(["old", "new"])] * 2
+    assert [one.iid for one, _ in Reviewer(sides, (2, 2), None, (1, 2)).review([]).one_id_two_people] == [
+        "new"
+    ]
 
 
 @pytest.mark.parametrize("same_code", [False, True])

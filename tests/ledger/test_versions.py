@@ -6,6 +6,7 @@ import random
 import secrets
 
 import psycopg
+import pytest
 
 from kinmul.errors import Refused
 from kinmul.ledger import connect
@@ -129,11 +130,29 @@ async def test_an_append_that_waits_for_its_bases_deletion_is_dropped(desk, ledg
 
 async def test_a_batch_whose_base_was_collected_is_gone_and_frees_its_key(desk, ledger):
     first, second = await versions(desk, 2)
-    orphan = await ledger.cohorts.begin("ann", "key", 8, 40, BATCH, base=second.id)
+    early = await begin(ledger, second)
     await ledger.cohorts.delete("ann", second.id)
-    assert await collected(desk) == {second.id}
+    orphan = await ledger.cohorts.begin("ann", "key", 8, 40, BATCH, base=second.id)  # a call that came late
+    assert await collected(desk) == {second.id, early.id}
     assert await ledger.cohorts.touch("ann", orphan.id) is None
     assert (await ledger.cohorts.begin("ann", "key", 8, 40, BATCH, base=first.id)).base == first
+
+
+async def test_a_key_is_spent_while_any_version_has_its_batch(desk, ledger):
+    first, second, third = await versions(desk, 3)
+    [key] = desk.server.sql(f"SELECT key FROM cohorts WHERE id = '{second.id}'")
+    await ledger.cohorts.delete("ann", second.id)
+    with pytest.raises(Refused, match="has appended a batch already"):
+        await ledger.cohorts.begin("ann", key, 8, 40, BATCH, base=third.id)
+    await ledger.cohorts.delete("ann", third.id)
+    assert (await ledger.cohorts.begin("ann", key, 8, 40, BATCH, base=first.id)).fresh
+
+
+async def test_deleting_by_a_name_that_went_back_reaches_the_later_versions(desk, ledger):
+    first, *_ = await versions(desk, 3)
+    await ledger.cohorts.change("ann", first.id, "york", None)
+    await ledger.cohorts.delete("ann", first.id, all_versions=True)
+    assert not await ledger.cohorts.visible("ann")
 
 
 async def test_shares_pass_on_and_end_on_all_versions(desk, ledger):

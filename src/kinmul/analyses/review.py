@@ -68,11 +68,17 @@ class Review:
 class Reviewer:
     """Looks at PAIR records as they pass, in memory that follows the samples and not the pairs."""
 
-    def __init__(self, sides: Sequence[SourceLabels], shape: tuple[int, int], minimum: float | None) -> None:
-        """`sides` has one cohort if the pairs lie within it."""
+    def __init__(
+        self,
+        sides: Sequence[SourceLabels],
+        shape: tuple[int, int],
+        minimum: float | None,
+        new_from: Sequence[int] = (0, 0),
+    ) -> None:
+        """`sides` has one cohort if the pairs lie within it. Pairs before `new_from` were not computed."""
         self._sides, self._degrees = sides, Counter[str]()
         self._relatives = [np.zeros(count, np.int64) for count in shape[: len(sides)]]
-        self._namesakes = _namesakes(sides)
+        self._namesakes = {(a, b) for a, b in _namesakes(sides) if a >= new_from[0] or b >= new_from[1]}
         # The list tells that two samples are not one person only if it would have had them otherwise.
         self._lists_duplicates = minimum is None or minimum <= DUPLICATE
         self._confirmed: set[tuple[int, int]] = set()

@@ -20,6 +20,8 @@ def adopting(fresh: Plan, job: str, old: Plan, same: tuple[int, int], capacity: 
     """
     if not fresh.systematic or fresh.symmetric != old.symmetric:
         return None
+    if old.has_missing and old.reducer != fresh.reducer:  # an earlier version did not list samples' calls
+        return None
     whole = costs.predict(fresh, capacity)
     earlier = Earlier(
         job=job,

@@ -146,7 +146,7 @@ class Pairs(StoredResult):
                 "bad-input",
                 f"job {job} has the pairs between two cohorts, and an unrelated set needs those within one",
             )
-        if "new_from" in cast(dict[str, object], self.provenance["plan"]["reducer"]):
+        if any(_new_from(self)):
             raise Refused("bad-input", f"job {job} has only the new pairs, and an unrelated set needs all")
         if threshold is None:
             return THIRD_DEGREE if minimum is None else minimum
@@ -197,7 +197,12 @@ def poorly_called(
 
 
 def reviewer_of(pairs: Described) -> Reviewer:
-    return Reviewer(pairs.ids[: 1 if pairs.outline.within else 2], pairs.shape, pairs.outline.minimum)
+    sides = pairs.ids[: 1 if pairs.outline.within else 2]
+    return Reviewer(sides, pairs.shape, pairs.outline.minimum, _new_from(pairs))
+
+
+def _new_from(pairs: Described) -> Sequence[int]:
+    return cast(dict[str, Sequence[int]], pairs.provenance["plan"]["reducer"]).get("new_from", (0, 0))
 
 
 def unrelated_rows(pairs: Pairs, threshold: float, prefer: NameList | None = None) -> list[int]:

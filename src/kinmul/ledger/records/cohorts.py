@@ -38,7 +38,7 @@ class PackedLabels(msgspec.Struct, frozen=True):
 
 class UploadRecord(msgspec.Struct, frozen=True):
     id: str
-    state: Literal["staging", "ready"]
+    state: Literal["staging", "ready", "deleted", "inherited"]
     samples: int
     markers: int
     parent: str | None = None
@@ -94,8 +94,9 @@ _HAS_LOST_BASE = (
 _BEGIN = f"""
 {ONE_AT_A_TIME}
 {RESERVING}
-UPDATE cohorts SET state = 'deleted', key = NULL
-WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging' AND {_HAS_LOST_BASE};
+UPDATE cohorts SET state = CASE state WHEN 'staging' THEN 'deleted' ELSE state END, key = NULL
+WHERE user_name = %(user)s AND key = %(key)s AND CASE state
+    WHEN 'staging' THEN {_HAS_LOST_BASE} WHEN 'ready' THEN false ELSE has_heir(id, lineage) IS NOT true END;
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
 WITH made AS (
     INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
@@ -159,7 +160,7 @@ _COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %
         %(source)s),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
     size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
-_IN_TIME = f"state = 'staging' AND NOT {_given_since('%(namings)s')} AND {WITHIN_QUOTA}"
+_IN_TIME = f"state = 'staging' AND base IS NULL AND NOT {_given_since('%(namings)s')} AND {WITHIN_QUOTA}"
 _COMPLETE = f"""
 {_naming(_IN_TIME, _COMPLETED)}
 INSERT INTO tombstones SELECT 'staging/' || id FROM changed ON CONFLICT DO NOTHING;
@@ -247,6 +248,7 @@ SELECT {_RECORD} FROM changed
 # completing take the user's lock as well, so none of them gets a name between being listed and being deleted.
 # They are locked in the order of their IDs, as when a job is accepted. `garbage` deletes what other users
 # have derived. A version without a name stands for the newest, which may just have taken the name from it.
+# An append keeps its key, since a later version may still have its batch.
 _DELETE = f"""
 {ONE_AT_A_TIME}
 WITH RECURSIVE versions AS ({_ready_versions("%(id)s")} AND %(all_versions)s
@@ -257,12 +259,18 @@ WITH RECURSIVE versions AS ({_ready_versions("%(id)s")} AND %(all_versions)s
 ), family AS (
     SELECT id FROM cohorts WHERE {OWN} AND (state = 'staging' OR (state = 'ready' AND NOT %(unfinished)s))
     UNION SELECT v.id FROM versions v, latest
-    WHERE v.id = latest.id OR v.samples < latest.samples AND v.name IS NULL
+    WHERE v.id = latest.id OR v.name IS NULL
+        AND (v.samples < latest.samples
+            OR v.samples > (SELECT max(samples) FROM versions WHERE name IS NOT NULL))
     UNION SELECT child.id FROM family JOIN cohorts child ON child.parent = family.id
     WHERE child.user_name = %(user)s AND child.name IS NULL AND NOT child.lost_name
         AND child.state IN ('staging', 'ready')
+), batches AS (
+    UPDATE cohorts SET state = 'deleted', key = NULL
+    WHERE base = ANY (ARRAY(SELECT id FROM family)) AND state = 'staging'
 ), deleted AS (
-    UPDATE cohorts SET state = 'deleted', key = NULL WHERE id = ANY (ARRAY(
+    UPDATE cohorts SET state = 'deleted', key = CASE WHEN batch_digest IS NOT NULL THEN key END
+    WHERE id = ANY (ARRAY(
         SELECT id FROM cohorts WHERE id = ANY (ARRAY(SELECT id FROM family)) AND state IN ('staging', 'ready')
         ORDER BY id FOR NO KEY UPDATE))
     RETURNING id, user_name
@@ -358,6 +366,12 @@ class Cohorts:
             original = parent.borrowed_from if parent.user == user else parent.facts.id
             values |= {"parent": parent.facts.id, "borrowed_from": original}
         for upload in await self._database.read(UploadRecord, _BEGIN, values):
+            if upload.state not in ("staging", "ready"):
+                raise Refused(
+                    "bad-input",
+                    f"the key {key!r} has appended a batch already. That version, {upload.id}, was deleted, "
+                    "but later ones have the batch; to append all the same, give another key",
+                )
             return upload
         sql = f"SELECT stored_bytes(%(user)s) AS stored, {_OPEN} AS open, {ROOM_LEFT}"
         [row] = await self._database.run(f"{sql}, {WITHIN_QUOTA} AS fits", values)
