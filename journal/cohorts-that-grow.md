@@ -49,3 +49,18 @@ Shares pass on to the new version. Otherwise a colleague's script would lose the
 Taking a share back ends it on all versions, and takes turns with appending.
 
 With `--align` the cohort's markers cannot change, so a marker that the batch lacks is a missing call there, and needs `--missing pairwise`.
+
+## What an append costs
+
+`client.append` on one busy machine with six workers, against an upload of the batch alone. One run each.
+
+| cohort | batch | append | upload of the batch |
+| --- | --- | --- | --- |
+| 5,000 x 175,000 | 125 | 0.71 s | 0.58 s |
+| 5,000 x 175,000 | 1 | 0.55 s | 0.60 s |
+| 1,000,000 x 256 | 25,000 | 2.7 s | 0.22 s |
+| 1,000,000 x 256 | 1 | 2.3 and 2.6 s | 0.08 s |
+
+No old genotype but the seam is touched. **The IDs still cost by the cohort:** each version has all of them, 11 MB a million, because their digest, each block's seal and their index all depend on the whole list.
+Joining a million took 1.6 s of CPU in the runs above. Keeping the old blocks' compressed bytes, and finding repeats by the index's hashes, made that 1.1 s. I had expected 0.8: a third of what is left is expanding each block three times.
+To cost only the batch, the IDs need a digest that can be continued and an index for each batch. That changes what every reader checks, and was not built.
