@@ -152,6 +152,8 @@ def test_appending_by_http(cluster):
     ann, bob, calls = Caller.new_user(cluster), Caller.new_user(cluster), cohort(90, WIDE, 6)
     ann.upload(calls[:70], name="by-http", shared=True)
     asked = {"key": "k", "samples": 20, "markers": WIDE, "append_to": "by-http"}
+    with pytest.raises(kinmul.Refused, match="another user's"):
+        cluster.connect(bob.token).append("by-http", calls[70:])
     bob.refused("not-found", "POST", "/uploads", **asked)
     ann.refused("bad-input", "POST", "/uploads", **asked | {"markers": 5})
     upload = ann.ask("POST", "/uploads", **asked)["id"]

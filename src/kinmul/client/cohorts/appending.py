@@ -53,41 +53,40 @@ def append(
     first = cohort.first_version
     with nullcontext(key) if key else remembered_key(source, completion, first) as used:
         for _ in range(TRIES):
+            shape, upload = {"samples": source.samples, "markers": source.markers}, None
+            request = validated(models.NewUpload, key=used, append_to=cohort.id, **shape)
             try:
-                grown, is_this_batch, was_there = _send(service, cohort, source, completion, used, progress)
-                if is_this_batch:
-                    return grown
-                if key:
-                    raise Refused(
-                        "bad-input", f"the key {key!r} belongs to another batch; choose another key"
-                    )
-                if not was_there:
-                    raise Corrupt(
-                        f"cohort {grown.id} has another batch than was sent; delete it, {FAULTY_COORDINATOR}"
-                    )
-                used = uuid.uuid4().hex
+                upload = service.call(models.Upload, "POST", "/uploads", request)
+                grown, sent = _send(service, cohort, request, upload, source, completion, progress)
             except Refused as refusal:
-                if refusal.reason != "not-found":  # which says that the upload was dropped
+                if refusal.reason != "not-found":  # as when the upload was dropped, or its version deleted
                     raise
                 cohort = service.call(models.CohortInfo, "GET", path_of("cohorts", reference))
-                if cohort.first_version != first:
+                if cohort.first_version != first or (upload is None and cohort.id == request.append_to):
                     raise
+                continue
+            if grown.batch_digest == sent:
+                return grown
+            if key:
+                raise Refused("bad-input", f"the key {key!r} belongs to another batch; choose another key")
+            if not upload.cohort:
+                raise Corrupt(
+                    f"cohort {grown.id} has another batch than was sent; delete it, {FAULTY_COORDINATOR}"
+                )
+            used = uuid.uuid4().hex
     raise Unavailable(f"others appended to cohort {reference!r} during each of {TRIES} tries")
 
 
 def _send(
     service: ServiceConnection,
     base: models.CohortInfo,
+    request: models.NewUpload,
+    upload: models.Upload,
     batch: Source,
     completion: models.Completion,
-    key: str,
     progress: Progress | None,
-) -> tuple[models.CohortInfo, bool, bool]:
-    """The version that this key has made, whether it has this batch, and whether an earlier run made it."""
-    request = validated(
-        models.NewUpload, key=key, samples=batch.samples, markers=batch.markers, append_to=base.id
-    )
-    upload = service.call(models.Upload, "POST", "/uploads", request)
+) -> tuple[models.CohortInfo, str]:
+    """The version that this upload becomes, or became in an earlier run, and this batch's digest."""
     seam = service.call(models.Seam, "GET", f"/uploads/{upload.id}/seam", work_s=1)
     uploader = Uploader(service, source := _after(base64.b64decode(seam.packed), batch), request)
     uploader.further_work_s = base.samples / JOINED_IDS_S
@@ -95,8 +94,7 @@ def _send(
     digests = uploader.digests
     if upload.cohort:
         digests = list(source.each_chunk(lambda rows, _: chunks.digest(rows.ravel().data), source.spans()))
-    sent = label_digests.of_batch(digests, label_digests.of_samples(completion.labels))
-    return cohort, cohort.batch_digest == sent, upload.cohort is not None
+    return cohort, label_digests.of_batch(digests, label_digests.of_samples(completion.labels))
 
 
 def _after(seam: bytes, batch: Source) -> Source:
