@@ -122,14 +122,14 @@ def test_nothing_is_adopted_from_another_user_or_for_a_standardised_matrix(clust
 
 
 def test_adopted_tiles_outlast_their_result_and_go_with_the_last(cluster, client, token, calls, tmp_path):
-    jobs = [client.submit(client.upload(calls[:4400], "york"))]
-    for start, end in ((4400, 4600), (4600, 4700)):
+    jobs = [client.submit(client.upload(calls[:4700], "york"))]
+    for start, end in ((4700, 6150), (6150, ALL)):
         jobs[-1].result()
         jobs.append(client.submit(client.append("york", calls[start:end])))
         assert adopted(jobs[-1])
         delete_and_collect(cluster, jobs[-2])
     assert not operate(cluster, "backup", tmp_path)["lost"]
-    exact = product(calls[:4700], calls[:4700])
+    exact = product(calls, calls)
     assert np.array_equal(jobs[-1].result()[:], exact)
     with running(workers=2) as restored:
         operate(restored, "restore", tmp_path, "--keep-access")

@@ -30,6 +30,7 @@ class TileReport(TypedDict):
     decoded: int  # from other replies, because their own were late
     repeated: int  # multiplied a second time
     archived: int  # in the store; the other checked tiles are on the workers' disks
+    adopted: NotRequired[int]  # without a newcomer, and not computed
 
 
 class JobReport(TypedDict):
@@ -92,6 +93,7 @@ class InputRecord(TypedDict):
     markers: int
     max_square_norm: int  # the largest Σ genotype² of any sample
     missing: int  # the number of missing calls
+    earlier: NotRequired[list[list[str | int]]]  # the ID and samples of each version that it has grown from
     sources: list[str]  # the names of its files
     alignment: dict[str, int] | None  # counts of the markers and samples that were dropped or corrected
     steps: list[StepRecord]  # from its files to this cohort, in order
