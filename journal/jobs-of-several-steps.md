@@ -40,7 +40,7 @@ ties to even. If that would err by over 2⁻¹⁹ of the column's length, the re
 | sum | bound |
 | --- | --- |
 | a thin entry, as three signed bytes | 127 · 65,793 < 2²³ |
-| 16-bit sums on AVX2 | runs of 32,767 / (256 · the share's largest entry) quartets |
+| 16-bit sums on AVX2 | runs of 32,768 / (256 · the share's largest entry) quartets |
 | a slab of 512 terms, one byte; two bytes joined | 512 · 127 · 128 < 2²³; 257 times that < 2³¹ |
 | a product of up to 2²² terms; a spare's | 2⁴⁷; 2⁵², so numpy's twin is exact in float64 |
 | a sketch with 40-bit weights; its dot products | 2⁶³; 2¹¹⁶, in 128 bits |

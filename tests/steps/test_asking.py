@@ -126,6 +126,15 @@ def test_no_thin_matrix_is_relayed_by_a_doubtful_holder():
     assert all(each[-1] == leader and not {*holders[:2]} & {*each} for each in sources)
 
 
+def test_a_holder_that_is_asked_late_fetches_from_one_that_has_replied():
+    leader, *holders = (Address(f"w{n}", f"host{n}", 0) for n in range(9))
+    tree = spreading.Tree(leader)
+    for each in holders[:-1]:
+        tree.sources(each, doubtful=False)
+    tree.note_reply(holders[5])
+    assert tree.sources(holders[-1], doubtful=False) == (holders[5], leader)
+
+
 def test_a_thin_matrix_enters_each_machine_once():
     tree = spreading.Tree(Address("leader", "own", 0))
     holders = [Address(f"w{n}", f"host{n % 7}", 0) for n in range(56)]

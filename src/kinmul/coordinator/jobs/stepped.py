@@ -108,7 +108,8 @@ class SteppedJob:
             for seat, helpers in enumerate(roles.helpers):
                 self._helpers[seat] = tuple(addresses[each.name] for each in helpers)
         holding, reserve = ({each.name for each in part} for part in (self._crew.holders, self._crew.reserve))
-        workers.sort(key=lambda each: (each.slow, each.name in holding, each.name in reserve))
+        raw = {each.name for slot, each in enumerate(self._crew.holders) if slot % plan.workers < plan.p}
+        workers.sort(key=lambda each: (each.slow, *(each.name in part for part in (raw, holding, reserve))))
         for name in self._leaders.call(workers, count, self._is_live, time.monotonic()):
             self._polls[name] = self._group.create_task(self._poll(name, self._crew))
 

@@ -19,6 +19,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from kinmul.errors import KinmulError
+from kinmul.planning.steps import SPARE_PARTS
 from kinmul.protocol.steps import Ask, Crew, Prepare, ShareName, Wish
 from kinmul.protocol.tasks import Address
 from kinmul.worker.steps.links import Reply
@@ -86,10 +87,11 @@ class _Round:
 
     ask: Ask
     tree: Tree
-    began: float = field(default_factory=time.monotonic)
+    began: float
     asked: set[Request] = field(default_factory=set)
     expected: dict[int, tuple[str, float]] = field(default_factory=dict)  # by slot: from whom, and since when
     wanted: set[int] = field(default_factory=set)  # the slots that it has had a use for
+    overdue: set[int] = field(default_factory=set)
     replies: dict[int, tuple[str, Reply]] = field(default_factory=dict)
     took_s: list[float] = field(default_factory=list)
     news: asyncio.Event = field(default_factory=asyncio.Event)
@@ -113,6 +115,8 @@ class Group:
             [slot for slot, share in enumerate(self._shares) if share.point == point]
             for point in range(self._blocks, self._shares[-1].point + 1)
         ]
+        # An undivided spare is slow, so it would seldom win.
+        self._behind_share = BEHIND * SPARE_PARTS / max(map(len, self._spares), default=1)
         self._holders = [
             [each.name] for each in workers.crew.holders[first_slot:][: len(prepares)]
         ]  # best first
@@ -137,7 +141,7 @@ class Group:
 
     async def first_replies(self, ask: Ask, tree: Tree) -> dict[ShareName, tuple[str, Reply]]:
         """With their senders. Several steps may be under way at once."""
-        self._rounds.add(step := _Round(ask, tree))
+        self._rounds.add(step := _Round(ask, tree, time.monotonic()))
         try:
             again_at = 0.0  # after it has lost patience once, it does so each time that the wait has doubled
             while len(points := self._whole_points(step)) < self._blocks:
@@ -180,11 +184,14 @@ class Group:
         if not self._has_most(step):
             return math.inf
         usual_s = statistics.median(step.took_s)
-        return max(since + usual_s, step.began + step.took_s[-1]) + BEHIND * usual_s + BEHIND_S
+        return max(since + usual_s, step.began + step.took_s[-1]) + self._behind_share * usual_s + BEHIND_S
 
     def _give_up_on_overdue(self, step: _Round) -> None:
         for slot, (name, since) in list(step.expected.items()):
-            if self._is_doubtful((slot, name)) or self._due_at(step, since) <= time.monotonic():
+            if self._due_at(step, since) <= time.monotonic():
+                step.overdue.add(slot)
+                del step.expected[slot]
+            elif self._is_doubtful((slot, name)):
                 del step.expected[slot]
 
     def _ask_enough(self, step: _Round) -> None:
@@ -229,9 +236,13 @@ class Group:
         return replace(ask.share, point=self._shares[slot].point, part=self._shares[slot].part)
 
     def _note_misses(self, step: _Round) -> None:
-        """Of the slots that were passed. A spare that the blocks have passed was merely not needed."""
-        needed_spares = not all(slot in step.replies for slot in range(self._blocks))
-        for slot in step.wanted - step.replies.keys() - step.expected.keys() if needed_spares else ():
+        """Of the slots that were passed. One that only lost a close race is not held to have missed.
+
+        Otherwise spares would keep passing sound holders, which would then have spares asked for them again.
+        """
+        for slot in step.wanted - step.replies.keys():
+            if not (slot in step.overdue or all(self._behind[slot, name] for name in self._usable(slot))):
+                continue
             self._doubt(step, slot)
             self._misses[slot] += not any((slot, name) in self._unready for name in self._usable(slot))
             if self._misses[slot] >= MOST_MISSES:
@@ -262,6 +273,7 @@ class Group:
                 self._doubt(step, slot)
             for slot in lacking[:count]:
                 self._add_holder(slot, only_idle=False)
+        step.overdue.update(step.expected)
         step.expected.clear()
 
     def _add_holder(self, slot: int, *, only_idle: bool) -> None:
@@ -308,6 +320,7 @@ class Group:
     def _take(self, step: _Round, slot: int, name: str, reply: Reply) -> None:
         step.replies[slot] = name, reply
         step.expected.pop(slot, None)
+        step.tree.note_reply(self._workers.addresses[name])
         step.took_s.append(max(0, time.monotonic() - step.began))
         if self._has_most(step):
             step.news.set()

@@ -202,10 +202,11 @@ class Leader:
     def _cut(self, step: Step) -> list[_Thin]:
         """For each band. Those of a step over samples have a matrix each, and share the leader's link."""
         own, count = self._workers.own, len(self._bands)
+        cut = partial(pieces_of, is_local=all(each.host == own.host for each in self._workers.crew.holders))
         if step.over == "markers":
-            return [_Thin(step.thin, pieces_of(wire.pack(step.thin)), Tree(own))] * count
+            return [_Thin(step.thin, cut(wire.pack(step.thin)), Tree(own))] * count
         parts = (step.thin[:, :, band.rows.start : band.rows.stop] for band in self._bands)
-        return [_Thin(each, pieces_of(wire.pack(each)), Tree(own, -(-FAN_OUT // count))) for each in parts]
+        return [_Thin(each, cut(wire.pack(each)), Tree(own, -(-FAN_OUT // count))) for each in parts]
 
     async def _multiply(self, step: Step, number: int, thins: list[_Thin]) -> Sums:
         found = await all_of(map(partial(self._multiply_band, step, number), self._bands, thins))

@@ -5,7 +5,6 @@ So a leader sends it once or twice, however many holders there are.
 
 import asyncio
 import contextlib
-import statistics
 import time
 from collections import Counter, deque
 from collections.abc import Iterator, Sequence
@@ -19,16 +18,17 @@ from kinmul.worker.steps.links import Links, Reply
 
 PIECE_BYTES = 112 << 10  # each level of the tree lags by the time of two, and each costs a call
 FAN_OUT, FAN_OUT_ON_HOST = 2, 5  # holders that fetch from one worker: over its link, and on its own machine
-# A holder also asks its next source after so many times as long as such a matrix usually takes, and so long
-# for each source that it has left, so that those who fetch from it wait longer.
-LATE, RELAY_S = 1.5, 0.015
-SLOWEST_BYTES_S = 10e6  # until it knows how long that is
+# A holder also asks its next source once no piece has come for so long, for each source that it has left. So
+# those who fetch from it wait longer.
+QUIET_S = 0.015
 KEPT_BYTES = 48 << 20
 COMING_S = 1.0  # for which a request for a piece waits for it
 
 
-def pieces_of(message: memoryview) -> list[Reply]:
-    return [Reply.of(message[at : at + PIECE_BYTES]) for at in range(0, len(message), PIECE_BYTES)]
+def pieces_of(message: memoryview, *, is_local: bool) -> list[Reply]:
+    """`is_local` says that it will not leave this machine, so that calls cost more than bytes do."""
+    size = PIECE_BYTES * (32 if is_local else 1)
+    return [Reply.of(message[at : at + size]) for at in range(0, len(message), size)]
 
 
 class Tree:
@@ -39,10 +39,18 @@ class Tree:
         self._sources: dict[Address, tuple[Address, ...]] = {leader: ()}
         self._room: dict[str | None, dict[Address, int]] = {None: {leader: fan_out}}  # by host; None is any
         self._room[leader.host] = {leader: FAN_OUT_ON_HOST}
+        self._leader, self._replied = leader, deque[Address]()
+
+    def note_reply(self, holder: Address) -> None:
+        """It has the whole matrix, so those who are asked from now on get it there."""
+        self._replied.append(holder)
 
     def sources(self, holder: Address, *, doubtful: bool) -> tuple[Address, ...]:
         """Whom it is to ask in turn, which ends with the leader. Nobody depends on a doubtful holder."""
-        if holder not in self._sources:
+        if holder not in self._sources and self._replied:
+            self._replied.rotate(-1)
+            self._sources[holder] = self._replied[-1], self._leader
+        elif holder not in self._sources:
             room = self._room.get(holder.host) or self._room[None]
             self._sources[holder] = (parent := next(iter(room)), *self._sources[parent])
             if not doubtful:
@@ -60,7 +68,7 @@ class Pieces:
 
     def __init__(self, links: Links) -> None:
         self._links = links
-        self._took_s: dict[int, deque[float]] = {}  # the latest matrices, by their numbers of pieces
+        self._came_at = 0.0  # the latest piece of any matrix
         self._kept: Recent[bytes, Reply] = Recent(KEPT_BYTES)
         self._pinned: dict[bytes, asyncio.Future[Reply]] = {}
         self._pins: Counter[bytes] = Counter()
@@ -83,28 +91,27 @@ class Pieces:
         return found.result()
 
     async def whole(self, ask: Ask) -> bytes:
-        """From its first source, and from each next one too while that takes long."""
-        began, count = time.monotonic(), len(ask.pieces)
-        took_s = self._took_s.setdefault(count, deque([count * PIECE_BYTES / SLOWEST_BYTES_S], maxlen=7))
-        bytes_s = LATE * statistics.median(took_s)
-        is_coming = all(name in self._pins for name in ask.pieces)  # for another leader's request
+        """From its first source, and from each next one too whenever the pieces stop coming."""
+        is_coming = any(name == ask.pieces[-1] for name, _ in self._fetching)  # for another leader
         with self._pinning(ask.pieces) as wanted:
+            if is_coming:
+                await self._wait(wanted, QUIET_S * (1 + len(ask.sources)))
             for nth, source in enumerate(ask.sources[:-1]):
-                if nth or not is_coming:
-                    self._fetch_lacking(ask, source)
-                if not (await asyncio.wait(wanted, timeout=bytes_s + RELAY_S * (len(ask.sources) - nth)))[1]:
-                    break
-            else:
-                if is_coming and len(ask.sources) == 1:
-                    await asyncio.wait(wanted, timeout=bytes_s + RELAY_S)
-                for found, fetch in self._fetch_lacking(ask, ask.leader):
-                    either: list[asyncio.Future[Any]] = [found, fetch]
-                    await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+                self._fetch_lacking(ask, source)
+                await self._wait(wanted, QUIET_S * (len(ask.sources) - nth))
+            for found, fetch in self._fetch_lacking(ask, ask.leader):
+                either: list[asyncio.Future[Any]] = [found, fetch]
+                await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
         if not all(each.done() for each in wanted):
             raise Unavailable(f"{ask.leader.name} has not sent its thin matrix")
-        if not is_coming:
-            took_s.append(time.monotonic() - began)
         return b"".join(each.result().body for each in wanted)
+
+    async def _wait(self, wanted: list[asyncio.Future[Reply]], quiet_s: float) -> None:
+        """Until all are here, or nothing has come for so long."""
+        left_s = quiet_s
+        while left_s > 0.001 and not all(each.done() for each in wanted):
+            await asyncio.wait(wanted, timeout=left_s)
+            left_s = self._came_at + quiet_s - time.monotonic()
 
     def _fetch_lacking(
         self, ask: Ask, source: Address
@@ -113,6 +120,7 @@ class Pieces:
             try:
                 with contextlib.suppress(Unavailable):
                     self._keep(await self._links.call(source, Fetch(ask.job, name)))
+                    self._came_at = time.monotonic()
             finally:
                 del self._fetching[name, source]
 

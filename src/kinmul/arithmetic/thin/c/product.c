@@ -144,7 +144,7 @@ typedef void tiler(const uint32_t *bytes, const int8_t *digits, int64_t run, str
 /* `reach` is the share's largest entry, at most 127. */
 INLINE int64_t multiply(const struct form *form, int64_t reach, const struct operands *of, expander *expand,
                         tiler *tile) {
-    int64_t groups = (of->columns + GROUP - 1) / GROUP, run = 32767 / (2 * 128 * reach);
+    int64_t groups = (of->columns + GROUP - 1) / GROUP, run = 32768 / (2 * 128 * reach);
     int64_t size = (form->kind == CODES ? 4 : 16) * LINES * PANEL, step = (size / QUARTETS - 1) / groups + 1;
     int8_t *digits = aligned_alloc(64, groups * GROUP * DIGITS * APART);
     _Alignas(64) uint32_t expanded[QUARTETS * PANEL];
@@ -300,7 +300,7 @@ AVX2 static void expand_avx2(const uint32_t *codes, const uint8_t *coding, uint3
     }
 }
 
-/* Sums stay in 16 bits for `run` quartets, each of which adds at most 2 · 128 · reach. */
+/* Sums stay in 16 bits for `run` quartets, each of which adds from -256 · reach to 254 · reach. */
 AVX2 static void tile_avx2(const uint32_t *bytes, const int8_t *digits, int64_t run, struct coming next,
                              int32_t (*sums)[PANEL]) {
     memset(sums, 0, sizeof(int32_t[GROUP * DIGITS][PANEL]));
