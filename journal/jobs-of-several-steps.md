@@ -1,5 +1,7 @@
 # Jobs of several steps
 
+This is the first design. [PCA as plink2 gives it](pca-as-plink2-gives-it.md) and [PCA on the pool](pca-on-the-pool.md) have what changed.
+
 ## The problem
 
 A job was one product of two cohorts. PCA, projection and PC-Relate's regression are many products of one cohort with thin matrices, each made from the last, and half of them sum over
