@@ -49,3 +49,22 @@ The new view must also have the samples of the old last chunk. Otherwise the rag
 ## Only the new pairs
 
 `--new` uses the same path: its tiles without a newcomer are entered as empty, and the reducer drops the old pairs of the others. It needs no earlier result, and its tile shape is chosen for the strip that is left.
+
+## What it gains
+
+`python -m benchmarks.growing N --markers M`, on one busy machine with six workers, one run each. The CPU is that of the job's tasks, from its report. Without adoption the share would be 105%.
+
+| cohort | tile | columns computed, for a batch of 2.5% | floor for those | tasks' CPU, of the first job's |
+| --- | --- | --- | --- | --- |
+| 20,000 x 20,000 | 1,024 | 1,044, in two bands | 10.4% | 2.7 of 13.9 s: **19.4%** |
+| 30,000 x 30,000 | 1,024 | 1,054, in two bands | 7.1% | 5.4 of 44.3 s: 12.2% |
+| its second batch | | 780, in one | 5.4% | 4.2 s: 9.5% |
+| 40,000 x 20,000 | 1,280 | 1,320, in two bands | 6.7% | 6.1 of 52.8 s: 11.7% |
+
+The aim of 15% is missed at 20,000. There the old ragged edge is as wide as the batch, and the second band has 20 columns but reads every row again. Cutting old sparse tiles anew would avoid both. It needs two machines to agree on the
+new bytes, and would save a second of CPU, so it was not built. At a million people the planner forecasts 5%, which has not been run.
+
+Adopting a million people's 476,776 tiles, in 59,721 made-up segments, took 5.2 s with a real ledger at a load of 80, and 2 s of the coordinator's CPU. The workers wait for that, against about 8 s of new work on 1,000 cores.
+It is the next thing to shorten: the new tiles could be dealt first.
+
+The first rule adopted only if the forecast *time* was lower. For small jobs that is nearly all fixed cost, so the choice changed with the workers' measured rate, and a test failed on a busy machine. It now adopts whenever that is less work.
