@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
 from kinmul.analyses import pc_relate_screen
 from kinmul.analyses.interface import ExactTile
+from kinmul.analyses.pc_relate import PcRelate, PcRelateMatrix
 from kinmul.analyses.steps import ancestry_model
 from kinmul.analyses.steps.ancestry import Ancestry, Regression
 from kinmul.analyses.steps.interface import NoAnswer, as_codes
@@ -16,6 +18,8 @@ from kinmul.check import library as check_library
 from kinmul.data.packing import pack
 from tests.pc_relate.plain import BOUND, families, founders, kinships
 from tests.steps.local import exact_components, run, sine
+
+RECORDED = "a13ae9c40525 6795768c9a6a 0fa339841f67 f784b5f5a796"
 
 
 @pytest.fixture(params=[each for each in library.usable_paths() if each in check_library.usable_paths()])
@@ -69,6 +73,22 @@ def screens(calls, scores, coefficients, minimum):
     yield passed
     bars = check.bars(check.in_runs(coefficients), np.split(rows, [3]), scores, minimum)
     yield check.candidates(np.pad(product, (0, 5)), [scores, scores], [bars, bars])
+    yield from second_screens(calls, scores, coefficients, minimum)
+
+
+def second_screens(calls, scores, coefficients, minimum):
+    rows, pairs = pack(calls), np.argwhere(np.ones(shape := (len(calls),) * 2))
+    twice = Samples(
+        [*rows, *rows],
+        ancestry_model.designs(np.vstack([scores] * 2)),
+        pc_relate_screen.prepare(coefficients),
+    )
+    yield pc_relate_screen.second_screen(twice, pairs + np.array([0, len(rows)]), minimum, Stop()).reshape(
+        shape
+    )
+    yield check.narrowed(check.in_runs(coefficients), [[rows]] * 2, [scores] * 2, pairs, minimum).reshape(
+        shape
+    )
 
 
 def hostile(seed):
@@ -123,6 +143,24 @@ def test_the_screens_leave_few_strangers(each_path, missing, lowest):
     model, reference = regressed(calls, scores, founders(200)), kinships(calls, scores, founders(200))
     for passed in screens(calls, model.by_sample.copy(order="C"), model.by_marker.T, 0.0884):
         assert passed[reference >= 0.0884].all() and passed[reference < 0.0884].mean() < 0.002
+
+
+def test_the_second_screens_leave_few_strangers_although_many_calls_are_missing():
+    model = fitted(calls := families(200, 20_000, missing=0.15), founders(200))
+    reference = kinships(calls, model[0][:, 1:], founders(200))
+    for passed in second_screens(calls, *model, 0.0442):
+        assert passed[reference >= 0.0442].all() and passed[reference < 0.0442].mean() < 0.01
+
+
+def test_the_model_and_both_reducers_give_their_recorded_bits(each_path):
+    """A lost tile must be computed again to its recorded hash, also by a later version."""
+    noise = np.frombuffer(blake3(b"genotypes").digest(93 * 700), np.uint8).reshape(93, 700)
+    calls = np.where(noise[3:] < 128, noise[np.arange(90) % 3] % 3, noise[3:] % 4).astype(np.uint8)
+    model, pairs = fitted(calls, founders(90)), np.column_stack(np.triu_indices(90))
+    recounted = np.hstack([pairs, np.ones((len(pairs), 5), int), next(recounts(calls, *model, pairs))])
+    tile = ExactTile([], range(90), range(90), 700, recounted=recounted, scores=model[0])
+    made = *model, PcRelate(within=True).laid_out(tile), PcRelateMatrix(0.05, within=True).laid_out(tile)
+    assert " ".join(blake3(each.tobytes()).hexdigest(6) for each in made) == RECORDED
 
 
 def test_kinships_agree_with_float64_whatever_the_components_scale_and_order():

@@ -95,6 +95,12 @@ def test_with_no_options_it_finds_the_planted_pairs_and_records_each_choice(clie
     assert f"The {len(chosen)} training samples had no pair" in pairs.provenance["methods"]
 
 
+def test_many_missing_calls_lose_no_pair(client):
+    assert_as_in_float64(
+        related(client, calls := families(400, 4000, missing=0.2), train=founders(400)), calls
+    )
+
+
 def test_every_code_gives_the_same_bits(client):
     codes = {}, {"scheme": "uncoded"}, {"scheme": "replicated"}, {"p": 1, "q": 3, "workers": 5}
     assert len({related(client, CALLS, reuse=False, **code).read().tobytes() for code in codes}) == 1

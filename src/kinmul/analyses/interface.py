@@ -105,6 +105,10 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
         """Whether a new plan should code only the first of those products. See `screen.py`."""
         return False
 
+    def recount_price(self, markers: int, missing_share: float) -> float:
+        """What the maker and the checker each spend on a tile beyond its products, in plain products."""
+        return 0
+
     def centres(self, *, has_missing: bool) -> bool:
         """Whether it can do without its terms, by centring the plain table. See `centring.py`."""
         return False

@@ -7,6 +7,7 @@ The coded product only screens the pairs, by `pc_relate_screen.py`. A tile's `re
 pair that is left: its row and column, KING's five counts, and the two sums.
 """
 
+import math
 from collections.abc import Sequence
 from typing import ClassVar, Literal, Self
 
@@ -18,6 +19,8 @@ from kinmul.analyses.grm import RELATIONSHIP
 from kinmul.analyses.interface import ExactTile
 from kinmul.analyses.kinship import CALLS, PAIR, KinshipReducer
 from kinmul.arithmetic.kernel.operand import CENTRED, GenotypeCoding
+
+ALL_PAIRS, SECOND_SCREEN = 40, 12  # so many plain products take as long as these
 
 ADJUSTED_PAIR = np.dtype([*PAIR.descr, ("kinship", "<f8")])
 PAIRS_OF = {"kinship": PAIR, "pc-relate": ADJUSTED_PAIR}  # the records of each kind of job that has pairs
@@ -37,6 +40,11 @@ class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
     def least_kinship(self) -> float:
         """Pairs are screened only if this is positive."""
         return self.minimum or 0
+
+    def recount_price(self, markers: int, missing_share: float) -> float:
+        """Strangers scatter by 0.5 / √markers, and the first screen adds 0.7 of the share missing."""
+        room = self.least_kinship - 1 / math.sqrt(markers)
+        return ALL_PAIRS if room <= 0 else SECOND_SCREEN * (room < 0.7 * missing_share)
 
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         return [(CENTRED, CENTRED)]

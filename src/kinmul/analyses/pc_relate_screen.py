@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.interface import ExactTile
+from kinmul.arithmetic.kernel.operand import Stop
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.arithmetic.thin.residuals import HIGHEST, LOWEST, SLAB, Samples, in_slabs
 
@@ -63,3 +64,25 @@ def survivors(tile: ExactTile, sides: list[Matrix], *, diagonal: bool) -> NDArra
         may = np.triu(may)
         np.fill_diagonal(may, diagonal)
     return np.column_stack(np.divmod(np.flatnonzero(may), len(tile.columns)))
+
+
+def is_crowded(pairs: NDArray[np.intp], minimum: float, markers: int) -> bool:
+    """Whether so many pairs have survived that a second screen would probably save time."""
+    height, width = (np.count_nonzero(np.bincount(side)) for side in pairs.T)
+    return bool(minimum * markers**0.5 > 1 and len(pairs) > height * width / 30 + 4 * (height + width))
+
+
+def second_screen(samples: Samples, pairs: NDArray[np.intp], minimum: float, stop: Stop) -> NDArray[np.bool_]:
+    """Whether each pair may reach the minimum, by r₁·r₂ in float32. Pairs are as in `Samples.products`."""
+    lefts, slabs = int(pairs[:, 0].max()) + 1, samples.slabs
+    above = np.zeros((lefts, len(samples.rows) - lefts), np.float32)
+    needed, step = np.zeros(len(samples.rows)), max(2, min(16, 512 // len(samples.rows)))
+    for first in range(0, len(slabs), step):
+        stop.check()
+        usual = slabs[first : first + step, -1].ravel()
+        r, d = samples.factors(first, len(usual) // SLAB)
+        above += r[:lefts] @ r[lefts:].T
+        # Σ b, and what rounding may hide: no term is rounded over 2¹³ + 2¹² times, by 2⁻²⁴ each.
+        least = 1.99 * (d @ usual) - 1.002 * (np.vecdot(d, d) / 2 + usual @ usual)
+        needed += minimum * least - 2.0**-11 * np.vecdot(r, r)
+    return np.asarray(above[pairs[:, 0], pairs[:, 1] - lefts] >= needed[pairs].sum(axis=1))

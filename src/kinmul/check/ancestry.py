@@ -52,7 +52,7 @@ def bars(model: Floats, parts: Parts, scores: Floats, kinship: float) -> NDArray
     means, terms, least = model[:, 0].ravel(), model.shape[1], np.array(min(kinship, 1), np.float32)
     minor = np.clip(1 - np.abs(means - 1), 0, None)
     tilts = np.where(minor < 0.06, np.copysign(np.minimum(1.5 * minor, 0.02), means - 1), 0)
-    typical = np.where(minor > 0.02, np.sqrt(minor * (2 - minor)), 0)
+    typical = _typical(model)
     rows, totals = _Rows(model, parts, scores), np.zeros((len(scores), terms + 1))
     for start in range(0, len(means), _EXACT):  # so that no term passes through over 40 roundings
         length = min(_EXACT, len(means) - start)
@@ -91,26 +91,60 @@ def recount(
 
     `scores` are those of each side's different rows, in order.
     """
-    (lefts, first), (rights, second) = (np.unique(column, return_inverse=True) for column in pairs.T)
-    chosen = np.concatenate([lefts, rights + sum(map(len, sides[0]))])
-    rows = _Rows(model, [*sides[0], *sides[1]], np.concatenate(scores), chosen)
-    whole = library.path() == "numpy" or len(pairs) > 200 + len(lefts) * len(rights) // 8
-    step = _RUN << min(5, max(whole, (400 // len(chosen)).bit_length()))
-    found, markers, seconds = np.zeros((2, len(pairs)), np.int64), len(model) * _RUN, second + len(lefts)
-    part = np.empty((len(lefts), len(rights)) if whole else len(pairs))
+    rows, (height, width), (first, second) = _rows_of(model, sides, scores, pairs)
+    whole = library.path() == "numpy" or len(pairs) > 200 + height * width // 8
+    step = _RUN << min(5, max(whole, (400 // (height + width)).bit_length()))
+    found, markers, seconds = np.zeros((2, len(pairs)), np.int64), len(model) * _RUN, second + height
+    part = np.empty((height, width) if whole else len(pairs))
     for start in range(0, markers, _EXACT):
         exact = np.zeros((2, *part.shape))
         for at in range(start, min(start + _EXACT, markers), step):
             for total, factor in zip(exact, rows.expand(at, min(step, markers - at)), strict=True):
                 if whole:
                     wide = factor.astype(np.float64)
-                    np.dot(wide[: len(lefts)], wide[len(lefts) :].T, part)
+                    np.dot(wide[:height], wide[height:].T, part)
                 else:
                     name = f"multiply_rows_{library.path()}"
                     library.call(name, factor, factor.shape[1], first, seconds, len(pairs), part)
                 total += part
         found += np.ldexp(exact[:, first, second] if whole else exact, 38).astype(np.int64)
     return found.T
+
+
+def narrowed(
+    model: Floats, sides: Sequence[Parts], scores: Sequence[Floats], pairs: NDArray[np.intp], kinship: float
+) -> NDArray[np.bool_]:
+    """Whether each pair may reach a positive kinship, by a rough numerator. It takes what `recount` takes."""
+    rows, (height, width), (first, second) = _rows_of(model, sides, scores, pairs)
+    typical, numerators, sizes = (
+        _typical(model),
+        np.zeros((height, width), np.float32),
+        np.zeros((3, height + width)),
+    )
+    for at in range(0, len(typical), 1024):
+        residuals, deviations = rows.expand(at, len(some := typical[at : at + 1024]))
+        numerators += np.inner(residuals[:height], residuals[height:])
+        sizes += np.vecdot(residuals, residuals), np.vecdot(deviations, deviations), np.dot(deviations, some)
+    # Each of those sums errs by under 1/2000 of the sum of its terms' sizes.
+    floors = 2 * 0.999 * sizes[2] - 1.001 * sizes[1] / 2 - np.square(typical, dtype=np.float64).sum()
+    shares = kinship * floors - sizes[0] / 2000
+    return np.asarray(numerators[first, second] >= shares[first] + shares[height + second])
+
+
+def _typical(model: Floats) -> Floats:
+    """The deviation at each marker's mean, or 0 if that would not count."""
+    minor = np.clip(1 - np.abs(model[:, 0].ravel() - 1), 0, None)
+    return np.where(minor > 0.02, np.sqrt(minor * (2 - minor)), 0)
+
+
+def _rows_of(
+    model: Floats, sides: Sequence[Parts], scores: Sequence[Floats], pairs: NDArray[np.intp]
+) -> tuple["_Rows", tuple[int, int], tuple[NDArray[np.intp], NDArray[np.intp]]]:
+    """The pairs' different rows, how many each side has, and each pair's places among its sides'."""
+    (lefts, first), (rights, second) = (np.unique(column, return_inverse=True) for column in pairs.T)
+    chosen = np.concatenate([lefts, rights + sum(map(len, sides[0]))])
+    rows = _Rows(model, [*sides[0], *sides[1]], np.concatenate(scores), chosen)
+    return rows, (len(lefts), len(rights)), (first, second)
 
 
 class _Rows:

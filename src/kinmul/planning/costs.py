@@ -107,6 +107,10 @@ def raw_products(plan: Plan) -> float:
     return sum({None: 1, SCREEN: WEIGHTED}.get(product.limb, TERMS) for product in plan.products)
 
 
+def recount_price(plan: Plan) -> float:
+    return plan.reducer.recount_price(plan.markers, plan.a.missing / plan.a.samples / plan.markers)
+
+
 def unit_price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
     """What this point pays for an entry and a marker of all its products, in raw multiply-adds."""
     left, right = plan.code.blocks_mixed(point)
@@ -164,6 +168,8 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     making_s, checking_s = (SELECT_S, SELECT_S) if plan.reducer.least_entry > 0 else (MAKE_S, CHECK_S)
     product_s = discount * work / capacity.core_rate + TASK_S + plan.systematic * entries * making_s
     check_s = entries * (checking_s + ENTRY_BYTES / link) + TASK_S
+    recount_s = recount_price(plan) * math.prod(plan.tile_shape) * plan.markers / capacity.core_rate
+    product_s, check_s = product_s + recount_s * plan.systematic, check_s + recount_s
     if plan.splits_markers:  # rows are read from the disk, and no sketch is kept for the next tile
         rows_s = sum(plan.tile_shape) * plan.markers / capacity.core_rate
         sketches = len(plan.products) + 2 * bool(plan.rounding)

@@ -80,7 +80,9 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     passes = max(costs.raw_products(draft), costs.TERMS * bool(draft.rounding))  # a screen may not suffice
     is_wide = draft.markers > MANY_MARKERS
     quick = (
-        (LONGEST_WIDE_TASK_S if is_wide else LONGEST_TASK_S) * capacity.core_rate / (draft.markers * passes)
+        (LONGEST_WIDE_TASK_S if is_wide else LONGEST_TASK_S)
+        * capacity.core_rate
+        / (draft.markers * (passes + costs.recount_price(draft) / 4))
     )
     # Rather long tasks than too many tiles. The next smaller shape has at least a third of the area.
     few = 3 * draft.a.samples * draft.b.samples / MANY_TILES

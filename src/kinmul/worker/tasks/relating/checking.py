@@ -6,12 +6,13 @@ from functools import partial
 import numpy as np
 
 from kinmul.analyses.interface import ExactTile
+from kinmul.analyses.pc_relate_screen import is_crowded
 from kinmul.check import ancestry as own
 from kinmul.check.pairs import recount as recount_pairs
 from kinmul.check.rows import Chunking
 from kinmul.worker.inputs.rows import Input
 from kinmul.worker.tasks import sketching
-from kinmul.worker.tasks.relating.finisher import Array, Finisher
+from kinmul.worker.tasks.relating.finisher import NO_PAIRS, Array, Finisher
 
 
 class Checker(Finisher):
@@ -30,10 +31,24 @@ class Checker(Finisher):
             return np.column_stack(np.unravel_index(np.flatnonzero(hopeful), shape))
 
         pairs = await self._aside(screen)
-        recounted = await self._recount(pairs, spans, scores) if len(pairs) else np.empty((0, 9), np.int64)
+        if is_crowded(
+            pairs, least := self._reducer.least_kinship, self._markers
+        ):  # which decides only the time
+            pairs = pairs[
+                await self._aside(own.narrowed, *await self._inputs_of(pairs, spans, scores), least)
+            ]
+        recounted = NO_PAIRS
+        if len(pairs):
+            _, parts, _, places = inputs = await self._inputs_of(pairs, spans, scores)
+            recounted = await self._aside(
+                lambda: np.hstack([pairs, recount_pairs(parts, places), own.recount(*inputs)])
+            )
         return replace(tile, recounted=recounted, scores=scores[0] if diagonal else None)
 
-    async def _recount(self, pairs: Array, spans: list[range], scores: list[Array]) -> Array:
+    async def _inputs_of(
+        self, pairs: Array, spans: list[range], scores: list[Array]
+    ) -> tuple[Array, list[list[Array]], list[Array], Array]:
+        """The arguments of `own.recount`."""
         source, model = (await self._context.sides())[0], await self._kept(self._coefficients)
         parts, places, chosen = [], np.empty_like(pairs), []
         for side, span in enumerate(spans):
@@ -43,11 +58,7 @@ class Checker(Finisher):
             parts.append([loaded[index].reshape(-1, -(-self._markers // 4)) for index in indices])
             places[:, side] = within_them[np.searchsorted(rows, pairs[:, side])]
             chosen.append(scores[side][rows])
-        return await self._aside(
-            lambda: np.hstack(
-                [pairs, recount_pairs(parts, places), own.recount(model, parts, chosen, places)]
-            )
-        )
+        return model, parts, chosen, places
 
     async def _coefficients(self) -> Array:
         numbers = await self._numbers(range((1 + self._reducer.components) * self._markers))

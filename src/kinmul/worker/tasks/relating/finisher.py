@@ -12,6 +12,7 @@ from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks.context import JobContext, LimbKey
 
 Array = NDArray[Any]
+NO_PAIRS = np.empty((0, 9), np.int64)  # as a tile's `recounted`
 
 
 class Finisher:

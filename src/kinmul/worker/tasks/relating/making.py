@@ -16,7 +16,7 @@ from kinmul.arithmetic.thin.residuals import Samples
 from kinmul.worker.inputs.rows import Input
 from kinmul.worker.resources.turns import Threads
 from kinmul.worker.tasks import products
-from kinmul.worker.tasks.relating.finisher import Array, Finisher
+from kinmul.worker.tasks.relating.finisher import NO_PAIRS, Array, Finisher
 
 
 class Maker(Finisher):
@@ -26,7 +26,7 @@ class Maker(Finisher):
         scores = [await self._kept(self._scores, span) for span in spans]
         profiles = [await self._kept(self._profiles, span) for span in spans if screens]
         screen = partial(pc_relate_screen.survivors, tile, profiles, diagonal=self._reducer.has_diagonal)
-        recounted = np.empty((0, 9), np.int64)
+        recounted = NO_PAIRS
         if len(pairs := await self._aside(screen)):
             bands, slabs = [await self._rows(span) for span in spans], await self._kept(self._slabs)
             count = partial(self._recount, pairs, bands, scores, slabs)
@@ -38,14 +38,15 @@ class Maker(Finisher):
     def _recount(
         self, pairs: Array, bands: list[Rows], scores: list[Array], slabs: Array, stop: Stop
     ) -> Array:
-        rows, chosen, places = list[Packed](), [], np.empty_like(pairs)
-        for side, band in enumerate(bands):
-            needed = np.bincount(pairs[:, side], minlength=len(scores[side])) > 0
-            places[:, side] = (np.cumsum(needed) - 1 + len(rows))[pairs[:, side]]
-            rows += _picked(band, needed)
-            chosen.append(scores[side][needed])
-        sums = Samples(rows, ancestry_model.designs(np.concatenate(chosen)), slabs).products(places, stop)
-        return np.hstack([pairs, count_pairs(bands[0], bands[1], pairs, self._markers, stop), sums])
+        if pc_relate_screen.is_crowded(pairs, least := self._reducer.least_kinship, self._markers):
+            pairs = pairs[
+                pc_relate_screen.second_screen(*_samples_of(pairs, bands, scores, slabs), least, stop)
+            ]
+            if not len(pairs):
+                return NO_PAIRS
+        samples, places = _samples_of(pairs, bands, scores, slabs)
+        counts = count_pairs(bands[0], bands[1], pairs, self._markers, stop)
+        return np.hstack([pairs, counts, samples.products(places, stop)])
 
     async def _slabs(self) -> Array:
         packed = await self._of_model(range(DIGITS * (1 + self._reducer.components)))
@@ -78,6 +79,17 @@ class Maker(Finisher):
     async def _rows(self, span: range, source: Input | None = None) -> Rows:
         source = source or (await self._context.sides())[0]
         return source.rows([span], await self._inputs.load(source, source.chunks_of([span]), self._effort))
+
+
+def _samples_of(pairs: Array, bands: list[Rows], scores: list[Array], slabs: Array) -> tuple[Samples, Array]:
+    """Those that are in any of the pairs, and the pairs by their places among them."""
+    rows, chosen, places = list[Packed](), [], np.empty_like(pairs)
+    for side, band in enumerate(bands):
+        needed = np.bincount(pairs[:, side], minlength=len(scores[side])) > 0
+        places[:, side] = (np.cumsum(needed) - 1 + len(rows))[pairs[:, side]]
+        rows += _picked(band, needed)
+        chosen.append(scores[side][needed])
+    return Samples(rows, ancestry_model.designs(np.concatenate(chosen)), slabs), places
 
 
 def _picked(band: Rows, wanted: NDArray[np.bool_]) -> list[Packed]:
