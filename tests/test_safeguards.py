@@ -54,6 +54,13 @@ SAFEGUARDS = {
         "worker/test_drills.py::test_the_culprit_is_quarantined_and_the_table_is_exact[miscompute]",
         r"array\(.* == array\(",
     ),
+    "the margins of PC-Relate's screen": Sabotage(
+        "analyses/pc_relate_screen.py",
+        "halves[:, 0] -= margins + rounding",
+        "halves[:, 0] -= margins - rounding",
+        "pc_relate/test_arithmetic.py -k exactly_at",
+        "assert np.False_",
+    ),
     "the check of a step": Sabotage(
         "check/thin.py",
         'return bool((found == (expected.sum(axis=0) if over == "markers" else expected)).all())',

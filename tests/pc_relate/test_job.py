@@ -9,6 +9,7 @@ from pathlib import Path
 import httpx
 import numpy as np
 import pytest
+from playwright.sync_api import expect
 
 import kinmul
 from kinmul.client.export import pcs
@@ -17,6 +18,7 @@ from kinmul.client.requests import Computing, Monitor
 from kinmul.data.cohorts.reading import Reading
 from kinmul.protocol import models
 from tests import needs
+from tests.api.test_page import browser, download, page, sign_in  # noqa: F401
 from tests.cli.test_kinship import run  # noqa: F401
 from tests.client.support import object_of, overwrite
 from tests.cluster import running
@@ -53,12 +55,16 @@ def related(client, calls, minimum=0.07, **options):
     return kinmul.kinship(given, None, minimum, "pairwise", client, method="pc-relate", **options)
 
 
+def contents(job):
+    return (pairs := job.result()).read().tobytes(), pcs.used_by(pairs).tobytes()
+
+
 def prepared(client, **code):
     """The last job of a new cohort, and the pairs that it gives on a healthy pool."""
     calls = families(900, 2000, missing=0, seed=next(SEEDS))
     how = Reading(), Computing(reuse=False, **code), Monitor(), Adjusting("pc-relate", train=founders(900))
     request = request_pairs(client, calls, None, *how, minimum=0.09, all_chromosomes=False)
-    return request, request.submit().result().read()
+    return request, contents(request.submit())
 
 
 def assert_as_in_float64(pairs, calls, scores=None):
@@ -233,7 +239,7 @@ def test_the_model_is_private_and_a_shared_result_needs_none(cluster, client):
         with pytest.raises(kinmul.Refused, match=f"no cohort.*{request.submission.b}"):
             colleague.submit_request(request.submission)
         job.share_with("colleague")
-        assert np.array_equal(colleague.job(job.id).result().read(), expected)
+        assert contents(colleague.job(job.id)) == expected
 
 
 def test_a_tile_that_rots_is_computed_again_from_other_copies_of_the_cohort_and_its_model(cluster, client):
@@ -259,16 +265,20 @@ def test_a_job_outlives_its_cohorts_and_passes_frozen_workers(cluster, client):
             cohort.delete()
         wait_until(lambda: job.report()["workers"], "the job's workers")
         cluster[job.report()["workers"][0]].freeze()
-    assert np.array_equal(job.result().read(), expected)
+    assert contents(job) == expected
     cluster.revive()
 
 
 @pytest.mark.parametrize("drill", ["miscompute", "misreduce", "misread"])
 def test_a_faulty_worker_is_caught_and_nobody_else(cluster, client, drill):
-    request, expected = prepared(client, p=1, q=6, workers=6)  # so that every point has a stored tile
+    request, expected = prepared(client, p=1, q=6, workers=6)
     restart(cluster, culprit := cluster.workers[0], {"KINMUL_DRILL": drill})
     cluster.wait_for_state("live")
-    assert np.array_equal(request.submit().result().read(), expected)
+    for _ in range(30):  # as in `catch`: a job may end without the culprit's tiles, if it is late or has none
+        job = request.submit()
+        assert contents(job) == expected
+        if job.report()["quarantined"]:
+            break
     assert [each.name for each in client.workers() if each.quarantined] == [culprit.name]
     cluster.revive()
 
@@ -285,3 +295,23 @@ def test_the_worked_example_goes_from_a_vcf_to_all_files(cluster, tmp_path):
     kept = (tmp_path / "out.grm.mtx.sampleIDs.txt").read_text().split()
     assert kept == people.samples[:4] + people.samples[5:]
     assert 299 + 300 <= len(np.loadtxt(tmp_path / "out.grm.sp")) < 650
+
+
+def test_a_grown_or_filtered_cohort_gives_what_a_fresh_upload_would(client):
+    calls = families(700, 1500, missing=0, seed=next(SEEDS))
+    options = {"min": 0.1, "client": client, "method": "pc-relate"}
+    kinmul.kinship(first := client.upload(calls[:600], "growing"), **options)
+    grown = client.append(first, calls[600:])
+    for filters in ({}, {"maf": 0.2}):
+        fresh = kinmul.kinship(calls, reuse=False, **options, **filters)
+        expected = fresh.read()
+        client.job(fresh.outline.job).delete()
+        assert np.array_equal(kinmul.kinship(grown, **options, **filters).read(), expected)
+
+
+def test_the_page_lists_the_pairs_and_saves_the_commands_file(cluster, page, saved):
+    sign_in(page, cluster.token)
+    job = json.loads((saved / "a.kin0.json").read_text())["provenance"]["job"]
+    page.evaluate("job => location.hash = job", job)
+    expect(page.locator("#table")).to_contain_text("360 parent and child")
+    assert download(page, "a-ancestry.kin0").read_text() == (saved / "a.kin0").read_text()

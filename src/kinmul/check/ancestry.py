@@ -54,7 +54,7 @@ def bars(model: Floats, parts: Parts, scores: Floats, kinship: float) -> NDArray
     tilts = np.where(minor < 0.06, np.copysign(np.minimum(1.5 * minor, 0.02), means - 1), 0)
     typical = _typical(model)
     rows, totals = _Rows(model, parts, scores), np.zeros((len(scores), terms + 1))
-    for start in range(0, len(means), _EXACT):  # so that no term passes through over 40 roundings
+    for start in range(0, len(means), _EXACT):  # so that no term passes through over 50 roundings
         length = min(_EXACT, len(means) - start)
         if library.path() == "numpy":
             for at in range(start, start + length, _RUN):

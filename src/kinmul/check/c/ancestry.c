@@ -50,12 +50,24 @@ ALWAYS void expand(const uint8_t *const *rows, int64_t height, int64_t width, co
         }
 }
 
+typedef float vector __attribute__((vector_size(32), aligned(4), may_alias));
+
+ALWAYS void add_products(float *lanes, const float *one, const float *other) {
+    vector even = {0}, odd = {0};
+    for (int m = 0; m < RUN / 8; m += 2) {
+        even += ((const vector *)one)[m] * ((const vector *)other)[m];
+        odd += ((const vector *)one)[m + 1] * ((const vector *)other)[m + 1];
+    }
+    ((vector *)lanes)[0] += even, ((vector *)lanes)[1] += odd;
+}
+
 /* Adds to out[height][terms + 1][16], in lanes: what `_weigh_in_numpy` does, for so many markers. */
 ALWAYS void weigh(const uint8_t *const *rows, int64_t height, int64_t width, const float *scores,
                   const float *model, int64_t terms, int64_t start, int64_t length, const float *least,
                   const float *tilts, const float *typical, float *restrict out) {
     struct run run;
-    float slack[RUN], first[RUN], kinship = *least;
+    float slack[RUN], first[RUN], ones[RUN], kinship = *least;
+    MARKERS ones[m] = 1;
     for (int64_t top = 0; top < height; top += 16)
         for (int64_t at = start; at < start + length; at += RUN) {
             const float *own = model + at * terms;
@@ -70,12 +82,9 @@ ALWAYS void weigh(const uint8_t *const *rows, int64_t height, int64_t width, con
                                tilts[at + m] * filled + kinship * (gap * gap - 0.5f * d * d);
                 }
                 for (int64_t k = 0; k <= terms; k++) {
-                    float *to = out + 16 * (i * (terms + 1) + k), each[RUN];
-                    const float *factors = k ? own + k * RUN : first;
-                    if (k < terms) MARKERS each[m] = run.residual[m] * factors[m];
-                    else MARKERS each[m] = slack[m];
-                    for (int m = 0; m < 64; m++) each[m] += each[m + 64] + each[m + 128] + each[m + 192];
-                    for (int m = 0; m < 16; m++) to[m] += each[m] + each[m + 16] + each[m + 32] + each[m + 48];
+                    float *to = out + 16 * (i * (terms + 1) + k);
+                    if (k < terms) add_products(to, run.residual, k ? own + k * RUN : first);
+                    else add_products(to, slack, ones);
                 }
             }
         }

@@ -16,9 +16,11 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.client.verify import ancestry, recount
 from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
+from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import Corrupt, Refused
 
 SIDE = 2048  # samples of each cohort that are compared at a time
+_MOST_THREADS = 8  # for PC-Relate, whose blocks take 300 MB each
 _LINES = 1 << 16
 _LONGEST_HEADINGS = 1000  # characters
 _COUNTS = ("NSNP", "HETHET", "IBS0")
@@ -86,36 +88,51 @@ def verify_adjusted(
 
     A pair that lies within the stated bound of the minimum may be listed or not.
     """
-    lines, least, worst = _read(path, a, a, _LINE), -np.inf if minimum is None else minimum, 0.0
+    lines = _read(path, a, a, _LINE)
     model = ancestry.Model(a, path.with_name(f"{path.name}.pcs"))
     lines["row"], lines["column"] = np.sort([lines["row"], lines["column"]], axis=0)
     lines, rows, _ = sample.of_list(lines, (a.samples, a.samples), within=True)
     a = model.restrict(rows)
-    for top, left, listed in _by_block(lines, a, a, progress, triangle=True):
-        exact, bound = model.kinships(range(top, top + SIDE), range(left, left + SIDE))
-        at, times = (listed["row"] - top, listed["column"] - left), np.zeros(exact.shape, int)
-        np.add.at(times, at, 1)
-        apart = np.triu(np.ones(exact.shape, bool), top - left + 1)
-        faults = {
-            "are listed twice, or are one sample": times > apart,
-            "are left out, although their kinship is {:.6g}": (times < apart)
-            & ((exact - bound >= least) | (minimum is None)),
-            "are listed, although their kinship of {:.6g} is below the minimum": (times > 0)
-            & (minimum is not None)
-            & ~(exact + bound >= least),
-        }
-        gaps = np.abs(listed["KINSHIP"] - exact[at])
-        right = (gaps <= bound[at] + 5e-6 * np.abs(exact[at])) | (
-            np.isnan(listed["KINSHIP"]) & np.isnan(exact[at])
-        )
-        for name, agrees in {"KINSHIP": right, **_adjusted_columns(a, listed, top, left)}.items():
-            faults[f"have a wrong {name}, with a kinship of {{:.6g}}"] = wrong = np.zeros(exact.shape, bool)
-            wrong[at] = ~agrees
-        for fault, where in faults.items():
-            for row, column in np.argwhere(where):
-                raise _wrong(path, a, a, top + row, left + column, fault.format(exact[row, column]))
-        worst = np.nan_to_num(gaps).max(initial=worst)
+    blocks = _by_block(lines, a, a, progress, triangle=True)
+    threads = min(_MOST_THREADS, threads_for(1))
+    worst = max(in_order(lambda block: _adjusted_block(path, a, model, minimum, *block), blocks, threads))
     return len(lines), ancestry.rounded_up(worst)
+
+
+def _adjusted_block(
+    path: Path,
+    a: Source,
+    model: ancestry.Model,
+    minimum: float | None,
+    top: int,
+    left: int,
+    listed: NDArray[np.void],
+) -> float:
+    """Raises at the block's first fault, and otherwise returns the largest difference in a kinship."""
+    least = -np.inf if minimum is None else minimum
+    exact, bound = model.kinships(range(top, top + SIDE), range(left, left + SIDE))
+    at, times = (listed["row"] - top, listed["column"] - left), np.zeros(exact.shape, int)
+    np.add.at(times, at, 1)
+    apart = np.triu(np.ones(exact.shape, bool), top - left + 1)
+    faults = {
+        "are listed twice, or are one sample": times > apart,
+        "are left out, although their kinship is {:.6g}": (times < apart)
+        & ((exact - bound >= least) | (minimum is None)),
+        "are listed, although their kinship of {:.6g} is below the minimum": (times > 0)
+        & (minimum is not None)
+        & ~(exact + bound >= least),
+    }
+    gaps = np.abs(listed["KINSHIP"] - exact[at])
+    right = (gaps <= bound[at] + 5e-6 * np.abs(exact[at])) | (
+        np.isnan(listed["KINSHIP"]) & np.isnan(exact[at])
+    )
+    for name, agrees in {"KINSHIP": right, **_adjusted_columns(a, listed, top, left)}.items():
+        faults[f"have a wrong {name}, with a kinship of {{:.6g}}"] = wrong = np.zeros(exact.shape, bool)
+        wrong[at] = ~agrees
+    for fault, where in faults.items():
+        for row, column in np.argwhere(where):
+            raise _wrong(path, a, a, top + row, left + column, fault.format(exact[row, column]))
+    return float(np.nan_to_num(gaps).max(initial=0))
 
 
 def _adjusted_columns(

@@ -12,6 +12,7 @@
 #define ROUNDED(x) (((x) + 24.0f) - 24.0f) /* to 2^-19, which is the spacing of floats from 16 to 32 */
 
 typedef float slab[SLAB] __attribute__((aligned(64)));
+typedef float eight_floats __attribute__((vector_size(32), aligned(4)));
 typedef uint32_t eight_words __attribute__((vector_size(32)));
 
 struct samples {
@@ -50,13 +51,13 @@ INLINE float counts(int32_t code, float f) { return (code < 3) & (f > 0.02f) & (
 INLINE float residual(int32_t code, float f) { return counts(code, f) * (code - ROUNDED(f)); }
 INLINE float deviation(int32_t code, float f) { return counts(code, f) * ROUNDED(sqrtf(fabsf(f * (2 - f)))); }
 
-/* No term passes through more than 16 roundings. */
+/* No term passes through more than 22 roundings. Left to itself, the compiler adds the lanes one by one. */
 INLINE float rough_dot(const float *a, const float *b) {
-    float sums[LANES] = {0};
-    EACH(part, SLAB / LANES) FOR(m, LANES) sums[m] = fmaf(a[part * LANES + m], b[part * LANES + m], sums[m]);
-    FOR(m, 16) sums[m] = (sums[m] + sums[m + 16]) + (sums[m + 32] + sums[m + 48]);
-    FOR(m, 4) sums[m] = (sums[m] + sums[m + 4]) + (sums[m + 8] + sums[m + 12]);
-    return (sums[0] + sums[1]) + (sums[2] + sums[3]);
+    const eight_floats *x = (const eight_floats *)a, *y = (const eight_floats *)b;
+    eight_floats sums[4] = {0};
+    for (int at = 0; at < SLAB / 8; at += 4) EACH(k, 4) sums[k] += x[at + k] * y[at + k];
+    eight_floats all = (sums[0] + sums[1]) + (sums[2] + sums[3]);
+    return ((all[0] + all[1]) + (all[2] + all[3])) + ((all[4] + all[5]) + (all[6] + all[7]));
 }
 
 /* Fills out[2][count][slabs * SLAB] with the residuals, and then the deviations. */
