@@ -58,6 +58,17 @@ a cohort whose IDs lie in blocks could not be saved. The ledger's own query now 
 
 The client runs the three jobs in turn. One job that chains them would spare HTTP users an upload, and would survive the client, but needs jobs that wait for jobs. Running the command again reuses the finished ones.
 
+## Until the answer is saved
+
+| | seconds | aim |
+| --- | --- | --- |
+| 200,000 x 60,000 on 600 one-core workers, healthy, one run | 41 to upload, and then 45: KING 14.7, components 10.4, pairs 15.5 | 120: met. The worst error in a sample of pairs was 5.6 · 10⁻⁷ |
+| 20,000 x 60,000 on 32 cores with AVX2, file to file, with given components, one run | 10.5, of which 4.7 until the last job is accepted. With no options 14.1. sgkit 0.10: 109 | 20 times: **missed** (10.4). They agree to 5 · 10⁻⁷ |
+| 3,000 on six busy cores, one run | 4.1; sgkit 24.7 | 6 times |
+
+sgkit computed only the upper blocks, in chunks of 4,000 by 4,000. With 5,000 by 2,000 the round had not ended after 190 s, and with 7,500 by 2,500 sgkit died, probably for memory. Better chunks may exist.
+Our pair job alone is over a twentieth of sgkit's time, so the aim needs a faster plain product on AVX2, as well as a regression that overlaps the upload.
+
 ## Each change by itself
 
 - **Pricing crowded jobs.** The planner took them for one product, so six of ten tiles were called late and repeated. All pairs of 2,000 people on six workers went from 15.3 to 8.5 s.

@@ -245,10 +245,11 @@ class _Stages:
 def _require_samples(components: int, training: int) -> None:
     """With their mean, so many components would leave no residual."""
     if training < components + 2:
+        fewer = "ask for fewer with --pcs, or " * bool(components)
         raise Refused(
             "bad-input",
             f"PC-Relate with {components} components needs at least {components + 2} unrelated training "
-            f"samples, and there are {training}; ask for fewer with --pcs, or name others with --train",
+            f"samples, and there are {training}; {fewer}give more samples",
         )
 
 

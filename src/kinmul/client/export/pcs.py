@@ -32,10 +32,10 @@ class GivenComponents:
     families: list[str] | None = None
 
     def __post_init__(self) -> None:
-        if self.scores.ndim != 2 or not 0 < self.scores.shape[1] <= MOST_COMPONENTS:
+        if self.scores.ndim != 2 or self.scores.shape[1] > MOST_COMPONENTS:
             raise Refused(
                 "bad-input",
-                f"{self.name} has the shape {self.scores.shape}, and --pcs takes samples by 1 to "
+                f"{self.name} has the shape {self.scores.shape}, and --pcs takes samples by up to "
                 f"{MOST_COMPONENTS} components",
             )
         # A sample without any call has no component at all.
@@ -68,7 +68,8 @@ class GivenComponents:
         headings = [each.strip('#"').upper() for each in first[1]]
         if "IID" not in headings:
             headings, rows = ["FID", "IID", *["PC1"] * (len(headings) - 2)], chain([first], rows)  # type: ignore[assignment]
-        if not (wanted := [at for at, each in enumerate(headings) if re.fullmatch(r"PC\d+(_AVG)?", each)]):
+        wanted = [at for at, each in enumerate(headings) if re.fullmatch(r"PC\d+(_AVG)?", each)]
+        if not wanted and headings != ["FID", "IID", "TRAINED"]:  # a result that needed none
             raise Refused("bad-input", f"{path} has no components; {_EXPECTED}, with tabs or spaces between")
         ids, scores = {name: list[str]() for name in ("IID", "FID") if name in headings}, list[float]()
         places = [(headings.index(name), column) for name, column in ids.items()]
@@ -83,7 +84,9 @@ class GivenComponents:
                 ) from None
             for at, column in places:
                 column.append(fields[at])
-        return cls(path.name, np.array(scores).reshape(-1, len(wanted)), ids["IID"], ids.get("FID"))
+        return cls(
+            path.name, np.array(scores).reshape(len(ids["IID"]), len(wanted)), ids["IID"], ids.get("FID")
+        )
 
     def of_cohort(self, count: int, samples: list[str] | None, families: list[str] | None) -> Vectors:
         """In the order of this cohort. The FID is part of an ID only where an IID repeats."""
