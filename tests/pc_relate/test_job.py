@@ -271,12 +271,14 @@ def test_a_job_outlives_its_cohorts_and_passes_frozen_workers(cluster, client):
 
 @pytest.mark.parametrize("drill", ["miscompute", "misreduce", "misread"])
 def test_a_faulty_worker_is_caught_and_nobody_else(cluster, client, drill):
-    request, expected = prepared(client, p=1, q=6, workers=6)
+    """It takes several cohorts, since each always places the workers alike, and some points have no tile."""
+    cases = [prepared(client, p=1, q=6, workers=6) for _ in range(8)]
     restart(cluster, culprit := cluster.workers[0], {"KINMUL_DRILL": drill})
     cluster.wait_for_state("live")
-    for _ in range(30):  # as in `catch`: a job may end without the culprit's tiles, if it is late or has none
+    for request, expected in cases:
         job = request.submit()
         assert contents(job) == expected
+        print(job.info.plan.grain, [(s.kind, s.outcome) for s in job.timeline() if s.worker == culprit.name])
         if job.report()["quarantined"]:
             break
     assert [each.name for each in client.workers() if each.quarantined] == [culprit.name]
