@@ -155,6 +155,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Checking the 49 promises](checking-the-49-promises.md)
 - [Verdicts on the promises](verdicts-on-the-promises.md)
 - [Checking uploads, room and the transport](checking-uploads-room-and-transport.md)
+- [Checking growth, views and deputies](checking-growth-views-and-deputies.md)
 - [Sound use and the new bounds](sound-use-and-the-bounds.md)
 - [Stock Ray and the replicated store on 48 machines](stock-ray-and-s3-on-separate-machines.md)
 - [Running the whole suite in minutes, and without luck](the-whole-suite.md)
