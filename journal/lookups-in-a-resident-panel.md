@@ -52,6 +52,22 @@ passes with probability under 2⁻⁷⁰. They are then forgotten. Within a job 
 
 By itself the count takes 10 ms for one row, and 63 for eight. It wins below 2.5 rows a product. Without a vector popcount it takes 29 ms a row, and wins only for KING's five products.
 
+## Beside 9484253
+
+`benchmarks/until_read.py aligned register`, alternately, three times each, with six workers on 32 idle AVX2 cores. The panel is 20,000 x 60,000, and each file lacks another tenth of its markers.
+
+| seconds, least to most | 9484253 | new |
+| --- | --- | --- |
+| the command for one person, first after the upload | 7.5 to 8.4 | 1.7 to 1.9 |
+| for the next ones | 7.5 to 8.3 | 1.1 to 1.5 |
+| their CPU in the cluster | 41 to 48 | 1.7 to 2.8 |
+| MB that each stores | 271 | 0.016 |
+| the command for 1,000 | 8.4 to 9.2 | 2.2 to 2.6 |
+| 1,000 against 300,000 x 3,552, until read | 7.3 to 9.2 | 1.7 to 1.9 |
+| its CPU in the cluster | 74 to 90 | 15 to 16 |
+
+The last is 50 ns an entry, where the Xeon's kernel takes about 10. So twice the kernel's time is **missed**. The aims for a million were not timed here.
+
 ## What failed, or was not worth it
 
 - **The kernel's own form.** Planes and tables are about a fifth of a tile of 512 rows, by the kernel's cost model, and keeping them would take half as much memory again. One person needs none. So the panel stays packed.

@@ -32,6 +32,16 @@ when its chunk is hashed. One C call reads a band's files, since Python would gi
 
 We had expected a third more for the reading. It shows in a profile, but the kernel then finds its rows in the cache.
 
+`benchmarks/genomes.py`: 2,000 x 5,000,000 on four eight-core workers of 2 GiB, on 32 idle AVX2 cores. One run each.
+
+| seconds (the tasks' CPU) | a checksum for each row from Python | from C |
+| --- | --- | --- |
+| the table, cold | 41 (186) | 29 (123) |
+| kinship | 28 (156) | 42 (148) |
+
+So only about four cores are busy, and 6 to 29 of the 36 tiles are repeated as late. We blamed the interpreter's lock, and moving the checksums to C saved CPU but no time. **The cause is not known.**
+A worker's peak was 1,756 MB, with the upload and the counting of markers; the jobs alone took 420 at half the samples. The relationship matrix was right at 1,000 samples, for 450 CPU seconds. At 2,000 both runs were cut off before it ended.
+
 ## Memory by the kind of task
 
 Tiles were sized so that every thread could make a parity or decode at once, with all the tile's rows. Now every thread must have room for a raw tile or a check, which recounts a few chunks at a time, and a

@@ -27,6 +27,7 @@ holds it against the index, so a fault there cannot reach a product or a check. 
   Its choice need not be trusted: a false one fails the job.
 - **The parent must stay.** A job on a view pins it. So does a view that is still ready, since a colleague may delete the parent while a submission holds the view's row.
 - **Naming, sharing or appending** stores the chunks under the same ID. Refusing would have been less code, but renaming a filter's outcome was documented.
+  The first version did not list the stored chunks afterwards, and its backups left out a copied view's choice, which earlier jobs still need. Reading the code found both.
 - **A view of a view** is made as a copy, so nothing is recursive.
 
 ## Each change by itself
