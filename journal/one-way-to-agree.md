@@ -20,3 +20,4 @@ Only what to do *without* agreement is the caller's, since it rests on what a wr
 - *The same loop for PCA's leaders.* They run for minutes, report on the way and outlive their owner. They share the rule (`Topology.spans_two`), and keep their own calling.
 
 **Changed on purpose.** On two machines, a worker whose count of a chunk is outvoted by its own neighbour and the other machine is now quarantined, as it already was for a derived chunk.
+A dispute about large entries is settled by a third machine, where the reader used to download the tile. The test that waited for that download now waits for the outvoting.
