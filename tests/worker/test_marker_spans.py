@@ -99,7 +99,7 @@ def test_genomes_get_large_tiles_for_every_thread_with_the_default_memory(cores,
     plan = planner.plan(
         Request(a=a, b=a, reducer=reducer, rounding=rounding if reducer.has_terms else None), pool
     )
-    assert min(plan.tile_shape) >= 248
+    assert min(plan.tile_shape) >= (248 if reducer.has_terms else 496)
     assert memory.product_bytes(plan) <= memory.MemoryBudget(size["memory_bytes"], cores).one_product
 
 

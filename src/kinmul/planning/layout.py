@@ -99,6 +99,9 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
             and not (plan.rounding and plan.screened)
         ):
             plan = replace(plan, splits_markers=True)
+            # Each tile reads and sketches its rows anew, so smaller ones cost more than further threads gain.
+            if not plan.rounding and 1.5 * math.prod(shape) < min(largest, TABLE_ROWS**2):
+                continue
         if math.prod(shape) <= most and fits(plan, budget, capacity.least_memory_bytes):
             largest = largest or math.prod(shape)
             yield plan
