@@ -82,13 +82,13 @@ On 600 workers and 28 store nodes it was worse: a listing took up to 2 s, 20 MB 
 
 They were timed only together, and only on one very busy machine: `busy_store --replicated --store-cores 2`, with tables of 26,000² and uploads of 12 MB.
 
-| seconds: median (worst) | before | after |
+| three pairs of runs; seconds: median (worst) | before | after |
 | --- | --- | --- |
-| an upload | 2.0 (2.7), of 5 | 0.9 (1.7), of 7 |
-| a table, until archived | 11.3 (12.0) | 16.7 |
-| the machine's load | 61 | 191 |
+| an upload, of 4 to 7 | 2.0 (2.7), 2.1 (4.1), 2.1 (2.7) | 0.9 (1.7), 0.6 (1.4), 0.7 (1.5) |
+| the slower of one or two tables, until archived | 12.0, 8.7, 9.2 | 16.7, 10.6, 11.8 |
+| the machine's load at the start | 61, 37, 74 | 191, 94, 82 |
 
-So a table that nobody waits for may be archived later. A first version ended the pacing once a table had waited 30 s; that would have brought the pile back just when the store is sick.
+So a table that nobody waits for is archived a fifth to two fifths later, though some of that may be the load. A first version ended the pacing once a table had waited 30 s; that would have brought the pile back just when the store is sick.
 
 Two smaller changes were not timed by themselves. The bucket's owner and its marks are listed side by side. And a gateway gives its next write to the user who has fewest under way, where a small upload had queued behind a large one's chunks.
 
