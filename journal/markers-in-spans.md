@@ -41,7 +41,7 @@ We had expected a third more for the reading. It shows in a profile, but the ker
 
 So only about four cores were busy, and 6 to 29 of the 36 tiles were repeated as late. We blamed the interpreter's lock, and moving the checksums to C saved CPU but no time.
 The planner had chosen tiles of 128² or 256² to fill the threads, but a task waits for each of its 76 spans whatever its size. Split tiles now have about 512² if they fit. For 1,000 samples on the busy Xeon,
-the cold table went from 21 s and 56 of CPU to 9.8 and 16, with no repeats. Why a span waits so long is not known.
+the cold table went from 21 s and 56 of CPU to 9.8 and 16, with no repeats. At 2,000 it took 21 s (53) and kinship 17 (70), within 520 MB. Why a span waits so long is not known.
 A worker's peak was 1,756 MB, with the upload and the counting of markers; the jobs alone took 420 at half the samples. The relationship matrix was right at 1,000 samples, for 450 CPU seconds. At 2,000 both runs were cut off before it ended.
 
 ## Memory by the kind of task
