@@ -61,3 +61,21 @@ Yet no coordinator was called silent, no job changed hands, and no primary was d
   A frozen coordinator then cost 1.2 and 1.3 s, where healthy spells had up to 0.6 to 1.4.
 - **A frozen node of Ceph still holds an upload for 4.8 s.** We did not look into it. A completion's mark and listing cannot be raced under another key, as chunks are.
 - If the primary's machine also has etcd's leader, that election comes first. This was not timed.
+
+## Sound primaries lost their leases
+
+In a full run of the tests at a load of 50, two failed because a primary that nobody had struck stood down as "out of touch". The quick deposing was the first suspect, but the logs point to plain expiry.
+In one case both standbys were frozen. In the other PostgreSQL answered twice a second throughout, and the primary knew before anybody deposed it. The supervisors were starved: one took about a second from connecting to its first query.
+That is an inference, since a revocation was not logged. It is now.
+
+Every call to etcd made a TLS handshake. The beat had made it four between two renewals, and the watch added up to eight a second in the same process.
+Now the renewing thread asks for nothing else, and it, the beat and the watch each keep a connection open. It still looks at the disk, so that a hung one stops it as before. No limit changed.
+
+With the three supervisors on one core beside spinning processes, for 15 s each, one run:
+
+| primaries that stood down | 40 spinning | 120 spinning |
+| --- | --- | --- |
+| before | 0 | 1 |
+| after | 0 | 0 |
+
+The two changes were not measured apart. A supervisor that gets no processor for 4 s still loses its lease.

@@ -1,10 +1,11 @@
-"""When a leader's lease is ended early."""
+"""When a leader's lease is ended early, and when it is kept."""
 
+import threading
 from unittest.mock import Mock
 
 import pytest
 
-from kinmul.bundled.postgres import patroni, silence
+from kinmul.bundled.postgres import leases, patroni, silence
 from tests.ops.ledgers import configuration
 
 
@@ -43,3 +44,20 @@ def test_one_sign_of_life_now_and_then_is_enough(rig, alive):
         watch.answers[leader] += alive == "postgresql"
         assert not any(watch.poll() for _ in range(silence.SILENT_POLLS))
     etcd.call.assert_not_called()
+
+
+def test_a_lease_is_renewed_while_the_leaders_other_calls_hang():
+    config, etcd = configuration(3), Mock()
+    renewed, never = threading.Event(), threading.Event()
+
+    def call(method, **request):
+        if etcd.call.call_count > 3:
+            renewed.set()
+            never.wait()  # a lease's threads have no end
+        return {"ID": "42", "result": {"TTL": 4}}
+
+    etcd.for_one_thread.return_value = etcd
+    etcd.call.side_effect = call
+    etcd.read.side_effect = lambda prefix: never.wait() if prefix == patroni.LEADER_KEY else {}
+    leases.Lease(Mock(config=config, node=config.nodes_of("ledger")[0]), etcd)
+    assert renewed.wait(60)

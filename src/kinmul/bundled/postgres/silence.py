@@ -5,6 +5,7 @@ node's own polls of etcd, so a starved machine or an election in etcd accuses no
 if the lease had expired. See journal/quick-failovers.md.
 """
 
+import logging
 import secrets
 import threading
 import time
@@ -15,6 +16,8 @@ from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.ledger.replicas import positions
+
+log = logging.getLogger(__name__)
 
 POLL_S = 0.25
 SILENT_POLLS = 6
@@ -56,6 +59,7 @@ class Watch:
         if not last_beat or self._silent_polls < SILENT_POLLS:
             return None
         self._etcd.call("lease/revoke", ID=last_beat.split()[0])
+        log.warning("%s gives no sign of life, so its lease was ended early", leader)
         return leader
 
     def _listen_to(self, node: Node) -> None:
