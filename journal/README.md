@@ -140,6 +140,8 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [An unrelated set, degrees of relationship, and verifying a .kin0 file](an-unrelated-set.md)
 - [Reducing on the workers, and keeping sparse answers small](reducing-on-the-workers.md)
 - [Jobs of several steps: PCA and projection](jobs-of-several-steps.md)
+- [PCA as plink2 gives it](pca-as-plink2-gives-it.md)
+- [PCA on the pool](pca-on-the-pool.md)
 - [PC-Relate from the plain product](pc-relate.md)
 - [Which components PC-Relate gets](components-for-pc-relate.md)
 - [The browser makes the heat map](the-heat-map.md)

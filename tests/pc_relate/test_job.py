@@ -278,7 +278,6 @@ def test_a_faulty_worker_is_caught_and_nobody_else(cluster, client, drill):
     for request, expected in cases:
         job = request.submit()
         assert contents(job) == expected
-        print(job.info.plan.grain, [(s.kind, s.outcome) for s in job.timeline() if s.worker == culprit.name])
         if job.report()["quarantined"]:
             break
     assert [each.name for each in client.workers() if each.quarantined] == [culprit.name]
