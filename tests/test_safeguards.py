@@ -304,7 +304,7 @@ POLICIES = {
         "policies/groups.py",
         "return math.sqrt(2 ** round(",
         "return 1 or (2 ** round(",
-        "test_unequal.py",
+        "test_unequal.py -k larger_region",
     ),
     "decoders know of later replies": (
         "policies/tiles.py",

@@ -319,6 +319,7 @@ def test_products_do_not_run_far_ahead_of_their_checks(basis):
 
 def test_parity_that_waits_for_the_end_does_not_fill_a_small_window():
     world = job(10, basis="lagrange", memory_bytes=1 << 20)
+    world.job._covering.cover = lambda _: None  # which would start it again each time that it stood still
     for worker in world.groups[0][:4]:
         worker.stalled_at = 0
     assert world.run() < math.inf

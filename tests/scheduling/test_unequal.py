@@ -54,3 +54,11 @@ def test_a_batch_that_was_taken_back_is_made_although_the_points_new_worker_is_w
     group.members[1].speed, batch = 0.6, group.queues[1][0]
     batch.taken_back, size = True, batch.size
     assert size > 1 and world.run(limit_s=30) < math.inf
+
+
+def test_a_faster_group_begins_with_a_larger_region():
+    workers = pool(24)
+    workers[3] = replace(workers[3], rate=10 * workers[3].rate)
+    world = Timed(planner.plan(Request(a=cohort(30_000), b=cohort(30_000, name="b")), workers), workers)
+    *others, largest = sorted(group.backlog(4) for group in world.job.state.groups)
+    assert 2 < largest / others[-1] < 3  # its rate is 15 to their 6
