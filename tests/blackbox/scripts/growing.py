@@ -110,6 +110,7 @@ class Adoptions(Script):
         upload = partial(self.client.upload, labelled(calls, rows), name, missing="pairwise")
         versions = [self.step("upload", upload)]
         self.compare((jobs := [start(versions[0])])[0], options, np.delete(rows, removed))
+        all_adopted = True
         for _ in range(3):
             batch = np.arange(len(rows), len(rows) + pick.choice([1, pick.randint(2, 200)]))
             send = partial(self.client.append, name, labelled(calls, batch), missing="pairwise")
@@ -120,6 +121,7 @@ class Adoptions(Script):
                 self.delete(jobs[-2])
             adopted = self.compare(jobs[-1], options, np.delete(rows, removed))
             self.met["views that adopted" if removed else "jobs that adopted"] += bool(adopted)
+            all_adopted &= bool(adopted)
             self.delete(jobs[-2])
             self.delete(versions[-2])
 
@@ -131,7 +133,8 @@ class Adoptions(Script):
         self.record.trial(17, "a colleague adopts none of the owner's tiles", not adopted, adopted)
         self.delete(new)
         self.delete(theirs)
-        if not self.keeps(jobs[0].id, partial(self.is_right, jobs[-1].id, options, np.delete(rows, removed))):
+        is_right = partial(self.is_right, jobs[-1].id, options, np.delete(rows, removed))
+        if not (all_adopted and self.keeps(jobs[0].id, is_right)):
             self.delete(jobs[-1])
             self.delete(versions[-1])
             self.deleted += [each.id for each in (*jobs, *versions)]
@@ -140,7 +143,9 @@ class Adoptions(Script):
         """What is kept goes by its first lender, whose objects the store then loses."""
         super().conclude(trials)
         for _, lender, is_right in self.kept:
-            for key in (keys := trials.keys(lender)):
+            keys = trials.keys(lender)
+            assert keys
+            for key in keys:
                 trials.bucket.delete(key)
             with trials.owed(30, what := f"{len(keys)} lost objects of a deleted lender are computed again"):
                 with suppress(kinmul.Corrupt):
