@@ -196,3 +196,16 @@ def test_shared_chunks_outlast_their_version_and_a_restore(cluster, client, toke
         every = first, second, third, fourth
         wait_until(lambda: not any(held(restored, each) for each in every), "all versions to go")
     shutil.rmtree(tmp_path)
+
+
+def test_a_run_that_is_overtaken_by_its_twin_gets_the_same_version(client, monkeypatch):
+    send_all, twins, batch = Uploader._send_all, [], np.ones((3, 40), np.int8)
+
+    def after_the_twin(self, upload, progress):
+        monkeypatch.setattr(Uploader, "_send_all", send_all)
+        twins.append(client.append(base, batch, key="twice"))
+        raise kinmul.Refused("bad-input", "it is complete, and takes no more chunks")
+
+    base = client.upload(np.zeros((5, 40), np.int8))
+    monkeypatch.setattr(Uploader, "_send_all", after_the_twin)
+    assert client.append(base, batch, key="twice").id == twins[0].id

@@ -50,7 +50,7 @@ def append(
         labels=labels.model_copy(update={"markers": models.Markers()}),
         allow_duplicate_ids=reading.allow_duplicate_ids,
     )
-    first = cohort.first_version
+    first, hashed_again = cohort.first_version, False
     with nullcontext(key) if key else remembered_key(source, completion, first) as used:
         for _ in range(TRIES):
             shape, upload = {"samples": source.samples, "markers": source.markers}, None
@@ -67,9 +67,12 @@ def append(
                 continue
             if grown.batch_digest == sent:
                 return grown
+            if not (upload.cohort or hashed_again):  # a run with the same key may have cut this one short
+                hashed_again = True
+                continue
             if key:
                 raise Refused("bad-input", f"the key {key!r} belongs to another batch; choose another key")
-            if not upload.cohort:
+            if hashed_again:
                 raise Corrupt(
                     f"cohort {grown.id} has another batch than was sent; delete it, {FAULTY_COORDINATOR}"
                 )
