@@ -64,3 +64,16 @@ On 600 real workers, a job that had checked 93% of its tiles after 7.5 s ended a
 | a group with laggards gives more of its region away | 5.5 |
 
 Workers that are three or four times as slow still cost 1.17 to 1.31 times the floor, as before.
+
+## On real workers
+
+`benchmarks.stragglers`, 5,000² x 60,000 on 30 one-core workers of one AVX2 machine, until done. The two versions ran in turn, three times. Each figure is a run's median of two to four jobs.
+
+| seconds | 9484253 | bc7283c |
+| --- | --- | --- |
+| coded, healthy | 0.77, 0.75, 0.76 | 0.44, 0.48, 0.48 |
+| uncoded, healthy | 0.62, 0.62, 0.61 | 0.40, 0.44, 0.43 |
+| coded, two of one group frozen | 1.00, 0.90, 1.16; at worst 1.30 | 0.61, 0.65, 0.72; at worst 0.89 |
+| uncoded, likewise | 0.69, 0.69, 0.64; at worst 1.35 | 0.59, 0.64, 0.57; at worst 0.80 |
+
+The code now costs 10 to 11% when nobody is late, where it cost 20 to 24%. Two stalls cost 1.34 to 1.49 times the healthy time, or 0.17 to 0.24 s; the aim is 1.10.

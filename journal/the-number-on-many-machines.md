@@ -77,3 +77,51 @@ A first phase warmed the caches, and is left out. Seconds after the upload, unti
 
 With a fresh store and 1,000 workers: how long does the headline take with 5% impaired, and lookups in that million? What do a tenfold burst and the loss of 30% of the pool cost, and how soon do small jobs run after a power cut (R1)?
 Then on 600, at the target's own load: do [the archive's new limits](small-jobs-on-a-large-pool.md) take the uploads out of the tail?
+
+## The third run: 1,000 workers, at 3e475ce
+
+**The headline took 412 s; the aim is 300.** All 49,766 planted pairs above the threshold were found, none was false, and 58,192 pairs were recounted. 5% of the workers were impaired throughout the computing.
+
+| stage | seconds | its floor |
+| --- | --- | --- |
+| upload and completion, from one client | 197, at 227 MB/s | the store took 122 MB/s in objects of 1 MiB, and 241 in 4 MiB. Half its nodes lost a tenth to two fifths of their CPU to their hosts |
+| computing | 212 | the products' 102,000 CPU-seconds are 102 s of the pool, and the checks' 15 |
+| accepting, reading and writing | 3 | |
+
+The first 30 s of computing made almost nothing, while each machine fetched about 14 GB. After that the products got 56 to 63% of the cores. The rest went to checks, to reading chunks from disk again, and to the network.
+Fetching while the upload still runs would save those 30 s. Six of 125 machines' disks filled with cached chunks, and the job went on.
+
+**Lookups in that million,** still impaired, the second time: 1,000 people took 5.4 s, of which the upload was 1.8 and computing 3.2. One person took 3.4 s, of which 1.7 and 1.3. The aims are 3 s and 1 s.
+
+**200 researchers,** with the same 70 jobs in 55 s. The burst added 172 jobs within 15 s, far more than tenfold, and its driver fell 23 s behind.
+
+| seconds after the upload: median, worst | small, stored (37) | medium (11) | large (8) | worst upload of under 120 MB |
+| --- | --- | --- | --- | --- |
+| healthy | 0.42, 1.26 | 1.21, 2.09 | 3.8, 7.1 | 2.4 |
+| with the burst | 1.08, 2.57 | 3.08, 4.29 | 4.9, 10.7 | 3.9 |
+
+**Pacing the archive took small uploads from 3 to 20 s down to 0.8 to 2.4.** These were other machines, so it is no race.
+
+**200,000² above a threshold** took 6.7 to 8.6 s until read once warm, on 768 workers. Its products are 3.2 s of those.
+
+**After all 1,000 workers were killed and started again without their caches,** half were back in 27 s and all in 36. The next 127 small jobs took 0.35 s at most. They began only after that, so R1 is not settled.
+**The loss of 30% was mistimed twice,** and no run is known to have met it in mid-job. With those machines frozen beforehand, the cold 200,000² took 21 s.
+
+## The number: 600 of those workers, at bc7283c
+
+Each phase played the same 70 jobs in 110 s, after one that warmed the caches. All 350 answers were right. With so few jobs, a p99 is the worst one. Seconds after the upload, until read: median and worst.
+
+| | small, stored (37) | medium (11) | large (8) | lookups (7) | small, upload included (44) |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 0.36, 1.75 | 0.96, 1.74 | 4.5, 6.7 | 1.09, 2.15 | 0.42, 5.0 |
+| 5% impaired | 0.45, 1.27 | 1.03, 1.75 | 4.2, 8.0 | 0.91, 2.31 | 0.52, 6.6 |
+| healthy again | 0.45, 2.31 | 1.25, 2.34 | 4.0, 6.5 | 1.06, 1.71 | 0.49, 6.0 |
+| impaired over the healthy mean | 0.62 | 0.86 | **1.21** | **1.20** | **1.20** |
+| uncoded, healthy; its first pass | 0.46, 3.40 | 1.29, 2.97 | 5.6, 8.1 | 1.08, 2.60 | 0.58, 4.7 |
+| uncoded, impaired | 0.37, 1.62 | 1.00, 2.02 | 4.7, 6.7 | 1.04, 1.51 | 0.42, 3.7 |
+
+- **Missed:** 1.10 for large jobs, lookups and small uploads; 0.6 s for small stored jobs; and an upload's allowance, which about half of the small ones passed. The two healthy phases differ by as much as a third.
+- **The code is no better than not coding.**
+- The slowest small jobs have one cohort of 87,810 samples, or run beside a large job. Next we would let their fetches pass a large job's on the link, and give cold jobs fewer groups.
+- **The PC-Relate pipeline** took 12 s to upload, and then 31 s cold and 23.8 warm. Impaired it took 26.2 and 28.3 s, or 1.10 and 1.19 times as long, though the first began 5 s before the faults. Uncoded and impaired, it took 29.4.
+- **200,000² above a threshold,** impaired: 18.3 s cold, and then 10.3, 8.6 and 8.6. That is 2.2 times its products' 4.0 s of the pool.
