@@ -16,6 +16,10 @@ Every hunk of an existing test was read. Most follow a renamed function, or have
 
 The simulator now reports silent workers after 0.15 s. That is off together with its timeouts, so the tests that claim to need no timeout still show it.
 
+Later hunks that took a line away were read up to 22f3baf. Four fault tests had their set-up changed, and are as strict: the drills of misreading and of PC-Relate (the culprit could sit at a point without a tile),
+the wrong search (now outvoted), and the tests of parity (two more watchers are off, so only the code can pass the frozen worker).
+The history of unarchived tables now wants at most the empty tiles archived, and not exactly those. That is looser, but still shows that the table lies only on workers.
+
 ## What was found
 
 | fault | found by |
@@ -30,6 +34,10 @@ The simulator now reports silent workers after 0.15 s. That is off together with
 | **Lagrange jobs failed** with a `KeyError` once a point's blocks lay in other chunks than block 0 | seed 8301 |
 | Appending to a colleague's cohort was tried 100 times, and then blamed others' appends | seed 8301 |
 | A named textbook code is refused at four million markers, although the changelog said that they fit | seed 8302 |
+| Of two runs of one append with one key, the slower was told to choose another key, which could add the batch twice | seed 8303 |
+
+All were fixed but the textbook code's refusal. There the changelog was narrowed instead, P68 says that it is not kept, and the script no longer asks for that code.
+The last fix (77836ad) is this checker's own, so nobody independent has checked it. Also open: neither `kinship --new` nor its `verify` prints that the file has only the new pairs, and `verify` takes that from the provenance.
 
 Nothing was found in deposing a primary, pulses, deputies' fences, loans and their tombstones, the agreement, IDs in blocks or sampled `verify`. Both inequalities of PC-Relate's screen were derived again, but not its allowance for rounding.
 The review passed the kept sketches, and missed what their author then found: a kept sketch no longer tested a later cohort's count of missing calls. It also read the line that failed Lagrange jobs, and saw nothing.
@@ -40,7 +48,16 @@ The C kernels, PCA's iteration and transport, the last wave's source and the web
 `tests/blackbox` gained eight promises (P64 to P71), two episodes, and six scripted users who run under every episode. A scene of their own would have met one kind of fault each.
 The oracle for adopted tiles takes several seconds, so it is computed once. Each round shuffles the markers, which keeps the answer and gives new chunks, so no cache can hide a lost one.
 
-Seed 8301 was ended early to free the machine, and seed 8302 before its restore.
+| seed | commit | layout, each with three racks | episodes | jobs | faults | reads compared | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8301 | 12f8629 | single, two coordinators, deputies | `storm`, `deputies`, `lost_rack`; ended during `power_cut` to free the machine | 1,511 | 36 | 1,618 | P33, P35, P71: the Lagrange jobs |
+| 8302 | 0c08ad2 | replicated, TLS | `failovers`, `storm`, `one_of_each`, `power_cut`; ended before its restore | 573 | 52 | 900 | P39, P41, P68: the textbook code, and the colleague's append |
+| 8303 | ce06f14 | as 8301 | `storm`, `deputies`, `lost_rack`, `power_cut`, `analyses/miscompute`, and a restore | 1,458 | 40 | 2,534 | P39, P64: the two runs of one append |
+
+That is 3,542 jobs, 128 faults and 5,052 reads, beside about 450 jobs of the scripts. No run lost data, gave a wrong entry or leaked, and none was clean. In the last two, 40 jobs adopted tiles, 42 lookups ran on the panel itself and 20 jobs split their markers.
+A frozen deputy cost a large job 29 s, and a killed one 3. **No run followed the last fixes,** and none has met c9fa208, which changed how the primary renews its lease.
+
+Two faults were the scripts' own. In 8301, two died on nested calls. In 8303, the trial that loses a deleted lender's objects found none to lose, so it showed nothing. It now demands some, and has not run since.
 
 ## Not covered
 
