@@ -77,3 +77,4 @@ Workers that are three or four times as slow still cost 1.17 to 1.31 times the f
 | uncoded, likewise | 0.69, 0.69, 0.64; at worst 1.35 | 0.59, 0.64, 0.57; at worst 0.80 |
 
 The code now costs 10 to 11% when nobody is late, where it cost 20 to 24%. Two stalls cost 1.34 to 1.49 times the healthy time, or 0.17 to 0.24 s; the aim is 1.10.
+Two bed files of 16,000 x 60,000 to a .npy took 6.3, 6.8 and 6.6 s there, against 22.7, 20.3 and 20.3. That is 3.07 to 3.29 times numpy's speed.
