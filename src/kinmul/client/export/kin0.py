@@ -3,21 +3,19 @@
 import json
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import asdict
-from itertools import compress, repeat
+from functools import partial
 from pathlib import Path
-from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import PAIR, degree_numbers, six_digits
 from kinmul.analyses.review import Review, Reviewer
-from kinmul.client.export import lines, pcs
+from kinmul.client.export import lines
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
 from kinmul.client.export.lines import Column, Names
 from kinmul.client.tiles import records
-from kinmul.client.tiles.stored import Described, StoredResult
-from kinmul.data.labels import refuse_control_characters
+from kinmul.client.tiles.stored import Described
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
@@ -35,10 +33,8 @@ def save(
     """Writes the pairs, with their provenance and any `lists` of samples. Returns their number and review."""
     for each in (path, *lists):
         check_text(each)
-    count, model = 0, [pcs.beside(path)] * pcs.has_model(pairs)
-    with together(path, *lists, *model, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
-        if model:
-            pcs.write(cast(StoredResult, pairs), others.pop())
+    count = 0
+    with together(path, *lists, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
         for other, samples in zip(others, lists.values(), strict=True):
             with open_text(other) as listed:
                 listed.writelines(_sample_lines(pairs, samples))
@@ -59,8 +55,9 @@ def save(
 
 def text(pairs: Described, tiles: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, bytes]]:
     """The file in parts, each with its number of pairs."""
-    yield 0, f"#{pairs.id_columns([], [])[0]}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n".encode()
-    yield from lines.of_pairs(pairs, _sorted_runs(tiles), _columns)
+    who, rows, columns = pairs.id_columns()
+    yield 0, f"#{who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n".encode()
+    yield from lines.of_records(_sorted_runs(tiles), partial(_columns, *lines.names_of(rows, columns)))
 
 
 def check_unrelated(path: Path, *, one_cohort: bool) -> None:
@@ -79,26 +76,22 @@ def save_samples(pairs: Described, rows: list[int], path: Path) -> int:
 
 
 def _sample_lines(pairs: Described, rows: list[int]) -> Iterator[str]:
-    """`rows` are in order."""
-    ids, kept = pairs.ids[0], np.zeros(pairs.shape[0], bool)
-    kept[rows] = True
-
-    def named(wanted: NDArray[np.bool_]) -> Iterator[tuple[str, str]]:
-        everybody = zip(ids.families or repeat("0"), ids.samples or map(str, range(len(kept))), strict=False)
-        return compress(everybody, wanted.tobytes())
-
-    refuse_control_characters(ids.samples, ids.families)  # which earlier versions stored
-    if shared := set(named(~kept)).intersection(named(kept)):
+    ids = pairs.identities()[0]
+    families = ids.get("FID1") or ["0"] * pairs.shape[0]
+    left_out = np.ones(len(families), bool)
+    left_out[rows] = False
+    dropped = {(families[row], ids["IID1"][row]) for row in np.flatnonzero(left_out).tolist()}
+    if shared := dropped.intersection((families[row], ids["IID1"][row]) for row in rows):
         raise Refused(
             "bad-input",
             f"the unrelated set cannot be listed by ID: {min(shared)[1]!r} means a sample in it and one that "
             "is left out; give each sample an ID of its own, or take the rows from `pairs.unrelated()`",
         )
-    return (f"{fid}\t{iid}\n" for fid, iid in named(kept))
+    return (f"{families[row]}\t{ids['IID1'][row]}\n" for row in rows)
 
 
 def in_order(tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
-    return records.in_order(np.concatenate(list(tiles) or [np.empty(0, PAIR)]))
+    return records.in_order(np.concatenate([np.empty(0, PAIR), *tiles]))
 
 
 def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
@@ -112,9 +105,11 @@ def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]
     yield in_order(held)
 
 
-def _columns(pairs: NDArray[np.void]) -> list[Column]:
+def _columns(first: Names, second: Names, pairs: NDArray[np.void]) -> list[Column]:
     names, degrees = degree_numbers(pairs)
     return [
+        Column(pairs["row"], first),
+        Column(pairs["column"], second),
         *(Column(pairs[name]) for name in ("nsnp", "hethet", "ibs0")),
         Column(six_digits(pairs), digits=6),
         Column(degrees, Names(names)),

@@ -5,7 +5,6 @@ import logging
 import time
 from typing import Annotated
 
-import msgspec
 from fastapi import APIRouter, Header, Query, Request, Response
 
 from kinmul.coordinator import admission
@@ -145,13 +144,13 @@ async def _pause(ended: asyncio.Event, seconds: float) -> None:
     ended.clear()
 
 
-@router.get("/jobs/{job_id}/timeline", response_model=list[models.Span])
+@router.get("/jobs/{job_id}/timeline")
 async def get_timeline(
     job_id: Reference,
     whose: Whose,
     service: Served,
     start: Annotated[int, Query(ge=-(2**40), le=2**40)] = -models.TIMELINE_PAGE,
-) -> Response:
+) -> list[models.Span]:
     """Lists which worker ran which task, and when, in the order in which the tasks ended.
 
     It gives up to 20,000 from number `start`, which counts from the end if it is negative.
@@ -159,9 +158,7 @@ async def get_timeline(
     rows = await service.ledger.jobs.timeline(whose, job_id, start)
     if rows is None:
         raise not_found("job", job_id)
-    fields = tuple(models.Span.model_fields)  # as models, a full page would hold the event loop much longer
-    spans = [dict(zip(fields, row, strict=True)) for row in rows]
-    return Response(msgspec.json.encode(spans), media_type="application/json")
+    return [models.Span(**dict(zip(models.Span.model_fields, row, strict=True))) for row in rows]
 
 
 @router.post("/jobs/{job_id}/cancel")
